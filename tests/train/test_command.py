@@ -10,9 +10,10 @@ import torch
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
-from exactmerge.train import Round, carrier, loading, privacy
+from exactmerge.train import Round, carrier, loading, privacy, steps
 from examples.clinic_notes import CLINICS, training_notes
-from tests.train.federation import Federation, train
+from tests.train.federation import Federation, gap, train
+from tests.train.test_overlap import push_for
 
 pytestmark = pytest.mark.usefixtures("always_short_of_time")
 PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 1]
@@ -94,6 +95,30 @@ def test_a_restart_takes_only_the_steps_that_are_left(command, tmp_path, monkeyp
         (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[1:41]))
     _, (line,), _ = command("--rounds", 1, *["--learning-rate", 1e-5] * (changed == "settings"))
     assert (line["steps"], line["examples"]) == (steps, 40)
+
+
+@pytest.mark.parametrize(("records", "is_carried"), [(slice(41), True), (slice(1, 41), False)])
+def test_late_work_on_a_record_that_was_removed_is_not_sent(
+    federation, command, tmp_path, monkeypatch, records, is_carried
+):
+    other, push, moved = federation.learner("other", rank=2), Round.push, []
+
+    def late_and_then_replaced(round, *arguments):
+        if round.number == 1:
+            push_for(other)
+            federation.close()
+            (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[records]))
+            monkeypatch.setattr(steps, "new_optimizer", lambda model, _: torch.optim.SGD(model.parameters(), 1e-6))
+        push(round, *arguments)
+        other.load_newest()
+        moved.append(gap(round.model, other.model))
+
+    monkeypatch.setattr(
+        Round, "push", lambda round, *rest: (push if round._learner is other else late_and_then_replaced)(round, *rest)
+    )
+    _, lines, _ = command("--rounds", 2)
+    assert [line["accepted"] for line in lines] == [False, True]
+    assert (moved[-1] > 1e-4) == is_carried
 
 
 def test_a_setting_that_train_will_not_follow_is_named_to_the_admin(federation, caplog):

@@ -1,5 +1,6 @@
 """Takes a model's uncounted work from one version to the next, and over a restart."""
 
+import contextlib
 import logging
 import shutil
 import time
@@ -92,19 +93,23 @@ class Carrier:
     def is_due(self) -> bool:
         return self._under_way is not None and time.monotonic() >= self._save_at
 
-    def save(self, progress: float) -> None:
-        """Copy the work as it is now, and write it beside the training."""
+    def save(self, progress: float, check: Callable[[], object]) -> None:
+        """Copy the work as it is now, and write it beside the training.
+
+        It is not saved if `check` refuses the model, since a restart could not tell what it was trained on.
+        """
         if not (was := self._under_way):
             return
         began_at, owner = time.monotonic(), self._owner()
-        now = replace(was, now=self._live.values(was.work.stamp), progress=progress)
-        self._save_at = began_at + max(SAVE_EVERY_S, (time.monotonic() - began_at) / SAVING_SHARE)
 
-        def write() -> None:
+        def write(now: Unsent) -> None:
             if self._under_way is was:  # The thread that sends may have dropped it since.
                 self._write(now, owner)
 
-        self._writer.submit(write)
+        with contextlib.suppress(Refused):  # The push raises it.
+            check()
+            self._writer.submit(write, replace(was, now=self._live.values(was.work.stamp), progress=progress))
+        self._save_at = began_at + max(SAVE_EVERY_S, (time.monotonic() - began_at) / SAVING_SHARE)
 
     def forget(self) -> None:
         """All the work, and whatever is trained on top of it before the next load."""

@@ -155,8 +155,12 @@ class Job:
     def _adjust(self, admins: Mapping[str, Any]) -> None:
         """Before each round."""
         check_privacy(self._options.epsilon, admins)
+        learner, before = self._learner, self._source.records
         self._read()
-        learner = self._learner
+        if self._source.lacks_any(before):  # As after an opt-out, so no later upload may hold steps on them.
+            learner.settle()
+            learner.carrier.forget()
+            log.info("records were removed, so no work from before is carried")
         settings = follow(self._options.settings, admins, learner.layout, learner.live.names)
         self._settings, learner.rank, learner.targets = settings, settings.rank, settings.targets
         cut = steps.longest(learner.live.model, settings.length), settings.completions_only
@@ -178,7 +182,7 @@ class Job:
 
         def stop() -> bool:
             nonlocal steps_ahead
-            round.progress, steps_ahead = batches.taken / whole, steps_ahead + round.is_ahead
+            round.progress, steps_ahead = (earlier + batches.taken) / whole, steps_ahead + round.is_ahead
             return round.time_is_up()
 
         order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
@@ -191,7 +195,7 @@ class Job:
         if batches.taken < planned:
             log.info("round %d: stopped after %d steps, to be in time", round.number, batches.taken)
         records = len({piece.record for piece in self._pieces})
-        round.share = _weight(records, batches.taken, min(whole, one_pass)) / records
+        round.share = _weight(records, earlier + batches.taken, min(whole, one_pass)) / records
         told = {"steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
         self._push(round, records, {"loss": loss}, told)
 

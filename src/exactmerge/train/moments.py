@@ -6,22 +6,38 @@ That learns better than keeping or forgetting them. See journal/training-on.md.
 import contextlib
 import functools
 import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, MutableMapping
 from typing import Any
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils.weak import WeakIdKeyDictionary
 
 # The power of the gradient that each is a mean of. Other state, such as moments in eight bits, stays as it is.
 POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq": 2}
+# Their optimizers add to the parameters. Another may keep its own copy of them, as DeepSpeed's ZeRO does.
+IN_PLACE = ("torch.optim.", "torch.distributed.optim.", "transformers.optimization", "bitsandbytes.optim.")
 
 _optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+_is_stepped_in_place: MutableMapping[torch.Tensor, bool] = WeakIdKeyDictionary()  # by its newest optimizer
 
 
 @functools.cache
 def follow_optimizers() -> None:
     uncompiled: Any = torch.compiler.disable
-    register_optimizer_step_post_hook(uncompiled(lambda optimizer, *_: _optimizers.add(optimizer)))
+    register_optimizer_step_post_hook(uncompiled(_note))
+
+
+def _note(optimizer: torch.optim.Optimizer, *_: Any) -> None:
+    if optimizer not in _optimizers:
+        _optimizers.add(optimizer)
+        for parameter in (each for group in optimizer.param_groups for each in group["params"]):
+            _is_stepped_in_place[parameter] = type(optimizer).step.__module__.startswith(IN_PLACE)
+
+
+def can_follow(parameters: Collection[torch.Tensor]) -> bool:
+    """Whether the next step would go on from new values of these. One from a copy would bring back the last upload."""
+    return {_is_stepped_in_place.get(each) for each in parameters} - {None} == {True}
 
 
 @contextlib.contextmanager

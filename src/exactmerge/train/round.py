@@ -101,7 +101,7 @@ class Round:
 
     @property
     def _done(self) -> float:
-        return min(1.0, self.resumed + (self.progress or 0.0))
+        return max(self.resumed, self.progress or 0.0)
 
     @property
     def seconds_left(self) -> float:
@@ -124,7 +124,7 @@ class Round:
             self._step_ends = deque((end + pause_s for end in ends), ends.maxlen)
         if not (self._over or self._sent or self.is_put_off) and learner.carrier.is_due() and self._may_be_carried():
             with learner.clock.counting(idle=True):
-                learner.carrier.save(self._done)
+                learner.carrier.save(self._done, learner.check)
         self._follow()
         is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
         self._stopped_at = self._step_ends[-1] if is_up else None
@@ -155,6 +155,8 @@ class Round:
             raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
         if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
             self._stamp = learner.start
+        if self.is_put_off:
+            return None
         examples = whole_number(examples, "examples", 1)
         if (trained := self._check_trained()) == self._sent:
             return self.receipt
@@ -239,6 +241,8 @@ class Round:
     def end(self) -> None:
         self._over = True
         self._losses.remove()
+        if self._carries and not (self._sent or self.is_put_off):  # Or a restart would send what the site held back.
+            self._carry_nothing()
 
     def _take_version(self, trip: Trip[Arrival | None]) -> None:
         """The training stops for this alone."""
@@ -250,7 +254,8 @@ class Round:
             rounded = learner.group.each("switch", learner.check)
             if is_sound:
                 learner.carrier.note_steps()
-            if not (arrival and is_sound) or any(rounded):
+            follows = all(learner.group.each("switch", lambda: moments.can_follow(learner.live.trained())))
+            if not (arrival and is_sound and follows) or any(rounded):
                 log.info("round %d begins again, from its version", self.number)
                 return
             with moments.turning(learner.live.factors().values()):
@@ -260,13 +265,16 @@ class Round:
             self.is_put_off = False
 
     def _own_claim(self, examples: int, was_stopped: bool) -> Claim:
-        weight = max(1, round(examples * min(1.0, self.share + self.resumed)))
+        # After a restart, a Trainer takes the same records again or counts its steps from before.
+        weight = max(1, round(examples * max(self.share, self.resumed)))
         if was_stopped and self.progress is None:  # Such a loop gives only the examples that it got through.
             return Claim(weight, None, UNTOLD_PROGRESS, 1)
         return Claim(weight, examples, self._done if was_stopped else 1.0, 1)
 
     def _may_be_carried(self) -> bool:
-        return not self._losses.private and self._learner.verifier.verdict().state == "verified"
+        if self._losses.private or self._learner.verifier.verdict().state != "verified":
+            return False
+        return all(each.detach().sum().isfinite() for each in self._learner.live.trained())
 
     def _verdict(self) -> Verdict:
         return worst(self._learner.group.each("push", self._learner.verifier.verdict))

@@ -66,7 +66,7 @@ class Schedule:
         if not (last and learner.trip and last.left_the_model()):
             return None
         self._adjust(dict(last.settings))
-        if not learner.go_on():
+        if not (learner.trip and learner.go_on()):  # Adjusting may have ended the trip.
             return None
         return learner.note_round(Round(learner, last.number + 1, last.settings, self._until, learner.trip))
 
@@ -78,10 +78,13 @@ class Schedule:
             return None
         last.heed(latest)
         prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
-        fate = trip.lead("rounds", lambda: learner.carrier.judge(prepared.stamp))
-        latest, push_s = trip.lead("rounds", learner.own_timing)
-        if not fate or fate.state == "unknown" or self._is_past_the_end(prepared.stamp):
-            return None
+        with contextlib.ExitStack() as unless_wanted:
+            unless_wanted.callback(prepared.close)
+            fate = trip.lead("rounds", lambda: learner.carrier.judge(prepared.stamp))
+            latest, push_s = trip.lead("rounds", learner.own_timing)
+            if not fate or fate.state == "unknown" or self._is_past_the_end(prepared.stamp):
+                return None
+            unless_wanted.pop_all()
         deadline = Deadline(self._site, prepared.stamp.version, latest, time.monotonic(), push_s)
         return Arrival(prepared, fate, deadline, learner.upload_bytes(latest))
 

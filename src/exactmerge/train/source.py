@@ -31,6 +31,9 @@ class Source:
             self.records = records
         return records is not None
 
+    def lacks_any(self, records: list[Record]) -> bool:
+        return records is not self.records and not set(map(_content, self.records)).issuperset(map(_content, records))
+
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""
         try:
@@ -40,3 +43,7 @@ class Source:
                 return hashlib.file_digest(file, "sha256").digest()
         except OSError:
             return None
+
+
+def _content(record: Record) -> str:
+    return record if isinstance(record, str) else repr(record.messages)

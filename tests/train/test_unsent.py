@@ -1,0 +1,136 @@
+"""Work that a Learner must not carry on, over a switch or a restart."""
+
+import math
+from unittest import mock
+
+import pytest
+import torch
+from transformers import Trainer, TrainingArguments
+
+from exactmerge import Refused
+from exactmerge.arithmetic.carry import SHARE
+from exactmerge.train import Round, carrier
+from tests.train.federation import take_version
+from tests.train.test_overlap import held, step
+
+pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
+MODULE = "model.layers.0.self_attn.q_proj"
+
+
+@pytest.fixture(autouse=True)
+def saved_at_each_step(monkeypatch):
+    monkeypatch.setattr(carrier, "SAVE_EVERY_S", 0)
+    monkeypatch.setattr(carrier, "SAVING_SHARE", math.inf)
+
+
+def save(learner, round):
+    round.time_is_up()
+    learner.carrier.flush()
+
+
+def resumes_work(federation):
+    restarted = federation.learner("site", rank=4)
+    next(restarted.rounds(overlap=True))
+    return any(product.any() for product in held(restarted).values())
+
+
+class MasterCopies(torch.optim.Optimizer):
+    """Writes its own copies over the parameters, as DeepSpeed's ZeRO does."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            master = self.state[parameter].setdefault("master", parameter.clone())
+            parameter.copy_(master.sub_(parameter.grad, alpha=self.defaults["lr"]))
+
+
+@pytest.mark.parametrize("kind", [torch.optim.SGD, MasterCopies])
+def test_no_optimizer_brings_the_last_upload_back_after_a_switch(federation, kind):
+    learner, rows = federation.learner("site", rank=4, fresh=True), iter(range(3))
+    turns, before = learner.rounds(2, overlap=True), federation.merged().get_submodule(MODULE).weight.clone()
+
+    def step_a_row_of_its_own(optimizer=None):
+        optimizer = optimizer or kind(learner.live.trained(), 1e-3)
+        for parameter in learner.live.trained():
+            parameter.grad = torch.zeros_like(parameter)
+        layer = learner.model.get_base_model().get_submodule(MODULE)
+        length = layer.lora_A["default"].weight[0].detach().norm() * layer.scaling["default"]
+        layer.lora_B["default"].weight.grad[next(rows), 0] = 1 / length
+        optimizer.step()
+        return optimizer
+
+    round = next(turns)
+    step_a_row_of_its_own()
+    round.push(1)
+    last, round = round, next(turns)
+    optimizer = step_a_row_of_its_own()
+    assert last.receipt
+    federation.close()
+    take_version(round)
+    if begins_again := round.time_is_up():
+        assert round.push(1) is None
+        round, optimizer = next(turns), None
+    step_a_row_of_its_own(optimizer)
+    assert not round.push(1).unverified
+    federation.close()
+    counts = (federation.merged().get_submodule(MODULE).weight - before).norm(dim=1) / 1e-3
+    assert counts[:4].tolist() == pytest.approx([1, SHARE, 1, 0], abs=0.01)
+    assert begins_again == (kind is MasterCopies)
+
+
+def another_config(learner):
+    learner.model.config.rms_norm_eps = 0.1
+
+
+def another_tokenizer(learner):
+    learner.tokenizer.add_tokens(["<diagnosis>"])
+
+
+def another_base(learner):
+    learner.model.get_base_model().get_submodule(MODULE).base_layer.weight.data[0, 1] += 1
+
+
+def diverged(learner):
+    for parameter in learner.live.trained():
+        parameter.grad = torch.full_like(parameter, math.nan)
+    torch.optim.SGD(learner.live.trained(), 1e-3).step()
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+@pytest.mark.parametrize("fault", [another_config, another_tokenizer, another_base, diverged])
+def test_a_restart_resumes_nothing_that_push_refuses(federation, fault, is_pushed):
+    learner = federation.learner("site", rank=4)
+    step(round := next(turns := learner.rounds(1, overlap=True)))
+    fault(learner)
+    save(learner, round)
+    if is_pushed:
+        with pytest.raises(Refused):
+            round.push(1)
+    turns.close()
+    assert not resumes_work(federation)
+
+
+def test_a_restart_resumes_nothing_that_the_site_chose_not_to_push(federation):
+    learner = federation.learner("site", rank=4)
+    for round in learner.rounds(1, overlap=True):
+        step(round)
+        save(learner, round)
+    assert not resumes_work(federation)
+
+
+def test_a_trainer_that_repeats_its_records_after_a_restart_claims_them_once(federation, tmp_path):
+    data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 42).view(10, 4)]
+    options = {"per_device_train_batch_size": 1, "num_train_epochs": 1, "use_cpu": True, "save_strategy": "no"}
+    seen = set()
+    with mock.patch.object(Round, "seconds_left", property(lambda round: 0.0 if round.progress >= 0.3 else math.inf)):
+        for _ in range(2):
+            learner = federation.learner("site", rank=4)
+            round = next(learner.rounds(1, overlap=True))
+            round.model.get_input_embeddings().register_forward_pre_hook(lambda _, it: seen.add(int(it[0][0, 0])))
+            arguments = TrainingArguments(tmp_path / "out", **options)
+            Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
+            learner.carrier.flush()
+        assert round.resumed and round.push(len(data)).examples == len(seen) == 3
