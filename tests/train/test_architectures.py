@@ -113,7 +113,7 @@ def test_the_train_command_teaches_text_to_a_model_that_also_sees(cluster, tmp_p
     federation = Federation(cluster, folder, folder / "base", close_at=1)
     site = ["--url", federation.url, "--token", federation.token("a"), "--dir", folder / "a"]
     command = ["train", folder / "notes.txt", "--rounds", 2, "--steps", 4, "--learning-rate", 1e-3, *site]
-    subprocess.run([sys.executable, "-m", "exactmerge", *map(str, command), "--no-overlap"], check=True)
+    subprocess.run([sys.executable, "-m", "exactmerge", *map(str, command)], check=True)
     federation.admin.close_round(federation.model, round=2, wait=True)
     merged = type(model).from_pretrained(federation.admin.export(federation.model, folder / "export").folder)
     tokens = transformers.AutoTokenizer.from_pretrained(folder / "export")(notes[0], return_tensors="pt").input_ids

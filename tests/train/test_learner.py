@@ -382,3 +382,11 @@ def test_a_round_follows_its_model_into_another_shape(federation, opacus):
     round.push(1)
     assert set(learner.site.latest().metrics) == ({"loss", "eval_loss", "idle_share"} if opacus == "never" else set())
     assert (round.model, round.share) == (learner.model, 1.0)
+
+
+def test_without_a_deadline_a_site_does_not_train_on_before_it_has_timed_a_wait(federation):
+    learner = federation.learner("site", rank=2)
+    round = next(turns := learner.rounds(overlap=True))
+    train(learner, round, count=30)
+    assert round.push(1).round == 1
+    turns.close()

@@ -16,6 +16,7 @@ class Lap(NamedTuple):
 
     busy_s: float
     idle_s: float
+    is_first: bool = False  # Then no push came before it, so it lacks the wait for a version.
 
     @property
     def idle_share(self) -> float:
@@ -29,13 +30,18 @@ def gains_by_training_on(lap: Lap, was_stopped: bool, window_s: float) -> bool:
     """
     if was_stopped:
         return True
-    return lap.idle_share <= MOSTLY_IDLE if window_s == math.inf else lap.busy_s > window_s
+    if window_s == math.inf:
+        return not lap.is_first and lap.idle_share <= MOSTLY_IDLE
+    return lap.busy_s > window_s
 
 
 class IdleClock:
     def __init__(self) -> None:
-        self._is_idle, self._since = False, time.monotonic()
-        self._seconds = {False: 0.0, True: 0.0}
+        self._is_idle = False
+        self.start()
+
+    def start(self) -> None:
+        self._since, self._seconds, self._is_first = time.monotonic(), {False: 0.0, True: 0.0}, True
 
     @contextlib.contextmanager
     def counting(self, idle: bool) -> Iterator[None]:
@@ -49,7 +55,8 @@ class IdleClock:
     def lap(self) -> Lap:
         self._turn(self._is_idle)
         seconds, self._seconds = self._seconds, {False: 0.0, True: 0.0}
-        return Lap(busy_s=seconds[False], idle_s=seconds[True])
+        is_first, self._is_first = self._is_first, False
+        return Lap(busy_s=seconds[False], idle_s=seconds[True], is_first=is_first)
 
     def _turn(self, idle: bool) -> None:
         now = time.monotonic()

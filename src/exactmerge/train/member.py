@@ -221,7 +221,7 @@ class Member(Generic[R]):
 
     def note_round(self, round: R) -> R:
         if not self._round:
-            self.clock.lap()  # The time before the first round is part of none.
+            self.clock.start()  # The time before the first round is part of none.
         self._round = weakref.ref(round)
         return round
 
