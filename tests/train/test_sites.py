@@ -118,6 +118,13 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
         torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
 
 
+def test_a_program_that_fails_while_it_holds_its_rounds_sends_its_upload_and_ends(federation, tmp_path, launch):
+    process = launch(federation.token("site"), sys.executable, Path(__file__).with_name("fails_ahead.py"), tmp_path)
+    process.communicate(timeout=400)
+    assert process.returncode == 7
+    assert [row.examples for row in federation.admin.round_report(federation.model, round=1).sites] == [5]
+
+
 def test_two_processes_switch_together_and_carry_the_same_work(cluster, tiny_model, tmp_path, launch):
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=1, extras=["norm"], max_rank=4)
     process = launch(federation.token("two"), *TORCHRUN, Path(__file__).with_name("two_ahead.py"), tmp_path / "two")

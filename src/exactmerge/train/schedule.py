@@ -1,5 +1,6 @@
 """Which round a Learner takes next: one whose version it has waited for, or one that it begins ahead of its version."""
 
+import atexit
 import contextlib
 import functools
 import logging
@@ -39,6 +40,8 @@ class Schedule:
         learner, done = self._learner, 0
         last: Round | None = None  # the last that took place
         round: Round | None = None
+        # If a program ends while it holds this generator, the trip's threads are stopped before it is closed.
+        atexit.register(learner.settle)
         try:
             while count is None or done < count:
                 with learner.clock.counting(idle=True):
@@ -58,6 +61,7 @@ class Schedule:
             learner.call_off()
             raise
         finally:
+            atexit.unregister(learner.settle)
             learner.settle()
 
     def _ahead_of(self, last: Round | None) -> Round | None:
