@@ -12,6 +12,7 @@ from exactmerge import Refused, Unavailable
 from exactmerge.cli.main import run
 from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
+from exactmerge.limits import CARRIED_VERSIONS
 from tests.client.federation import Federation, distance, weights, with_adapter
 from tests.client.test_carry import step
 from tests.ops.tools import until
@@ -133,6 +134,15 @@ def test_late_work_counts_without_waiting_for_another_turn(cluster, tmp_path):
     assert federation.admin.model_status(federation.model).versions[-1].sites == 2
     with pytest.raises(Unavailable, match="no round drew this site"):
         slow.pull(4, wait=True, timeout=0.1, carry=trained)
+
+
+def test_work_that_counted_is_not_called_dropped_after_a_long_rest(cluster, tmp_path, caplog):
+    federation = Federation(cluster, tmp_path, max_rank=8, keep_versions=3)
+    site = federation.site()
+    site.pull(4)
+    site.push(trained := step(site, 0), 1)
+    federation.advance(CARRIED_VERSIONS + 1)
+    assert site.pull(4, carry=trained).carried.state == "counted" and "not carried" not in caplog.text
 
 
 def test_the_commands_tell_of_turns_and_of_sites_that_keep_missing_the_close(cluster, tmp_path, capsys):

@@ -104,7 +104,8 @@ class Carrier:
         since = stamp.version if proof is None or proof.since is None else proof.since
         pushes = self.workspace.pushes.after(stamp.version, stamp.model_id)
         saved_as = saved_digest(folder)
-        fate = self.fate(Work(stamp, since, next((it.factors for it in pushes if it.saved_as == saved_as), "")), onto)
+        name = next((it.factors for it in pushes if it.saved_as == saved_as), "")
+        fate = self.fate(Work(stamp, since, name, goes_on=False), onto)
         if fate.state == "unknown":
             raise Unavailable(
                 f"{fate.reason}, so nothing tells yet whether {folder} counts there. Push it if the round is open, and "

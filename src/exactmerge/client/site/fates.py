@@ -28,6 +28,7 @@ class Work(Struct, frozen=True):
     stamp: Stamp  # of the start that they were trained on
     since: int  # the version under their oldest step that had not counted by then
     pushed: str = ""  # the `name_of` the values on their way that were pushed, or may have been
+    goes_on: bool = True  # False if there are no steps after those
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,8 @@ def decide(
             return dropped(f"an admin set aside this site's upload in round {receipt.round}")
         if receipt.round != round or not work.pushed or latest.factors != work.pushed:
             return dropped(f"round {receipt.round} has an upload of this site, which may hold the same steps")
+        if not work.goes_on:
+            return Fate("counted", f"it counted in round {round}", onto.version)
     since = work.stamp.version if counted else work.since
     if onto.version - since > CARRIED_VERSIONS:
         return dropped(f"it began on version {since}, and work is carried over {CARRIED_VERSIONS} versions at most")
