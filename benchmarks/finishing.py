@@ -50,6 +50,9 @@ class Adding:
     def apply(self, rows, residual, out):
         timed("move", np.add)(self.values[rows], 0.0 if residual is None else residual, out)
 
+    def release(self):
+        pass
+
 
 def rounds(shape, age, dtype, rank, count):
     """For each round after the first, the node's seconds by stage, a site's, and the pieces' bytes."""

@@ -30,6 +30,9 @@ class Adding:
     def apply(self, rows, residual, out):
         out[:] = self.values[rows] + (0 if residual is None else residual)
 
+    def release(self):
+        pass
+
 
 def random_head(random, shape, rank, rms):
     b, a = random.normal(0, rms, (shape[0], rank)), random.normal(0, rank**-0.5, (rank, shape[1]))

@@ -1,6 +1,7 @@
 """A node's plan for its memory, and the caches that keep to it."""
 
 from functools import partial
+from itertools import product
 from types import SimpleNamespace
 
 import pytest
@@ -9,7 +10,7 @@ from exactmerge.errors import Refused
 from exactmerge.flow import memory
 from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing_bytes, plan_for
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
-from exactmerge.formats.layout import Layout, Matrix
+from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.limits import MIB
 from exactmerge.server.merger.keeping import Kept
 from exactmerge.server.merger.reserving import SumMemory
@@ -51,8 +52,40 @@ def test_a_node_that_is_not_too_small_for_a_model_has_room_for_the_sums_of_every
     """Or it would be dealt a shard that it never begins, and so would every node like it."""
     matrices = (Matrix("key", "module", "linear", "BF16", *shape),) * count
     layout = Layout(tensors=(), files=(), matrices=matrices, max_rank=rank).sharded()
-    plan = MemoryPlan(memory.least_memory(memory.largest_shard(layout)) + 8)
+    plan = MemoryPlan(memory.least_memory(memory.largest_shard(layout), unit=1) + 8)
     assert max(plan.need([shard], is_dense) for shard in layout.shards for is_dense in (False, True)) <= plan.sums
+
+
+def least_memory_of_0_6_0(rows, columns, rank, dtype):
+    weights, values, item = rows * columns, rank * (rows + columns + rank), ITEM_BYTES[dtype]
+    merge = 192 * MIB + (16 + 2 * item) * weights + 6144 * (rows + columns)
+    merge += max(80 * values, (4 + 3 * item) * weights + 8 * values)
+    return max(512 * MIB, merge + min(6144 * MIB, merge // 2))
+
+
+SIDES = (1, 16, 17, 32, 64, 128, 256, 512, 768, 1024, 2048, 4096, 8192, 14_336, 28_672, 128_256, 262_144, 1 << 22)
+LONG_STRIPS = pytest.mark.xfail(strict=True, reason="With an odd number of columns, a strip has 1,024 rows.")
+
+
+@pytest.mark.parametrize(
+    "shapes",
+    [
+        [(rows, columns) for rows, columns in product(SIDES, SIDES) if rows * columns <= 1 << 30],
+        [(768, 50_257), (4096, 32_001), (128_257, 4096)],
+        pytest.param([(4096, 128_257)], marks=LONG_STRIPS),
+    ],
+    ids=["usual", "odd", "huge and odd"],
+)
+def test_a_model_needs_no_larger_a_node_than_in_0_6_0(shapes):
+    dtypes, larger = ("BF16", "F32"), []
+    for shape, dtype, site_dtype, rank in product(shapes, dtypes, dtypes, (1, 8, 64, 128, 256)):
+        matrices = (Matrix("key", "module", "linear", dtype, *shape),)
+        layout = Layout((), (), matrices, max_rank=rank, site_dtype=site_dtype)
+        before = least_memory_of_0_6_0(*shape, layout.head_rank(0), dtype)
+        shards = map(memory.largest_shard, (layout, layout.sharded()))
+        kept, cut = (round(memory.least_memory(shard, unit=1) / before, 4) for shard in shards)
+        larger += [(shape, dtype, site_dtype, rank, kept, cut)] * (kept > 1 or cut > 1.01)  # Only new models are cut.
+    assert not larger
 
 
 def test_every_share_follows_the_machine():

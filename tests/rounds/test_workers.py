@@ -168,9 +168,6 @@ def test_what_workers_use_is_counted(workers):
     assert workers.memory().peak >= 32 * MIB
 
 
-SIDE = 1536
-
-
 def data_bytes():
     """What `ulimit -d` counts: the native coder's memory too, and pages that are never written."""
     return psutil.Process().memory_info().data
@@ -190,12 +187,12 @@ def sum_of(kind, number, head, terms):
     return [total]
 
 
-def rounds_under_a_data_limit(dtype, kind):
+def rounds_under_a_data_limit(shape, dtype, kind):
     """Two merges and a rollback, with no more memory than the plan has. Each reads the stored pieces of the last."""
     for setting, value in {M_MMAP_THRESHOLD: 1 << 17, M_TRIM_THRESHOLD: 1 << 17}.items():
         ctypes.CDLL(None).mallopt(setting, value)
-    layout, random = layout_of((SIDE, SIDE), 16, site_dtype=dtype), np.random.default_rng(0)
-    terms = random.normal(0, 0.1, (SIDE, 8)).astype("f4"), random.normal(0, 0.1, (8, SIDE)).astype("f4")
+    layout, random = layout_of(shape, 16, site_dtype=dtype), np.random.default_rng(0)
+    terms = random.normal(0, 0.1, (shape[0], 8)).astype("f4"), random.normal(0, 0.1, (8, shape[1])).astype("f4")
     state = first_state(layout, original := (terms[0] @ terms[1]).astype(BFLOAT16))
     planned = merge_bytes(layout.shards[0]) - original.nbytes
     for number in (1, 2, 3):
@@ -208,6 +205,7 @@ def rounds_under_a_data_limit(dtype, kind):
 
 
 @pytest.mark.parametrize(("dtype", "kind"), [("F32", "ordinary"), ("BF16", "far move"), ("F32", "erased")])
-def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(dtype, kind):
+@pytest.mark.parametrize("shape", [(1536, 1536), (4096, 4096), (768, 10_001), (32_768, 128)], ids=str)
+def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(shape, dtype, kind):
     with forking().Pool(1) as pool:
-        assert pool.apply(rounds_under_a_data_limit, (dtype, kind)) == (kind == "erased")  # It takes a dense base.
+        assert pool.apply(rounds_under_a_data_limit, (shape, dtype, kind)) == (kind == "erased")  # It takes a base.

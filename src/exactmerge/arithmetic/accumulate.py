@@ -31,6 +31,7 @@ from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
 # The only errors of a thin matrix have a low rank, which the probes can miss. It is cheap in float64.
 THIN = 16
+SMALL_STACK = 1 << 25  # counts. A larger stack has no more of them than its matrix has weights, if one site still fits.
 
 Site = tuple[Factors | Counts, int]  # with its weight
 Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
@@ -41,14 +42,21 @@ def few(rows: int, columns: int) -> int:
     return min(2 * FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
 
 
-def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True) -> int:
+def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
+    if kind is IntegerBatch:
+        return max(FLOAT_COMPONENTS, min(INTEGER_COMPONENTS, max(SMALL_STACK, rows * columns) // (rows + columns)))
+    return max(FLOAT_COMPONENTS, few(rows, columns) if kind is Float32Batch else 0)
+
+
+def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True, is_cut: bool = True) -> int:
     """What an accumulator takes beside its tiles' dense sums, which it has once its components are more than `few`."""
+    precise = 8 * (FLOAT_COMPONENTS + head_rank + PROBES)
     if min(rows, columns) <= THIN:
-        return 8 * (FLOAT_COMPONENTS + head_rank + PROBES) * (rows + columns)
-    stacked = max(FLOAT_COMPONENTS, few(rows, columns))
+        return precise * (rows + columns)
+    stacked, counted = _capacity(Float32Batch, rows, columns), _capacity(IntegerBatch, rows, columns)
     floats = 4 * stacked + 8 * (head_rank + PROBES)
-    integers = (5 * INTEGER_COMPONENTS // 2 if is_dense else stacked) + 8 * (head_rank + PROBES)  # and packed
-    return (floats + integers + 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
+    integers = (5 * counted // 2 if is_dense else stacked) + 8 * (head_rank + PROBES)  # and packed
+    return (max(floats + integers, precise) + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
 
 
 class Accumulator:
@@ -89,7 +97,7 @@ class Accumulator:
         """Like `add` for each in turn, in far fewer native calls."""
         for kind, run in groupby(map(self._in_a_form_to_stack, sites), self._kind_of_batch):
             if kind not in self._batches:
-                self._batches[kind] = kind(self._cropped(self.head), self._probes(), few(*self._shape))
+                self._batches[kind] = kind(self._cropped(self.head), self._probes(), _capacity(kind, *self._shape))
             batch, fitting = self._batches[kind], list[Site]()
             room = batch.capacity - batch.depth
             for factors, weight in run:

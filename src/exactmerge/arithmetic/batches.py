@@ -34,8 +34,8 @@ class Batch(ABC):
     depth: int  # components stacked
 
     @abstractmethod
-    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
-        """Unless it is in float64, it has room for at `least` so many components."""
+    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
+        """It has room for `capacity` components."""
 
     @abstractmethod
     def stack(self, sites: Sequence[tuple[Any, int]]) -> None:
@@ -66,10 +66,10 @@ class Batch(ABC):
 class Float32Batch(Batch):
     """Subtracts in float64 and multiplies in float32."""
 
-    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
         rows, columns = len(head.b), head.a.shape[1]
         width = padded(columns, PANEL_COLUMNS)
-        self.capacity, self.depth, self._head = max(FLOAT_COMPONENTS, least), 0, head
+        self.capacity, self.depth, self._head = capacity, 0, head
         self._panels = empty_panels(rows, columns, self.capacity)
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
@@ -111,9 +111,9 @@ class Float32Batch(Batch):
 class Float64Batch(Batch):
     """The same in float64 throughout."""
 
-    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
+    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
         rows, columns = len(head.b), head.a.shape[1]
-        self.capacity, self.depth, self._head, self._probes = FLOAT_COMPONENTS, 0, head, probes
+        self.capacity, self.depth, self._head, self._probes = capacity, 0, head, probes
         self._left = np.empty((rows, self.capacity))
         self._right = np.empty((self.capacity, columns))
         self._drift = np.zeros((head.rank, columns))
@@ -156,8 +156,8 @@ class IntegerBatch(Batch):
     The first two terms are summed over the sites in float64, and the last is a product of int8.
     """
 
-    def __init__(self, head: Head, probes: Float64Matrix, least: int) -> None:
-        self.capacity, self.depth, self._head, self._probes = INTEGER_COMPONENTS, 0, head, probes
+    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
+        self.capacity, self.depth, self._head, self._probes = capacity, 0, head, probes
         self._shape = (len(head.b), head.a.shape[1])
         # Row 0 pads the words. The last row of each drift takes the components that did not start from the head.
         self._b, self._a = (np.empty((1 + self.capacity, length), np.int8) for length in self._shape)

@@ -159,7 +159,7 @@ class Mean:
 
     def __init__(self, turns: Turns, checked: Checked, precise: bool) -> None:
         self._turns, self._checked, self.norm, self.precise = turns, checked, checked.norm, precise
-        self.dense = checked.dense
+        self.dense, self._missed = checked.dense, checked.missed
         self._misses: list[float] = []
         is_close = self.error <= TRUSTED_ERROR and checked.terms <= MOST_CANCELLING * self.norm
         # If not, sum the same sites again with `precise`. Where updates cancel beyond float64's digits, its rounding is
@@ -169,7 +169,7 @@ class Mean:
     @property
     def error(self) -> float:
         """As the probes measured it, with what the last move has added; relative to the norm, and at most 1."""
-        missed = math.hypot(self._checked.missed, math.sqrt(math.fsum(self._misses)))
+        missed = math.hypot(self._missed, math.sqrt(math.fsum(self._misses)))
         return missed / self.norm if missed < self.norm < math.inf else 0.0 if missed == self.norm == 0 else 1.0
 
     @property
@@ -182,9 +182,12 @@ class Mean:
         """`following` is the whole matrix's next head. Any head is exact, since the residual takes the rest."""
         rows = slice(self._checked.rows.start, self._checked.rows.stop)
         is_still = not self.norm and _are_alike(self._turns.head, following, rows)
-        move = Move(self._checked, None if is_still else self._turns.to(following), spread)
+        move = Move(self._checked, None if is_still else self._turns.to(following), self._release, spread)
         self._misses = move.misses
         return move
+
+    def _release(self) -> None:
+        del self._turns, self._checked, self.dense
 
 
 def _are_alike(old: Head, new: Head, rows: slice) -> bool:

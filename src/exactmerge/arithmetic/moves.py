@@ -6,6 +6,7 @@ float64, and what is left to multiply is small enough for float32.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -102,12 +103,17 @@ class _Narrow(NamedTuple):
 
 
 class Move:
-    def __init__(self, mean: Checked, turn: Turn | None, spread: Spread = map) -> None:
+    def __init__(self, mean: Checked, turn: Turn | None, release_mean: Callable[[], None], spread: Spread) -> None:
         """Without a `turn`, nothing moves."""
-        self.is_zero, self._mean, self._turn = turn is None, mean, turn
+        self.is_zero, self._mean, self._turn, self._release_mean = turn is None, mean, turn, release_mean
         self.step = residual_step(mean.norm, len(mean.rows) * turn.target.shape[1]) if turn else 0.0
         self._narrow = turn and self._in_float32(turn, spread)
         self.misses: list[float] = []  # squared, of the strips so far
+
+    def release(self) -> None:
+        """Frees the sum and the factors. Of the move and its mean, only the figures are left."""
+        del self._mean, self._turn, self._narrow
+        self._release_mean()
 
     @np.errstate(all="ignore")
     def _in_float32(self, turn: Turn, spread: Spread) -> _Narrow | None:

@@ -11,12 +11,12 @@ from typing import Any
 import numpy as np
 from ml_dtypes import finfo
 
-from exactmerge.arithmetic.blocks import Spread
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Grid, Placing, Shared, Steps, place, survey
 from exactmerge.arithmetic.rounding import dense_base, fold_errors
 from exactmerge.arithmetic.sampling import by_sample
-from exactmerge.arithmetic.strips import Residual, strips
+from exactmerge.arithmetic.strips import STRIP_ENTRIES, Residual, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
@@ -57,6 +57,10 @@ def _shared(
 
     def of_strip(rows: slice) -> bool:
         values = residual[rows]
+        blocks = row_blocks(values.shape, STRIP_ENTRIES, unit=1)
+        return all(of_block(slice(rows.start + own.start, rows.start + own.stop), values[own]) for own in blocks)
+
+    def of_block(rows: slice, values: Float64Matrix) -> bool:
         base[rows] = dense_base(original[rows], values, matrix, rows.start * original.shape[1])
         if not np.isfinite(base[rows]).all():
             return False
@@ -78,7 +82,9 @@ class _Remainder:
         self.shape, self._original, self._residual, self._base = base.shape, original, residual, base
 
     def __getitem__(self, rows: slice, /) -> Float64Matrix:
-        values: Float64Matrix = self._residual[rows] + self._original[rows] - self._base[rows]
+        values: Float64Matrix = np.require(self._residual[rows], requirements="O")
+        values += self._original[rows]
+        values -= self._base[rows]
         return values
 
     def take(self, positions: Array, /) -> Array:

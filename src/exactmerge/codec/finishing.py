@@ -3,6 +3,7 @@
 import operator
 from collections.abc import Callable
 from functools import partial
+from itertools import count
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.starts import beside
-from exactmerge.arithmetic.strips import strips
+from exactmerge.arithmetic.strips import STRIP_ENTRIES, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
@@ -38,7 +39,7 @@ def finish_tile(
     """None if no grid keeps promise 6 with this head. That never happens with a `b` of zero."""
     if not len(residual) and (not move or move.is_zero):
         return Finished({}, "")
-    moved = _moved(residual, move, original.shape)
+    moved = _moved(residual, move, original.shape, last, spread)
     shared = beside(original, moved, head, last, dtype, dither, spread)
     return shared and _coded(original, moved, shared, last, dither, spread)
 
@@ -59,7 +60,7 @@ def finish_matrix(
     """
     if not len(residual) and (not move or move.is_zero):
         return head, Finished({}, "")
-    moved = _moved(residual, move, original.shape)
+    moved = _moved(residual, move, original.shape, last, spread)
     while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
         moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
     return head, _coded(original, moved, shared, last, dither, spread)
@@ -71,12 +72,27 @@ def work_bytes(rows: int, columns: int, head_rank: int, item_bytes: int) -> int:
     That is for a residual that does not pack, with the widest cells or a dense base.
     A usual round in bfloat16 takes about 6 bytes a weight.
     """
+    return (8 + 4 * item_bytes) * rows * columns + _strip_bytes(rows, columns) + 40 * head_rank * (rows + columns)
+
+
+def work_bytes_with_sum(rows: int, columns: int, head_rank: int) -> int:
+    """With the dense sum and the last grid, in any dtype. The sum is freed before the next grid is coded."""
+    weights, values = rows * columns, head_rank * (rows + columns)
+    in_strips = 20 * weights + 56 * values + _strip_bytes(rows, columns)
+    coding = 24 * weights + 24 * values + 32 * min(weights, STRIP_ENTRIES)
+    return max(in_strips, coding)
+
+
+def _strip_bytes(rows: int, columns: int) -> int:
+    """Four strips in float64. With an odd number of columns they are long, and a matrix may have fewer."""
     strip: int = strips((rows, columns))[0].stop * columns
-    return (8 + 4 * item_bytes) * rows * columns + 32 * strip + 40 * head_rank * (rows + columns)
+    return min(32 * strip, 8 * rows * columns + 32 * STRIP_ENTRIES)
 
 
-def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...]) -> Packing:
+def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...], last: Grid | None, spread: Spread) -> Packing:
+    """The move is released once every strip has been read."""
     old = open_residual(stored, shape) if len(stored) else None
+    every_strip, done = strips(shape), count(1)
 
     def of_strip(rows: slice) -> Float64Matrix:
         values = (
@@ -84,9 +100,14 @@ def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...]) -> Packing
         )
         if move and not move.is_zero:
             move.apply(rows, values, values)
+        if move and next(done) == len(every_strip):
+            move.release()
         return values
 
-    return Packing(shape, of_strip)
+    moved = Packing(shape, of_strip)
+    if last and last.cells.itemsize == 4:  # A second grid of that width has no room beside the sum.
+        list(spread(lambda rows: len(moved[rows]), every_strip))
+    return moved
 
 
 def _with_head(residual: Packing, head: Head) -> Packing:

@@ -3,11 +3,10 @@
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum, auto
-from itertools import chain
 from typing import NamedTuple, TypeVar
 
 from exactmerge.arithmetic.accumulate import few, stack_bytes
-from exactmerge.codec.finishing import work_bytes
+from exactmerge.codec.finishing import work_bytes, work_bytes_with_sum
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.formats.shards import Shape, Shard
@@ -25,6 +24,7 @@ AMPLE_BUFFER_BYTES = 6144 * MIB  # No shard is refused that leaves so much for c
 FINISHING_IN = 4  # One part in so many of the rest is for finishing.
 STORED_PER_WEIGHT = 3  # bytes that a residual and its grid usually take
 OUTLINE_PER_SIDE = 3200  # bytes for each row and column while a head is chosen, whatever its rank
+COPIES_PER_SIDE = 2048  # likewise if the matrix is not cut, and so has no outline: copies of what is stacked
 
 
 @dataclass(frozen=True)
@@ -103,8 +103,11 @@ class MemoryPlan:
 
 def sum_bytes(shards: Collection[Shard], is_dense: bool = True) -> int:
     """The stacked factors of their matrices, and their tiles' float64 sums if those are dense."""
-    shapes = chain.from_iterable({shard.part: shard.shapes for shard in shards}.values())
-    stacks = sum(stack_bytes(shape.rows, shape.columns, shape.rank, is_dense) for shape in shapes)
+    stacks = sum(
+        stack_bytes(shape.rows, shape.columns, shape.rank, is_dense, is_cut=not shard.is_whole)
+        for shard in {shard.part: shard for shard in shards}.values()
+        for shape in shard.shapes
+    )
     return stacks + is_dense * sum(8 * shard.weights for shard in shards)
 
 
@@ -139,9 +142,14 @@ def form_bytes(layout: Layout, size: int) -> int:
     return 2 * size + held + max(comparing_bytes(*each) for each in enumerate(layout.matrices))
 
 
-def _head_work_bytes(shape: Shape) -> int:
+def _head_work_bytes(shape: Shape, is_cut: bool) -> int:
     """Float64 copies of both factors and of their Gram matrix, for the SVD or the patch, and the sites' outline."""
-    return (80 * shape.rank + OUTLINE_PER_SIDE) * (shape.rows + shape.columns + shape.rank)
+    per_side = 80 * shape.rank + (OUTLINE_PER_SIDE if is_cut else COPIES_PER_SIDE)
+    return per_side * (shape.rows + shape.columns) + 80 * shape.rank * shape.rank
+
+
+def _usual_stored_bytes(shard: Shard) -> int:
+    return (STORED_PER_WEIGHT + ITEM_BYTES[shard.shapes[0].dtype]) * shard.weights
 
 
 def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
@@ -149,8 +157,8 @@ def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
 
     Heads and tiles are made one after another, so only the largest step counts, beside the results of the others.
     """
-    stored = (STORED_PER_WEIGHT + ITEM_BYTES[shard.shapes[0].dtype]) * shard.weights if stored is None else stored
-    steps = [_head_work_bytes(shape) for shape in shard.shapes if shard.heads]
+    stored = _usual_stored_bytes(shard) if stored is None else stored
+    steps = [_head_work_bytes(shape, not shard.is_whole) for shape in shard.shapes if shard.heads]
     for tile, shape in zip(shard.tiles, shard.shapes, strict=False):
         steps.append(work_bytes(*tile.shape, shape.rank, max(ITEM_BYTES[shape.dtype], ITEM_BYTES[shape.start_dtype])))
     return stored * (1 if len(shard.tiles) <= 1 else 3) + max(steps)
@@ -158,7 +166,12 @@ def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
 
 def merge_bytes(shard: Shard) -> int:
     """What `MemoryPlan.largest_merge` must have, for a node to merge the shard at all."""
-    return sum_bytes([shard]) + finishing_bytes(shard)
+    if not shard.is_whole or len(shard.shapes) > 1:
+        return sum_bytes([shard]) + finishing_bytes(shard)
+    # A matrix by itself frees its stacks once it has its head, and its sum once that is in the residual.
+    (shape,) = shard.shapes
+    for_head = sum_bytes([shard]) + _head_work_bytes(shape, is_cut=False)
+    return _usual_stored_bytes(shard) + max(for_head, work_bytes_with_sum(shape.rows, shape.columns, shape.rank))
 
 
 def largest_shard(layout: Layout) -> Shard:
@@ -166,10 +179,11 @@ def largest_shard(layout: Layout) -> Shard:
     return max(kinds.values(), key=merge_bytes)
 
 
-def least_memory(shard: Shard) -> int:
-    """About the memory of the smallest node that can merge the shard."""
+def least_memory(shard: Shard, unit: int = 10**8) -> int:
+    """Of the smallest node that can merge the shard. It is rounded up, by default to what users are told: 0.1 GB."""
     taken = PROCESS_BYTES + merge_bytes(shard)
-    return min(taken * PARTS // (MERGING_PARTS + SHARES["heads"]), taken + AMPLE_BUFFER_BYTES)
+    least = min(taken * PARTS // (MERGING_PARTS + SHARES["heads"]), taken + AMPLE_BUFFER_BYTES)
+    return least + -least % unit
 
 
 def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:
