@@ -85,7 +85,7 @@ def test_an_extra_carries_its_difference_in_float32():
         assert np.allclose(carry_whole(Trail(begun, counted, np.full(4, 1.001, np.float32)), onto) - 2, carried, 2e-3)
 
 
-@pytest.mark.parametrize(("step", "expected"), [(0.01, 0.5), (0.09, 0.5), (0.2, 0.25), (1.0, 0.05)])
+@pytest.mark.parametrize(("step", "expected"), [(0.01, 0.5), (0.045, 0.5), (0.1, 0.25), (1.0, 0.025)])
 def test_of_steps_after_a_counted_push_half_is_carried_and_less_if_they_went_far(random, step, expected):
     pushed = pulled(head_of(random, 64, 512, 4), 4)
     now, roomy = trained(random, pushed, step), pulled(head_of(random, 64, 512, 8, size=0), 8)

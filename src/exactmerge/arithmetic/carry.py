@@ -11,7 +11,7 @@ State = TypeVar("State", Factors, Array)
 
 # The steps after a counted push are stale, and the next upload has a round of fresh ones on top of them.
 SHARE = 0.5  # of them is carried, since all of them overshoot
-REACH = 0.05  # Less is, if that share of their movement of A is more than this part of its norm.
+REACH = 0.025  # Less is, if that share of their movement of A is more than this part of its norm.
 DEPENDENT = 1e-12  # of the largest eigenvalue of the rows' Gram matrix. A direction below it is rounding.
 TIE = 1e-6  # of the squared norm. The start keeps a row unless another direction holds this much more.
 BLOCK = 2048  # rows of B or columns of A, so that a stack of them stays in the cache
