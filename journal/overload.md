@@ -136,3 +136,9 @@ Twice, 20,000 sites came to one TLS node at 400 a second, from five or six load 
 
 The new `test_a_site_that_floods_a_node_is_told_to_retry_and_holds_up_nobody` is stricter than the old. It has the same 50 requests, the same time limit and the same checks afterwards.
 It asks for 503, `busy` and `Retry-After` from 46 requests in place of one, and that exactly four are held. It drops only the claim that the last request is among those refused, which nothing promises.
+
+## Polls that came back too soon
+
+After an outage of 40 s, the last site of the simulated crowd was ready at 159 to 166 s, by the seed, and its test allows 164.2.
+For 20 s after the publish, sites became ready at half the later rate, while those without a place came back and were refused again.
+In four seeds, a shorter pause gave 169 to 172 s, and a longer wait for a turn 161 to 164. A pause a quarter longer gave 159 to 163, and is kept.

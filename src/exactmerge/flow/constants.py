@@ -54,6 +54,7 @@ RETURNS_TIMES = 2  # of the rate at which the node can serve them, if that is mo
 NODES_TRIED = 3  # by a site that is turned away, before it pauses
 REFUSAL_SHARE = 1 / 25  # of a small upload's time goes into a refusal. In a rush that is all that shows a node's speed.
 ANSWERS_PER_S = 500  # to sites that have no place to wait, or that a fault has sent away: about a quarter of the loop
+FETCH_TIMES = 1.25  # as long as an answer takes a site that then fetches the version. See journal/overload.md.
 LONGEST_RETURN_S = 120  # that a site is asked to stay away
 EARLY_RETURN_S = 2  # by which a client cuts its pause short at random. One that comes earlier still keeps its place.
 POLLS_PER_S = 100  # of sites that wait for a version. If they would make more, the node holds their polls,

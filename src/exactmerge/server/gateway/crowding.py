@@ -7,7 +7,14 @@ from aiohttp import web
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import ANSWERS_PER_S, LONGEST_TURN_WAIT_S, POLLS_PER_S, RETURNS_PER_S, SHORTEST_HELD_S
+from exactmerge.flow.constants import (
+    ANSWERS_PER_S,
+    FETCH_TIMES,
+    LONGEST_TURN_WAIT_S,
+    POLLS_PER_S,
+    RETURNS_PER_S,
+    SHORTEST_HELD_S,
+)
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.retrying import Returns
 from exactmerge.server import host
@@ -50,9 +57,8 @@ class Crowd:
         if not is_busy:
             return self._after_a_fault.pause_s(host.now(), site)
         if is_poll:
-            return self._for_a_place.pause_s(
-                host.now(), site, (self.waits.lent + self._for_a_place.away) / ANSWERS_PER_S
-            )
+            ahead = self.waits.lent + self._for_a_place.away
+            return self._for_a_place.pause_s(host.now(), site, FETCH_TIMES * ahead / ANSWERS_PER_S)
         return self._by_route[route].pause_s(host.now(), site, nodes=self._bookings())
 
     @property
