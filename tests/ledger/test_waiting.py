@@ -131,6 +131,14 @@ async def write_fact(scene):
     ledger = scene.ledger(0)
     await ledger.commit(sealed(Transaction((), (Put("fact", b'{"examples":100}'),))))
     await ledger.close()
+    # etcd 3.5 serves a write from memory until it has saved it and another has come. Saving moves the file's pages.
+    eventually(lambda: is_saved(scene, b'"examples"'))
+    eventually(lambda: scene.etcdctl(0, "put", "another key", "value"))
+    eventually(lambda: is_saved(scene, b"another key"))
+
+
+def is_saved(scene, text):
+    return all(text in (scene.data(i) / "etcd/member/snap/db").read_bytes() for i in range(3))
 
 
 def fact_at(scene, i):
@@ -138,11 +146,6 @@ def fact_at(scene, i):
 
 
 def flip_fact(scene, i, digit="9"):
-    """etcd 3.5 serves its newest writes from memory, until it has saved them and another has come."""
-    return eventually(lambda: scene.etcdctl(i, "put", "another", "write") and serves_flipped(scene, i, digit))
-
-
-def serves_flipped(scene, i, digit):
     with (scene.data(i) / "etcd/member/snap/db").open("r+b") as database:
         for found in re.finditer(b'"examples":.00', database.read()):
             database.seek(found.end() - 3)

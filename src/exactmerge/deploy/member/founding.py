@@ -6,7 +6,7 @@ Each call can be repeated after a cut.
 import asyncio
 import secrets
 import time
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -111,11 +111,15 @@ class Seats:
         quorum = await self._calls.quorum(seats, lambda quorum: quorum.cluster_id == copy.log.cluster_id)
         if not quorum:
             return await self._calls.ask(copy.seat, "read", Snapshot, READ_S, folder=copy.folder)
+        causes = []
         for url in dict.fromkeys([quorum.url, *(url for voter in quorum.voters for url in voter.client_urls)]):
-            with suppress(Unavailable):
+            try:
                 if all(map(is_whole, (snapshot := await snapshot_at(self._config, url)).entries)):
                     return snapshot
-        raise Unavailable("no member that answers has an undamaged copy of the ledger")
+                causes.append(f"the copy at {url} is damaged")
+            except Unavailable as error:
+                causes.append(str(error))
+        raise Unavailable(f"no member that answers has an undamaged copy of the ledger: {'; '.join(causes)}")
 
     async def retire(self, ledger_id: str) -> bool:
         """Stop it for good at every seat that answers. Returns whether it can no longer commit a write."""
