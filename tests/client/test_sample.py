@@ -145,6 +145,18 @@ def test_work_that_counted_is_not_called_dropped_after_a_long_rest(cluster, tmp_
     assert site.pull(4, carry=trained).carried.state == "counted" and "not carried" not in caplog.text
 
 
+@pytest.mark.parametrize(("rollbacks", "state"), [([0], "dropped"), ([1], "counted"), ([0, 2], "counted")])
+def test_work_that_a_rollback_undid_is_not_called_counted(cluster, tmp_path, rollbacks, state):
+    federation = Federation(cluster, tmp_path, max_rank=8)
+    site = federation.site()
+    site.pull(4)
+    site.push(trained := step(site, 0), 1)
+    federation.advance(2)
+    for version in rollbacks:
+        federation.admin.rollback(federation.model, version, wait=True)
+    assert site.pull(4, carry=trained).carried.state == state
+
+
 def test_the_commands_tell_of_turns_and_of_sites_that_keep_missing_the_close(cluster, tmp_path, capsys):
     federation = Federation(cluster, tmp_path, max_rank=8)
 

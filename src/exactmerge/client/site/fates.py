@@ -75,7 +75,8 @@ def decide(
         if receipt.round != round or not work.pushed or latest.factors != work.pushed:
             return dropped(f"round {receipt.round} has an upload of this site, which may hold the same steps")
         if not work.goes_on:
-            return Fate("counted", f"it counted in round {round}", onto.version)
+            undone = _undoing_of(round, lineage, onto.version)
+            return dropped(undone) if undone else Fate("counted", f"it counted in round {round}", onto.version)
     since = work.stamp.version if counted else work.since
     if onto.version - since > CARRIED_VERSIONS:
         return dropped(f"it began on version {since}, and work is carried over {CARRIED_VERSIONS} versions at most")
@@ -88,6 +89,18 @@ def decide(
     if counted:
         return Fate("counted", f"it counted in round {round}", since)
     return Fate("late", f"round {round} closed without it", since)
+
+
+def _undoing_of(round: int, lineage: Iterable[Manifest], version: int) -> str | None:
+    """None unless the kept versions show that a rollback has taken this round out of `version`."""
+    for manifest in lineage:
+        if manifest.version <= version and manifest.restores is not None:
+            version = manifest.restores
+            if version < round:
+                return how_set_aside(manifest.version, version)
+        if manifest.version <= round + 1:
+            break
+    return None
 
 
 def _break_in(lineage: Iterable[Manifest], start: Stamp) -> str | None:
