@@ -31,6 +31,8 @@ def follow_optimizers() -> None:
 def _note(optimizer: torch.optim.Optimizer, *_: Any) -> None:
     if optimizer not in _optimizers:
         _optimizers.add(optimizer)
+        for parameter in [each for each, in_place in _is_stepped_in_place.items() if in_place]:
+            del _is_stepped_in_place[parameter]  # The new one may have taken them over, as copies.
         for parameter in (each for group in optimizer.param_groups for each in group["params"]):
             _is_stepped_in_place[parameter] = type(optimizer).step.__module__.startswith(IN_PLACE)
 
