@@ -10,7 +10,7 @@ The ledger's side held. Every fault was in the trainer, where something that the
 | A `Learner` overlapped under DeepSpeed's ZeRO-2 | The next step wrote the master copies over the new version. The second upload held 1.003 of the first, and was verified. | The round begins again with a new optimizer. The share is now 0.006, from steps at a hundredth of the rate. |
 | It changed the config, the tokenizer or the base, was refused, and restarted | The refused work was resumed as a verified start. | The push's check runs before each save. |
 | Its weights became NaN, and it was stopped | The restart failed in an eigenvalue solver. | Such work is neither saved nor carried. |
-| It chose not to push a round | The next run resumed that work. | A pass without a push drops it. |
+| It chose not to push a round | The next run resumed that work. | A whole pass without a push drops it. After a `break` it is still resumed. |
 | A Trainer was restarted at 30% of its steps, and stopped at 30% again | It claimed 6 examples, and had seen the same 3 twice. | The claim is the larger share, and not the sum. `train` skips what it has seen, and counts both. |
 | A record was removed from the file after a late push | The next upload held the steps on that record. | A removal drops the unsent work. An addition keeps it. |
 | `train` ran in rounds without a deadline | The first round has no wait, so the site seemed short of time. Its second update had a norm of 0.23 where waiting gave 0.44, and it idled for 97% either way. | A site times one wait first. |

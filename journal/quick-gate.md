@@ -27,3 +27,10 @@ Each of those figures is from one run on a busy machine.
 a stored seed that every change to the nodes outdates. One cluster for each worker would let one test's damage fail another.
 
 **The result.** Beside other work that took about half of the cores, the gate took 18.5 minutes. It now also runs the ledger's tests on etcd 3.5.
+Alone on 32 cores, `f0f010a` took 13.2 minutes, so the goal of 12 is missed. Installing takes about three minutes on one core, and all cores are busy for the rest.
+
+Two of the ledger's tests failed in that run, and we had first blamed a slow machine for such failures. Both failed on a quiet one too.
+
+- A compaction got 2 s, which is too little whenever the same members have run the test of a very large round.
+- etcd 3.5 serves its newest write from memory, so damage to its file did not show. Our first mend wrote another key before each try. That moved the file's pages
+  under the test's own write, and 4 of 48 runs then damaged a wrong byte. Now the file is at rest first, and 144 of 144 runs passed.

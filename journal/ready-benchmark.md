@@ -105,3 +105,28 @@ Once the others of their load process are done, their downloads go unpaced, and 
 **Checks.** An entry-by-entry check of one national matrix is 1.8e13 float64 operations, so that preset has only the probes, of every matrix.
 
 **Shapes.** A config does not say whether its layers are fused or gated. So transformers builds the model on the meta device, and the presets have their shapes written out.
+
+## With shards and batches
+
+The same kind of VM. Every merge with a figure passed its probes. Only `pilot` and `nodes-4` ran in turns.
+
+| Goal | Commit | Result | Wanted |
+|---|---|---|---|
+| `pilot --rounds 2`, merge | `5f308e0` | 7.5, 8.0 and 6.1 s, against 44.5, 42.6 and 45.3 | 5 s |
+| Its node's CPU | | 32, 32 and 30 s, against 213, 203 and 219 | An eighth |
+| The same with its files in memory | `8372a12` | 5.6 s and 26 CPU s. So finishing is the limit, and the disk adds the rest | |
+| `nodes-4` | `5f308e0` | 9.0, 8.9 and 10.4 ms, against 25.2, 30.6 and 27.8 | 5 ms |
+| `national --late-uploads` | `a482035` | 193.5 s: uploads 84.0, merge 40.7, downloads 66.8, decoding 2.0. Nodes 1,761 CPU s | 161 s |
+| `national` | `a5c8931` | 312.8 s: uploads 232.7, merge 8.6, downloads 65.5, decoding 6.0. Nodes 2,013 CPU s | 160 s |
+| `wide --full-checks 0` | `a482035` | 29.8 s: uploads 15.9, merge 9.3, downloads 4.5. The load was a limit | 20 s |
+| `70b --rounds 2` | `a482035` | 5.1 s | 8 s |
+| `70b-on-three`; `70b-loss`; `head`; `learner` | `8372a12` | 3.4 s; 4.9 s; 3.6 s; 0.4 s after the last byte | Met |
+| `nodes-24` | `8372a12` | 28.0 ms | 15 ms |
+| `sites-50000` | `8372a12` | Stopped after 260 s, at 45,047 uploads | 100 s |
+
+The last two ran while the VM waited 983 CPU s for its host. A first run of `national` waited 2,073, and was stopped in its downloads after 7 minutes.
+
+What is left in the national slice:
+
+- With late uploads it is the products. They need about 1,050 CPU s with AVX2, and the three nodes have 1,008 during the uploads.
+- With all uploads open it is the intake. They take 233 s where the links need about 80, and the last 88 of them take 53 s. We have not traced why.
