@@ -19,6 +19,7 @@ POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq":
 IN_PLACE = ("torch.optim.", "torch.distributed.optim.", "transformers.optimization", "bitsandbytes.optim.")
 
 _optimizers: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()
+_noted: weakref.WeakSet[torch.optim.Optimizer] = weakref.WeakSet()  # since the last push
 _is_stepped_in_place: MutableMapping[torch.Tensor, bool] = WeakIdKeyDictionary()  # by its newest optimizer
 
 
@@ -28,11 +29,17 @@ def follow_optimizers() -> None:
     register_optimizer_step_post_hook(uncompiled(_note))
 
 
+def forget(parameters: Collection[torch.Tensor]) -> None:
+    """At a push, since the next round may have another kind of optimizer."""
+    _noted.clear()
+    for parameter in parameters:
+        _is_stepped_in_place.pop(parameter, None)
+
+
 def _note(optimizer: torch.optim.Optimizer, *_: Any) -> None:
-    if optimizer not in _optimizers:
+    if optimizer not in _noted:
+        _noted.add(optimizer)
         _optimizers.add(optimizer)
-        for parameter in [each for each, in_place in _is_stepped_in_place.items() if in_place]:
-            del _is_stepped_in_place[parameter]  # The new one may have taken them over, as copies.
         for parameter in (each for group in optimizer.param_groups for each in group["params"]):
             _is_stepped_in_place[parameter] = type(optimizer).step.__module__.startswith(IN_PLACE)
 

@@ -182,6 +182,7 @@ class Round:
         deadline.end()
         if self.bring and trains_on and not any(rounded):
             moments.follow_optimizers()
+            moments.forget(learner.live.trained())
             learner.trip = Trip(functools.partial(self._deliver, upload), functools.partial(self.bring, self))
             self._await_answer = learner.trip.awaiter()
         else:
