@@ -1,12 +1,11 @@
 """A site's model in memory, and how it moves from one version to the next."""
 
-import contextlib
 import dataclasses
 import functools
 import shutil
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -34,6 +33,7 @@ from exactmerge.train.idle import IdleClock
 from exactmerge.train.incoming import Arrived, Prepared
 from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, default_loader, without_code
+from exactmerge.train.metrics import evaluating
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
 from exactmerge.train.saving import SavedBase, save_with_base
@@ -216,7 +216,7 @@ class Member(Generic[R]):
         """The metrics of the version that has just been loaded."""
         if not self.held_out:
             return {}
-        with self.clock.counting(idle=False), _evaluating(self.live.model):
+        with self.clock.counting(idle=False), evaluating(self.live.model):
             return {OF_START: float(self.held_out(self.live.model))}
 
     def note_round(self, round: R) -> R:
@@ -287,15 +287,3 @@ class Member(Generic[R]):
         for weights in self._files.glob("*.safetensors") if self.group.leads else ():
             weights.unlink()
         return made[0]
-
-
-@contextlib.contextmanager
-def _evaluating(model: Any) -> Iterator[None]:
-    modes = [(module, module.training) for module in model.modules()]
-    try:
-        with torch.no_grad():
-            model.eval()
-            yield
-    finally:
-        for module, training in modes:
-            module.training = training

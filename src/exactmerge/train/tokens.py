@@ -26,6 +26,28 @@ class Piece(NamedTuple):
         return sum(label != IGNORED for label in self.labels[1:])
 
 
+class Question(NamedTuple):
+    """A conversation up to its last answer."""
+
+    tokens: list[int]
+    answer: str
+    where: str
+
+
+def question_of(record: Record, tokenizer: Any) -> Question:
+    if isinstance(record, str):
+        raise Refused("plain text has no answer to compare with; give conversations, or prompts and completions")
+    *asked, last = record.messages
+    if not (asked and last["role"] == "assistant" and last["content"]):
+        raise Refused(f"{record.where}: it does not end with an answer in text, so there is none to compare with")
+    chat, templated = record._replace(messages=asked), bool(tokenizer.chat_template)
+    text = _render(tokenizer, chat, prompt=True) if templated else _join(chat)[0] + "\n"
+    tokens, _ = _tokens(text, tokenizer, templated, located=False)
+    if not templated and tokens[-1] == tokenizer.eos_token_id:
+        tokens.pop()
+    return Question(tokens, last["content"].encode(errors="replace").decode(), record.where)
+
+
 def tokenize(records: Sequence[Record], tokenizer: Any, length: int, completions_only: bool = False) -> list[Piece]:
     """A record of more than `length` tokens is cut into pieces that share one token, so every token is predicted.
 

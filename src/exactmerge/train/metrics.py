@@ -1,0 +1,181 @@
+"""How good a model is on a site's records. A metric is a plain function of the model, its tokenizer and the records."""
+
+import contextlib
+import functools
+import importlib.util
+import inspect
+import math
+import sys
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+
+from exactmerge.client.site.notes import checked_metrics
+from exactmerge.errors import Refused, quote
+from exactmerge.train import steps
+from exactmerge.train.group import Group
+from exactmerge.train.records import Record
+from exactmerge.train.tokens import Question, question_of
+
+Value = float | Mapping[str, float]  # One function may give several figures, by name.
+Metric = Callable[[Any, Any, Sequence[Record]], Value]
+
+SPARE_TOKENS = 16  # beyond twice the wanted answer's, after which the model's answer is cut off
+
+
+class Prediction(NamedTuple):
+    said: str
+    wanted: str
+
+
+def loss(
+    model: Any,
+    tokenizer: Any,
+    records: Sequence[Record],
+    *,
+    length: int = 512,
+    batch_size: int = 8,
+    completions_only: bool = False,
+    group: Group | None = None,
+) -> float:
+    """The mean loss of a token."""
+    pieces = steps.tokenize(records, tokenizer, steps.longest(model, length), completions_only)
+    with evaluating(model):
+        return steps.evaluate(model, pieces, batch_size, group)
+
+
+def exact_match(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_size: int = 8) -> float:
+    """The share of the records whose last answer the model gives word for word."""
+    found = predictions(model, tokenizer, records, batch_size=batch_size)
+    return sum(said == wanted for said, wanted in found) / len(found)
+
+
+def predictions(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_size: int = 8) -> list[Prediction]:
+    """The model's greedy answer to each record, beside the record's own last answer. Both are stripped of spaces."""
+    questions = [question_of(record, tokenizer) for record in records]
+    by_length, said = sorted(range(len(questions)), key=lambda at: len(questions[at].tokens)), dict[int, str]()
+    with evaluating(model):
+        for start in range(0, len(by_length), batch_size):
+            batch = by_length[start : start + batch_size]
+            said.update(zip(batch, _answers(model, tokenizer, [questions[at] for at in batch]), strict=True))
+    return [Prediction(said[at].strip(), question.answer.strip()) for at, question in enumerate(questions)]
+
+
+def _answers(model: Any, tokenizer: Any, questions: Sequence[Question]) -> Iterator[str]:
+    width, own_stops = max(len(each.tokens) for each in questions), model.generation_config.eos_token_id
+    stops = sorted({tokenizer.eos_token_id, *(own_stops if isinstance(own_stops, list) else [own_stops])} - {None})
+    limits = [2 * len(tokenizer.tokenize(each.answer)) + SPARE_TOKENS for each in questions]
+
+    def padded(rows: Iterable[list[int]]) -> torch.Tensor:  # by hand, since a Learner's tokenizer must not change
+        return torch.tensor([[0] * (width - len(row)) + row for row in rows], device=model.device)
+
+    rows = model.generate(
+        input_ids=padded(each.tokens for each in questions),
+        attention_mask=padded([1] * len(each.tokens) for each in questions),
+        max_new_tokens=_room(model, questions, width, max(limits)),
+        do_sample=False,
+        num_beams=1,
+        repetition_penalty=1.0,
+        eos_token_id=stops or None,
+        pad_token_id=stops[0] if stops else 0,
+        use_cache=True,
+    )
+    for row, limit in zip(rows[:, width:].tolist(), limits, strict=True):
+        end = next((at for at, token in enumerate(row) if token in stops), limit)
+        yield tokenizer.decode(row[: min(end, limit)], skip_special_tokens=True, clean_up_tokenization_spaces=False)
+
+
+def _room(model: Any, questions: Sequence[Question], width: int, wanted: int) -> int:
+    if (room := steps.longest(model, width + wanted) - width) < 1:
+        raise Refused(f"{questions[-1].where}: its {width} tokens leave the model no room to answer")
+    return room
+
+
+def named(
+    specs: Iterable[str],
+    *,
+    length: int = 512,
+    batch_size: int = 8,
+    completions_only: bool = False,
+    group: Group | None = None,
+) -> dict[str, Metric]:
+    """Each is `loss`, `exact_match` or `FILE.py:FUNCTION`, which goes by the function's name."""
+    own: dict[str, Metric] = {
+        "loss": functools.partial(
+            loss, length=length, batch_size=batch_size, completions_only=completions_only, group=group
+        ),
+        "exact_match": functools.partial(exact_match, batch_size=batch_size),
+    }
+    chosen: dict[str, Metric] = {}
+    for spec in dict.fromkeys(specs):
+        file, _, name = spec.rpartition(":")
+        name = name if file else name.replace("-", "_")
+        if not file and name not in own:
+            raise Refused(f"there is no metric {quote(spec)}; give loss, exact_match or FILE.py:FUNCTION")
+        if name in chosen:
+            raise Refused(f"two metrics have the name {quote(name)}; rename one of the functions")
+        chosen[name] = _from_file(Path(file).expanduser().absolute(), name) if file else own[name]
+    return chosen
+
+
+@functools.cache
+def _module(path: Path) -> Any:
+    """It can import its neighbours, as a script can."""
+    spec = importlib.util.spec_from_file_location(f"exactmerge_metric_{path.stem}", path)
+    if not (spec and spec.loader and path.is_file()):
+        raise Refused(f"there is no Python file {quote(str(path))} to take a metric from")
+    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+    sys.path.append(str(path.parent))
+    try:
+        spec.loader.exec_module(module)
+    except Exception as error:
+        raise Refused(f"{path.name} cannot be imported: {error!r}") from error
+    return module
+
+
+def _from_file(path: Path, name: str) -> Metric:
+    function: Metric | None = getattr(_module(path), name, None)
+    if not callable(function):
+        raise Refused(f"{path.name} has no function {quote(name)}")
+    try:
+        inspect.signature(function).bind("model", "tokenizer", "records")
+    except TypeError:
+        raise Refused(f"a metric takes three arguments: write `def {name}(model, tokenizer, records)`") from None
+    return function
+
+
+def score(model: Any, tokenizer: Any, records: Sequence[Record], chosen: Mapping[str, Metric]) -> dict[str, float]:
+    found: dict[str, float] = {}
+    for name, metric in chosen.items():
+        with evaluating(model):
+            figures = figures_of(metric(model, tokenizer, records), name)
+        if twice := figures.keys() & found.keys():
+            raise Refused(f"two metrics give a figure named {quote(min(twice))}")
+        found |= figures
+    return checked_metrics(found)
+
+
+def figures_of(value: Any, name: str) -> dict[str, float]:
+    """What a metric has returned. A single number goes by the metric's name."""
+    try:
+        figures = {key: float(each) for key, each in (value.items() if isinstance(value, Mapping) else [(name, value)])}
+    except (TypeError, ValueError):
+        raise Refused(f"{name} must return a number or a dict of numbers, not this {type(value).__name__}") from None
+    if odd := [key for key, each in figures.items() if not math.isfinite(each)]:
+        raise Refused(f"the metric {quote(odd[0])} is {figures[odd[0]]}, and a score must be finite", "not_finite")
+    return figures
+
+
+@contextlib.contextmanager
+def evaluating(model: Any) -> Iterator[None]:
+    """Without dropout or gradients. Each module's mode is put back afterwards."""
+    modes = [(module, module.training) for module in model.modules()]
+    try:
+        with torch.no_grad():
+            model.eval()
+            yield
+    finally:
+        for module, training in modes:
+            module.training = training
