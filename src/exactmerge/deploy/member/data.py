@@ -1,6 +1,7 @@
 """A member's data folder. What is replaced may be the last copy of a write, so it is moved and not deleted.
 
 etcd/            the data that it runs from, with its ledger's charter, so that no rollback separates the two
+etcd/unused      is there until etcd has logged its first entry, so that no lost log passes for one that never was
 set-aside/N/     the last few of this ledger's folders that a rejoin has replaced
 kept/ID.N/       the data of other ledgers, until an operator prunes it
 retired/ID.json  says that this seat never runs or joins that ledger again
@@ -24,6 +25,7 @@ from exactmerge.durable import exists, sync, write_private
 from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
+UNUSED = "unused"
 LOG_ROOM_BYTES = 128 * MIB  # etcd reserves its log file, and the next one.
 
 log = logging.getLogger(__name__)
@@ -112,13 +114,20 @@ class Data:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.live.mkdir(mode=0o700)
         self._joining.touch()
+        (self.live / UNUSED).touch()
         self.label(charter)
         sync(self._config.dir)
 
     def joined(self) -> None:
         """Before it may vote, since its data then counts."""
-        if exists(self._joining):
-            self._joining.unlink()
+        self._unmark(self._joining)
+
+    def used(self) -> None:
+        self._unmark(self.live / UNUSED)
+
+    def _unmark(self, mark: Path) -> None:
+        if exists(mark):
+            mark.unlink()
             sync(self.live)
 
     def retired(self) -> dict[str, dict[str, Seat]]:

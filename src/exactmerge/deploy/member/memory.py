@@ -65,12 +65,13 @@ class Memory:
         with self._lock:
             self._keep(Note())
 
-    def follow(self) -> None:
+    def follow(self) -> Log:
         """While etcd runs, and once it has stopped."""
-        with self._lock, suppress(OSError):
-            self._reader.read()
+        with self._lock:
+            found = self._reader.read()
             if (end := self._reader.end) and (not self._note.end or end[:2] > self._note.end[:2]):
                 self._keep(Note(self._note.folder, end))
+            return found
 
     def _folder(self) -> tuple[int, ...]:
         return _identity(self._data / "identity")

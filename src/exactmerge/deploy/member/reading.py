@@ -12,7 +12,7 @@ import struct
 import subprocess
 import time
 from collections.abc import Mapping
-from contextlib import aclosing
+from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,16 +22,17 @@ from exactmerge import failpoints
 from exactmerge.deploy import processes
 from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
 from exactmerge.deploy.member.config import MemberConfig, url_of
+from exactmerge.deploy.member.data import UNUSED
 from exactmerge.deploy.member.etcd import environment, tls_settings
-from exactmerge.deploy.member.log import LogReader, fields, requests_after
+from exactmerge.deploy.member.log import LogReader, fields, files_in, requests_after
 from exactmerge.deploy.ports import take_ports
+from exactmerge.durable import exists
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 
-DATABASE = "member/snap/db"
 START_S = 120.0
 RENEW_S = 0.5
 HEADER = 100  # the field that every logged request of the API has
@@ -48,6 +49,7 @@ _CALLS: dict[int, tuple[str, Mapping[int, Any]]] = {
     9: ("lease/revoke", {1: "ID"}),
 }
 _FAILED_BEFORE = ("lease not found", "lease already exists", "database space exceeded")  # and so fails again
+_SENSELESS = (ValueError, LookupError, OverflowError, RecursionError, struct.error)
 _NOTHING = wire.transaction_request(Transaction((), ()))["success"]
 
 
@@ -60,16 +62,22 @@ def clear(scratch: Path) -> None:
     shutil.rmtree(scratch, ignore_errors=True)
 
 
-async def read_facts(config: MemberConfig, data: Path, scratch: Path) -> Snapshot:
-    """`data` is an etcd data folder that does not change meanwhile. `scratch` is made and deleted."""
+async def read_facts(
+    config: MemberConfig, data: Path, scratch: Path, at_rest: AbstractAsyncContextManager[None]
+) -> Snapshot:
+    """`data` is an etcd data folder that does not change within `at_rest`. `scratch` is made and deleted."""
     if not shutil.which("etcdctl"):
         raise Unavailable("reading a ledger needs `etcdctl` on PATH; on Debian, run `apt install etcd-client`")
     try:
         await asyncio.to_thread(clear, scratch)
         scratch.mkdir(mode=0o700)
-        requests = await asyncio.to_thread(_unapplied, data)
+        async with at_rest:
+            if await asyncio.to_thread(_is_unused, data):
+                return Snapshot(0, [])
+            requests = await asyncio.to_thread(_unapplied, data)
+            await asyncio.to_thread(_restore, data, scratch)
         async with aclosing(Calls(config)) as calls:
-            url = await _restore(config, calls, data / DATABASE, scratch)
+            url = await _start(config, calls, scratch)
             await _repeat(calls, url, requests)
         return await snapshot_at(config, url)
     except (Unavailable, OSError) as error:
@@ -86,10 +94,27 @@ async def snapshot_at(config: MemberConfig, url: str) -> Snapshot:
         await ledger.close()
 
 
+def _is_unused(data: Path) -> bool:
+    """Whether etcd's first start was cut short. An etcd that outlives its supervisor goes on with the mark in place."""
+    if not exists(data / UNUSED) or LogReader(data).read().position[1]:
+        return False
+    with suppress(FileNotFoundError, *_SENSELESS):
+        return not _applied_index(_database(data))
+    return True
+
+
+def _database(data: Path) -> Path:
+    """One that the leader has sent gets its final name only after its snapshot, TERM-INDEX.snap, is saved."""
+    for snapshot in files_in(data / "member/snap", ".snap")[-1:]:
+        if exists(sent := snapshot.with_name(f"{snapshot.name.partition('-')[2]}.db")):
+            return sent
+    return data / "member/snap/db"
+
+
 def _unapplied(data: Path) -> list[tuple[str, wire.Request]]:
     """The calls that are in the log and not yet in the database, each with its path."""
     try:
-        log, applied = LogReader(data).read(), _applied_index(data / DATABASE)
+        log, applied = LogReader(data).read(), _applied_index(_database(data))
         if len(logged := requests_after(data, applied)) != log.position[1] - applied:
             raise Unavailable("its database does not follow its log")
         requests = [request for request in map(dict, map(fields, logged)) if HEADER in request]
@@ -99,17 +124,20 @@ def _unapplied(data: Path) -> list[tuple[str, wire.Request]]:
             for kind, (path, form) in _CALLS.items()
             if kind in each
         ]
-    except (ValueError, LookupError, OverflowError, RecursionError, struct.error) as error:
+    except _SENSELESS as error:
         raise Unavailable("its database or its log is damaged") from error
     return [(path, call) for path, call in calls if call.get("success") != _NOTHING]
 
 
-async def _restore(config: MemberConfig, calls: Calls, database: Path, scratch: Path) -> str:
-    """Returns the URL of an etcd that has it, and that no member can join."""
-    command = ("etcdctl", "snapshot", "restore", database, "--skip-hash-check", "--data-dir", scratch / "etcd")
-    done = await asyncio.to_thread(subprocess.run, command, env=environment({}), capture_output=True)
+def _restore(data: Path, scratch: Path) -> None:
+    command = ("etcdctl", "snapshot", "restore", _database(data), "--skip-hash-check", "--data-dir", scratch / "etcd")
+    done = subprocess.run(command, env=environment({}), capture_output=True)
     if done.returncode:
         raise Unavailable(f"etcdctl failed: {done.stderr.decode(errors='replace').strip()[-500:]}")
+
+
+async def _start(config: MemberConfig, calls: Calls, scratch: Path) -> str:
+    """Returns the URL of an etcd that has what was restored, and that no member can join."""
     client_port, peer_port = take_ports(2)
     url = url_of("127.0.0.1", client_port, bool(config.tls))
     settings = tls_settings(config.tls) | {

@@ -5,8 +5,8 @@ import logging
 import secrets
 import signal
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager, suppress
 
 from exactmerge import failpoints
 from exactmerge.deploy import processes
@@ -48,6 +48,7 @@ class Member:
         self._listens_until_s = time.monotonic() + LISTEN_S
         self._founding: Charter | None = None  # Never on disk, where it could be rolled back to.
         self._etcd: asyncio.subprocess.Process | None = None
+        self._changing = asyncio.Lock()  # to start etcd, or to replace its data
         self._claims = False
         self._failures = self._stops = 0  # Stops are the failures that only its data can explain.
         self._wait = self._hindrance = self._last_said = ""
@@ -82,14 +83,15 @@ class Member:
         self._founding, self._failures, self._stops = charter, 0, 0
         log.info("it founds the ledger %s", charter.id)
 
-    @contextmanager
-    def paused(self, is_needed: bool) -> Iterator[None]:
-        etcd = self._etcd if is_needed else None
-        try:
-            _signal(etcd, signal.SIGSTOP)
-            yield
-        finally:
-            _signal(etcd, signal.SIGCONT)
+    @asynccontextmanager
+    async def paused(self) -> AsyncIterator[None]:
+        """Meanwhile its data stays as it is."""
+        async with self._changing:
+            try:
+                _signal(self._etcd, signal.SIGSTOP)
+                yield
+            finally:
+                _signal(self._etcd, signal.SIGCONT)
 
     async def keep_going(self) -> None:
         while self._failures < MOST_FAILURES:
@@ -186,7 +188,8 @@ class Member:
         voters = Voters(self._calls, charter, quorum.url)
         await voters.vacate(own.seat)
         failpoints.reach("after_member_removed")
-        self._data.begin(charter, own.log)
+        async with self._changing:
+            self._data.begin(charter, own.log)
         self._stops = 0
         failpoints.reach("after_member_wiped")
         peers = await voters.add_learner(self._config.name, own.seat)
@@ -197,7 +200,8 @@ class Member:
         config, started_s, self._wait, self._last_said = self._config, time.monotonic(), "", ""
         await asyncio.to_thread(self._memory.vouch)
         environment = member_environment(config, self._data.live, peers, founding)
-        etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment)
+        async with self._changing:
+            etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment)
         self.charter, upkeep = charter, Upkeep(config, self._calls, charter, self._data)
         watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(charter), self._keep_note())
         _, damaged, useless, _ = tasks = [asyncio.ensure_future(watch) for watch in watches]
@@ -240,7 +244,12 @@ class Member:
             _signal(etcd, signal.SIGKILL)
             await etcd.wait()
             self._etcd = None
-        await asyncio.to_thread(self._memory.follow)
+        await asyncio.to_thread(self._follow)
+
+    def _follow(self) -> None:
+        with suppress(OSError):
+            if self._memory.follow().position[1]:
+                self._data.used()
 
     def _note_hindrance(self, cause: str) -> None:
         self._hindrance = f"{cause}; it stays a member, and goes on once that is mended in {self._config.dir}"
@@ -248,7 +257,7 @@ class Member:
 
     async def _keep_note(self) -> None:
         while True:
-            await asyncio.to_thread(self._memory.follow)
+            await asyncio.to_thread(self._follow)
             await asyncio.sleep(NOTE_S)
 
     async def _until_useless(self, charter: Charter) -> str:

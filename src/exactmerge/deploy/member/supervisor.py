@@ -5,7 +5,7 @@ import logging
 import shutil
 import signal
 from collections.abc import Set
-from contextlib import aclosing, suppress
+from contextlib import aclosing, nullcontext, suppress
 from pathlib import Path
 
 from exactmerge import failpoints
@@ -124,8 +124,8 @@ class _Supervisor:
         async with self._busy:
             if (folder := self._config.dir / question.folder) not in (self._data.live, *self._data.kept()):
                 raise Refused("it has no such data")
-            with self._member.paused(folder == self._data.live):
-                return await reading.read_facts(self._config, folder, self._scratch)
+            at_rest = self._member.paused() if folder == self._data.live else nullcontext()
+            return await reading.read_facts(self._config, folder, self._scratch, at_rest)
 
     async def retire(self, question: Question) -> bool:
         await self._retire({question.ledger_id} if question.ledger_id else set())
