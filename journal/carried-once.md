@@ -44,7 +44,13 @@ It gets a proof, as a checkpoint of a run on the new pull would, and only from w
 its oldest step, so neither is lost when the work is late again. The gateway needed no exception. The rows of A are turned to face the new head, so they have that
 version's signs, and the statistical checks of an unverified upload pass them while they still refuse the old adapter.
 
-Two sites that share a copy of one workspace can still each carry its work, into different rounds. So can a site whose folder another site has pushed from elsewhere.
+## Whose work it is
+
+A receipt marks work as spent only for its own site. So two sites that shared a copy of one workspace could each carry its work, into different rounds, or one could push it
+and the other carry it. We had inferred the owner from where the proof lay, and a copy defeats that. Now a pull records its site, a training takes that name as it leaves
+the start, and every proof that descends from it keeps the name. Only that site carries the work, and another pushes it only with `--assume-start`. A name outlasts a token.
+Keeping each training's id in the ledger for four versions would also have done it, at four more facts for each site.
+The price is that sites which share one folder must each pull before they train.
 
 ## One identity for an upload
 

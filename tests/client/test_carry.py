@@ -65,7 +65,8 @@ def step(site, row, start=None, state="verified"):
     factors = load_file(out / WEIGHTS)
     factors[f"base_model.model.{MODULE}.lora_B.weight"][row] += 1e-4
     save_file(factors, out / WEIGHTS)
-    [origin] = proofs.beside(start) or [Proof(pull.stamp.text(), (), state, "of a reason", training=new_training())]
+    anew = Proof(pull.stamp.text(), (), state, "of a reason", training=new_training(), site=pull.site)
+    [origin] = proofs.beside(start) or [anew]
     proof = msgspec.structs.replace(origin, marks=(mark(read_trained(out, pull.layout)),))
     proofs.add(proof, pull.stamp, work)
     (out / PROOF_FILE).write_bytes(encode(proof))
@@ -205,6 +206,21 @@ def test_carrying_makes_nothing_verified_that_was_not_and_takes_no_other_sites_w
     assert site.workspace.stamp().version == 1
     site.pull(4, carry=right)
     assert refusal(site.push, right, 1, assume_start=True) == "wrong_start"
+
+
+def test_another_site_with_a_copy_of_the_workspace_neither_pushes_nor_carries_its_work(federation, site):
+    late = step(site, 0)
+    copy = shutil.copytree(site.workspace.folder, federation.folder / "copy", symlinks=True)
+    neighbour = federation.site("b", folder=copy)
+    assert refusal(neighbour.push, late, 1) == "duplicate"
+    assert close(federation) == []
+    fate = neighbour.pull(4, carry=late).carried
+    assert fate.state == "dropped" and "the work of site a" in fate.reason
+    neighbour.push(step(neighbour, 1), 1)
+    assert close(federation) == [1]
+    renewed = Site(federation.urls, federation.admin.rotate_token(federation.model, "a"), site.workspace.folder)
+    renewed.push(renewed.pull(4, carry=late).adapter, 1)
+    assert close(federation) == [0]
 
 
 def test_work_that_this_folder_pushed_as_another_site_is_not_carried(federation, site):

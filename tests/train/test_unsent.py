@@ -9,7 +9,7 @@ from transformers import Trainer, TrainingArguments
 
 from exactmerge import Refused
 from exactmerge.arithmetic.carry import SHARE
-from exactmerge.train import Round, carrier
+from exactmerge.train import Round, carrier, watch
 from tests.train.federation import take_version
 from tests.train.test_overlap import held, step
 
@@ -104,6 +104,38 @@ def diverged(learner):
 def test_a_restart_resumes_nothing_that_push_refuses(federation, fault, is_pushed):
     learner = federation.learner("site", rank=4)
     step(round := next(turns := learner.rounds(1, overlap=True)))
+    fault(learner)
+    save(learner, round)
+    if is_pushed:
+        with pytest.raises(Refused):
+            round.push(1)
+    turns.close()
+    assert not resumes_work(federation)
+
+
+def test_only_the_first_save_reads_the_base(federation):
+    learner = federation.learner("site", rank=4)
+    step(round := next(turns := learner.rounds(1, overlap=True)))
+    save(learner, round)
+    step(round)
+    with mock.patch.object(watch, "hash_of", side_effect=AssertionError):
+        save(learner, round)
+    turns.close()
+    next((restarted := federation.learner("site", rank=4)).rounds(overlap=True))
+    for before, after in zip(held(learner).values(), held(restarted).values(), strict=True):
+        assert abs(after - before).max() < 1e-4 * abs(before).max()
+
+
+def a_scaled_base(learner):
+    learner.model.get_base_model().get_submodule(MODULE).base_layer.weight.data *= 1.01
+
+
+@pytest.mark.parametrize(("fault", "is_pushed"), [(a_scaled_base, False), (another_base, True)])
+def test_a_later_save_keeps_no_steps_on_a_base_that_has_changed_since(federation, fault, is_pushed):
+    learner = federation.learner("site", rank=4)
+    round = next(turns := learner.rounds(1, overlap=True))
+    save(learner, round)
+    step(round)
     fault(learner)
     save(learner, round)
     if is_pushed:

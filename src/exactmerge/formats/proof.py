@@ -43,6 +43,7 @@ class Proof(Document, frozen=True):
     base: Annotated[str, Meta(max_length=32)] = ""  # then, of a sample of what was left of it
     training: TrainingId = ""
     since: Annotated[int, Meta(ge=0)] | None = None  # the version under its oldest step, if work was carried into it
+    site: Annotated[str, Meta(max_length=256)] = ""  # on whose pull the training began; none for pull.tar
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class Verdict:
     reason: str = ""  # unless it is verified
     casts: Mapping[int, Casts] = field(default_factory=dict)
     training: TrainingId = field(default="", compare=False)
+    site: str = field(default="", compare=False)  # whose training that is
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:
@@ -94,7 +96,7 @@ def match(trained: Trained, proofs: Iterable[Proof]) -> list[tuple[Proof, Verdic
             found.append((proof, Verdict("wrong", NOT_CONVERTED)))
         elif whole in proof.marks or (ends in proof.marks and starts in proof.borrowed):
             casts = {extra.matrix: extra.casts for extra in proof.extras}
-            found.append((proof, Verdict(proof.state, proof.reason, casts, proof.training)))
+            found.append((proof, Verdict(proof.state, proof.reason, casts, proof.training, proof.site)))
     return found
 
 

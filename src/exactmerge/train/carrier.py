@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 FOLDER = ".unsent"
 SAVE_EVERY_S = 30.0
-SAVING_SHARE = 0.001  # of the time, the most for which copying the adapter to save it may stop the training
+SAVING_SHARE = 0.002  # of the time, the most for which copying the adapter to save it may stop the training
 
 
 class Carried(NamedTuple):
@@ -50,7 +50,7 @@ class Carrier:
         self._path = site.workspace.folder / FOLDER / "work"
         self._left: Unsent | None = None  # what the next load carries
         self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
-        self._has_read = False
+        self._has_read = self._has_hashed_the_base = False
         self._writer = Threads(1, "exactmerge-save")
         weakref.finalize(self, self._writer.shutdown, wait=False)
         self._save_at = 0.0
@@ -93,23 +93,28 @@ class Carrier:
     def is_due(self) -> bool:
         return self._under_way is not None and time.monotonic() >= self._save_at
 
-    def save(self, progress: float, check: Callable[[], object]) -> None:
+    def save(self, progress: float, check: Callable[[bool], object]) -> None:
         """Copy the work as it is now, and write it beside the training.
 
-        It is not saved if `check` refuses the model, since a restart could not tell what it was trained on.
+        It is not saved if `check` refuses the model, since a restart could not tell what it was trained on. Only a
+        program's first save reads the whole base, to find what the set-up has changed. See journal/saving-work.md.
         """
         if not (was := self._under_way):
             return
-        began_at, owner = time.monotonic(), self._owner()
+        owner, pause_s = self._owner(), 0.0
 
         def write(now: Unsent) -> None:
             if self._under_way is was:  # The thread that sends may have dropped it since.
                 self._write(now, owner)
 
         with contextlib.suppress(Refused):  # The push raises it.
-            check()
+            if not self._has_hashed_the_base:
+                check(False)
+            began_at, self._has_hashed_the_base = time.monotonic(), True
+            check(True)
             self._writer.submit(write, replace(was, now=self._live.values(was.work.stamp), progress=progress))
-        self._save_at = began_at + max(SAVE_EVERY_S, (time.monotonic() - began_at) / SAVING_SHARE)
+            pause_s = time.monotonic() - began_at
+        self._save_at = time.monotonic() + max(SAVE_EVERY_S, pause_s / SAVING_SHARE)
 
     def forget(self) -> None:
         """All the work, and whatever is trained on top of it before the next load."""

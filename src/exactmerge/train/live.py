@@ -254,11 +254,11 @@ class LiveModel:
         """The adapter and the extras, as the version has them."""
         return {**{matrix: self._begun[matrix] for matrix in self._wrappers}, **self._whole_starts}
 
-    def start(self, stamp: Stamp, work: Path) -> Start:
+    def start(self, stamp: Stamp, work: Path, site: str) -> Start:
         """The same, for the verifier. The base is left to `check`."""
         factors = {matrix: self._begun[matrix] for matrix in self._wrappers}
         wholes = {self.layout.matrices[at].key: values for at, values in self._whole_starts.items()}
-        return Start(stamp, self.layout, work, factors.get, wholes.get)
+        return Start(stamp, self.layout, work, site, factors.get, wholes.get)
 
     def set_value(self, matrix: int, value: Factors | Array) -> None:
         if isinstance(value, Factors):
@@ -301,7 +301,7 @@ class LiveModel:
         """The parameters that an upload carries."""
         return [*(factor for matrix in self._wrappers for factor in self._factors(matrix)), *self._wholes.values()]
 
-    def check(self) -> bool:
+    def check(self, by_sample: bool = False) -> bool:
         """Refuse a model that differs from its version in anything that an upload leaves out.
 
         True if a cast has rounded a matrix, so that a version's changed entries would not put it right.
@@ -313,7 +313,7 @@ class LiveModel:
         used = {name for wrapper in self._wrappers.values() for name in wrapper.active_adapters}
         frozen.refuse({f"the adapter {quote(name)}": "is switched on" for name in sorted(used - {ADAPTER_NAME})})
         state, now = self._frozen_state(), self._state()
-        frozen.refuse(changes := self._watch.changes(state))
+        frozen.refuse(changes := self._watch.changes(state, by_sample))
         frozen.refuse(
             {self.names[i]: "was replaced" for i, old in self._wholes.items() if now.get(self.names[i]) is not old}
         )

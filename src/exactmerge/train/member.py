@@ -152,12 +152,12 @@ class Member(Generic[R]):
         self._setup.check()
         self._setup.check_other(tokenizer)
 
-    def check(self) -> bool:
+    def check(self, by_sample: bool = False) -> bool:
         """Refuse a model or tokenizer that has changed in a way that no upload carries. `push` calls this.
 
-        True if a cast has rounded a matrix.
+        True if a cast has rounded a matrix. `by_sample` reads only a few entries of each frozen tensor.
         """
-        is_rounded = self.live.check()
+        is_rounded = self.live.check(by_sample)
         self._setup.check()
         return is_rounded
 
@@ -210,7 +210,7 @@ class Member(Generic[R]):
         self._ready = True
 
     def declare_start(self) -> None:
-        self.verifier.declare(self.live.start(self._stamp, self.site.workspace.folder))
+        self.verifier.declare(self.live.start(self._stamp, self.site.workspace.folder, self.site.name))
 
     def evaluate(self) -> dict[str, float]:
         """The metrics of the version that has just been loaded."""

@@ -167,7 +167,7 @@ class Round:
         if not (deadline := self._deadline):
             return None
         learner.settle()
-        rounded = learner.group.each("push", learner.check)
+        rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
         own = self._own_claim(examples, stopped_at is not None)
@@ -252,7 +252,7 @@ class Round:
         with learner.clock.counting(idle=True):
             self._awaited, self.is_put_off, learner.trip = None, True, None
             arrival = trip.brought()
-            rounded = learner.group.each("switch", learner.check)
+            rounded = self._check("switch")
             if is_sound:
                 learner.carrier.note_steps()
             follows = all(learner.group.each("switch", lambda: moments.can_follow(learner.live.trained())))
@@ -271,6 +271,13 @@ class Round:
         if was_stopped and self.progress is None:  # Such a loop gives only the examples that it got through.
             return Claim(weight, None, UNTOLD_PROGRESS, 1)
         return Claim(weight, examples, self._done if was_stopped else 1.0, 1)
+
+    def _check(self, call: str) -> list[bool]:
+        try:
+            return self._learner.group.each(call, self._learner.check)
+        except Refused:  # A save only samples the base, so it may have kept this work.
+            self._carry_nothing()
+            raise
 
     def _may_be_carried(self) -> bool:
         if self._losses.private or self._learner.verifier.verdict().state != "verified":

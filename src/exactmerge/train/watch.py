@@ -19,6 +19,7 @@ CASTS = (torch.float32, torch.bfloat16, torch.float16)
 TWO_CASTS = ((torch.bfloat16, torch.float16), (torch.float16, torch.bfloat16))
 CPU_STEP_ENTRIES, STEP_ENTRIES = 1 << 18, 1 << 23  # that are cast and summed at once
 ROW_WORDS = 1 << 12
+SAMPLED_ENTRIES = 256
 
 
 class Seen(NamedTuple):
@@ -27,6 +28,7 @@ class Seen(NamedTuple):
     shape: tuple[int, ...]
     dtype: torch.dtype
     hashes: Mapping[tuple[torch.dtype, ...], bytes]  # by the dtypes that it goes through
+    sample: bytes
 
     @classmethod
     def of(cls, tensor: torch.Tensor) -> "Seen":
@@ -34,7 +36,7 @@ class Seen(NamedTuple):
         dtypes = dict.fromkeys([tensor.dtype, *(cast for cast in casts if cast.itemsize <= tensor.dtype.itemsize)])
         ways = [*((dtype,) for dtype in dtypes), *(TWO_CASTS if casts and tensor.dtype.itemsize > 2 else ())]
         hashes = {} if tensor.is_meta else {way: hash_of(tensor, *way) for way in ways}
-        return cls(shape_of(tensor), tensor.dtype, hashes)
+        return cls(shape_of(tensor), tensor.dtype, hashes, _sample(tensor))
 
     def change(self, tensor: torch.Tensor) -> str | None:
         if shape_of(tensor) != self.shape:
@@ -58,12 +60,18 @@ class Watch:
     def note(self, state: State) -> None:
         self._seen.update({name: Seen.of(tensor) for name, tensor in state.items()})
 
-    def changes(self, state: State) -> dict[str, str]:
+    def changes(self, state: State, by_sample: bool = False) -> dict[str, str]:
+        """`by_sample` passes over the tensors whose sampled entries are as they were."""
+
+        def looks_the_same(name: str) -> bool:
+            return name in self._seen and self._seen[name].sample == _sample(state[name])
+
         def change(name: str) -> str | None:
             return self._seen[name].change(state[name]) if name in self._seen else NEW
 
         with unthreaded(), in_runs() as spread:
-            found = {name: each for name, each in zip(state, spread(change, state), strict=True) if each}
+            names = [name for name in state if not (by_sample and looks_the_same(name))]
+            found = {name: each for name, each in zip(names, spread(change, names), strict=True) if each}
         return {name: GONE for name in self._seen if name not in state} | found
 
 
@@ -75,6 +83,18 @@ def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
     """
     sums = [_row_sums(functools.reduce(_cast, casts, step)) for step in _steps(tensor)]
     return blake3(torch.cat(sums).cpu().numpy().tobytes() if sums else b"").digest()
+
+
+def _sample(tensor: torch.Tensor) -> bytes:
+    """The same on any device and in any wider dtype. An odd stride does not keep to a few columns."""
+    if tensor.is_meta:
+        return b""
+    flat = _flat(tensor)
+    return flat[:: len(flat) // SAMPLED_ENTRIES | 1].cpu().double().numpy().tobytes()
+
+
+def _flat(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.data.as_subclass(torch.Tensor).contiguous().view(-1)
 
 
 def _cast(step: torch.Tensor, dtype: torch.dtype) -> torch.Tensor:
@@ -107,6 +127,6 @@ def _fits(tensor: torch.Tensor, dtype: torch.dtype) -> bool:
 
 
 def _steps(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
-    flat = tensor.data.as_subclass(torch.Tensor).contiguous().view(-1)
+    flat = _flat(tensor)
     size = CPU_STEP_ENTRIES if flat.is_cpu else STEP_ENTRIES
     return (flat[first : first + size] for first in range(0, len(flat), size))

@@ -54,7 +54,7 @@ def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, w
     processes learn of it too.
     """
     proof = Proof(stamp=stamp.text(), marks=(mark(_by_matrix(records)),), state=verdict.state, reason=verdict.reason)
-    proofs.add(replace(proof, training=verdict.training), stamp, work)
+    proofs.add(replace(proof, training=verdict.training, site=verdict.site), stamp, work)
 
 
 @np.errstate(over="ignore")
@@ -76,7 +76,8 @@ def declare_carried(
         mark({at: Factors(it.b.astype(dtype), it.a.astype(dtype), it.scale, 0) for at, it in factors.items()})
         for dtype in dtypes
     )
-    proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, training=verdict.training, since=since)
+    proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, since=since)
+    proof = replace(proof, training=verdict.training, site=verdict.site)
     ways: list[Casts] = [("F16",), ("BF16",), ()] if extras else [()]
     for casts in ways:
         loaded = Verdict("verified", casts=dict.fromkeys(extras, casts)).start_of
@@ -86,7 +87,7 @@ def declare_carried(
 
 
 def logged_for(trained: Trained, work: Path) -> tuple[Proof | None, Verdict]:
-    """From whichever of this workspace's pulls. A proof beside an adapter would not show whose training it is."""
+    """From whichever of this workspace's pulls. Only that workspace knows which pushes of the work were refused."""
     found = match(trained, proofs.logged(work))
     unseen = Verdict("unverified", f"{work} has no proof of these values")
     return min(found, key=_soundness) if found else (None, unseen)

@@ -23,6 +23,7 @@ class Description(Document, frozen=True):
     stamp: str
     layout: Layout
     samples: dict[str, str]  # of each tensor that depends on the version, by its key
+    site: str = ""  # that pulled. All sites share one pull.tar, which names none.
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,7 @@ class Pull:
     stamp: Stamp
     layout: Layout
     samples: Mapping[str, str]
+    site: str
 
     def check_unchanged(self, name: str, key: str, values: Array) -> None:
         """Whatever a user has put in a pulled file's place would otherwise pass for the start."""
@@ -39,12 +41,12 @@ class Pull:
             raise Refused(f"{self.work / name} is another pull's, or has been overwritten since the pull; pull again")
 
 
-def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str]) -> bytes:
+def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str], site: str = "") -> bytes:
     """The content of PULL_FILE."""
-    return encode(Description(stamp=stamp.text(), layout=layout, samples=dict(samples)))
+    return encode(Description(stamp=stamp.text(), layout=layout, samples=dict(samples), site=site))
 
 
-def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp) -> None:
+def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp, site: str = "") -> None:
     """Describe the pull that is being written into `folder`, and verify what this process trains from `work`."""
     samples: dict[str, str] = {}
     keys = {spec.key for spec in layout.matrices}
@@ -52,7 +54,7 @@ def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp) -> None:
     for path in folder.glob("*/*.safetensors"):
         file = TensorFile(path, LONGEST_HEADER_BYTES)
         samples |= {key: sample(file.raw(key)) for key in file.entries if key in keys}
-    (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples))
+    (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples, site))
     proofs.drop_old_logs(work, stamp)
     switch.switch_on(work)
 
@@ -68,7 +70,7 @@ def pull_in(work: Path) -> Pull | None:
     described = decode(path.read_bytes(), Description, str(path))
     if not (stamp := Stamp.parse(described.stamp)):
         raise Refused(f"{path} has no stamp; pull again")
-    return Pull(work, path.parent, stamp, described.layout, described.samples)
+    return Pull(work, path.parent, stamp, described.layout, described.samples, described.site)
 
 
 def sample(values: Array) -> str:

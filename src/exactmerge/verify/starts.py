@@ -20,6 +20,7 @@ class Start:
     stamp: Stamp
     layout: Layout
     work: Path | None  # that keeps the proofs
+    site: str  # whose work a training is that begins here
     factors: Callable[[int], Factors | None]  # by matrix
     stored: Callable[[str], Array | None]  # by the checkpoint's key; None for a tensor that the caller watches
     base: Path | None = None  # that has the config; None if the caller watches that
@@ -54,4 +55,4 @@ def start_of(pull: Pull) -> Start:
     def stored(key: str) -> Array:
         return read(f"base/{files[key]}", key)
 
-    return Start(pull.stamp, pull.layout, pull.work, factors, stored, pull.folder / "base")
+    return Start(pull.stamp, pull.layout, pull.work, pull.site, factors, stored, pull.folder / "base")

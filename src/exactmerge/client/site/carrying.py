@@ -122,6 +122,8 @@ class Carrier:
             return _dropped(fate, f"the cluster no longer keeps version {stamp.version}"), None
         if verdict.state != "verified":
             raise self._unproven(folder, verdict)
+        if verdict.site != self.site:  # This site's receipt cannot show whether that one has brought the work in.
+            return _dropped(fate, f"it is the work of {_named(verdict.site)}, and a site carries only its own"), None
         begun, late = self.load(stamp.version, stamp.manifest), Late(folder, fate, verdict, {}, {})
         self._check(folder, begun, stamp, latest)
         for matrix, now in trained.items():
@@ -147,6 +149,10 @@ class Carrier:
             "can be, as under `exactmerge run`. Pull without --carry, and train again",
             "wrong_start" if verdict.state == "wrong" else "unverified",
         )
+
+
+def _named(site: str) -> str:
+    return f"site {site}" if site else "whoever unpacked a pull.tar here"
 
 
 def _dropped(fate: Fate, reason: str) -> Fate:

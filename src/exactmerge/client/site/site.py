@@ -150,7 +150,7 @@ class Site(Client):
                 folding.finish()
                 if late:
                     late.put_into(folder, version, stamp, scaling, self.workspace)
-                leave(self.workspace.folder, folder, folding.layout, stamp)
+                leave(self.workspace.folder, folder, folding.layout, stamp, self.name)
             adapter = self.workspace.adapter if rank or late else None
             base = self.workspace.base
             return Start(version.version, base, adapter, stamp, downloaded_bytes, latest.settings, fate, latest.drawn)

@@ -92,7 +92,7 @@ class Verifier:
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
             origin = Proof(stamp=start.stamp.text(), marks=(), state=verdict.state, reason=verdict.reason)
-            origin = replace(origin, extras=extras, training=verdict.training)
+            origin = replace(origin, extras=extras, training=verdict.training, site=verdict.site)
             self.run, self._stepped_from = _run_from(start, held, origin), None
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
@@ -135,7 +135,7 @@ class Verifier:
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
                 proof = proof or _disturbed(run.origin)
-                return Verdict(proof.state, proof.reason, training=proof.training)
+                return Verdict(proof.state, proof.reason, training=proof.training, site=proof.site)
         if self._stopped_for:
             return Verdict("wrong", self._stopped_for)
         return Verdict("unverified", self._said or judging.UNSEEN)
@@ -251,7 +251,8 @@ class Verifier:
 
 
 def _run_from(start: Start, held: Held, origin: Proof) -> Run:
-    origin = replace(origin, training=origin.training or new_training())
+    if not origin.training:
+        origin = replace(origin, training=new_training(), site=start.site)
     return Run(start.stamp, start.work, held, origin, None if origin.state == "unverified" else Chain(held))
 
 
