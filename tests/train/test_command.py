@@ -4,9 +4,11 @@ import json
 import math
 import os
 import time
+from unittest import mock
 
 import pytest
 import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
@@ -38,6 +40,40 @@ def test_a_pull_at_another_alpha_in_its_folder_does_not_stop_a_round(federation,
     federation.close()
     Site(federation.url, federation.token("site"), tmp_path / "site").pull(rank=2, alpha=1.9)
     assert command("--rounds", 1)[0] == 0
+
+
+@pytest.fixture
+def optimizer_steps():
+    """The rate, the decay and the gradient of each."""
+    seen = []
+
+    def note(optimizer, *_):
+        if type(optimizer) is torch.optim.AdamW:
+            group = optimizer.param_groups[0]
+            seen.append((group["lr"], group["weight_decay"], torch.cat([it.grad.flatten() for it in group["params"]])))
+
+    with register_optimizer_step_post_hook(note):
+        yield seen
+
+
+def test_accumulated_batches_make_the_step_of_one_large_batch(command, optimizer_steps):
+    _, (whole,), _ = command("--rounds", 1, "--batch-size", 18)
+    with mock.patch.object(steps, "mean_loss", wraps=steps.mean_loss) as passes:
+        _, (parts,), _ = command("--rounds", 1, "--batch-size", 3, "--gradient-accumulation", 6, site="other")
+    assert max(len(call.args[1]) for call in passes.call_args_list) == 3
+    assert (parts["steps"], parts["examples"], parts["loss"]) == (3, 40, pytest.approx(whole["loss"]))
+    for (*_, one), (*_, other) in zip(optimizer_steps[:3], optimizer_steps[3:], strict=True):
+        assert (one - other).norm() < 1e-3 * one.norm()
+
+
+@pytest.mark.parametrize("private", [[], PRIVATE[:4]])
+def test_each_round_warms_up_and_decays_as_the_admin_has_set(federation, command, optimizer_steps, tmp_path, private):
+    settings = {"warmup_steps": 2, "weight_decay": 0.1, "learning_rate": 1e-3}
+    federation.admin.set_policy(federation.model, close_at=1, settings=settings)
+    assert command("--rounds", 2, "--steps", 3, "--batch-size", 2, "--gradient-accumulation", 3, *private)[0] == 0
+    assert [step[:2] for step in optimizer_steps] == [(5e-4, 0.1), (1e-3, 0.1), (1e-3, 0.1)] * 2
+    if private:
+        assert json.loads((tmp_path / "site" / "privacy.json").read_text())["goal"]["batch_size"] == 6
 
 
 def after_each_push(monkeypatch, action):
@@ -108,7 +144,7 @@ def test_late_work_on_a_record_that_was_removed_is_not_sent(
             push_for(other)
             federation.close()
             (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[records]))
-            monkeypatch.setattr(steps, "new_optimizer", lambda model, _: torch.optim.SGD(model.parameters(), 1e-6))
+            monkeypatch.setattr(steps, "new_optimizer", lambda model, *_: torch.optim.SGD(model.parameters(), 1e-6))
         push(round, *arguments)
         other.load_newest()
         moved.append(gap(round.model, other.model))

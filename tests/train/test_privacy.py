@@ -37,7 +37,7 @@ def test_a_record_is_clipped_once_and_the_noise_is_as_stated(federation, monkeyp
     pieces = steps.tokenize([" ".join(training_notes(CLINICS[0])[:9])], learner.tokenizer, 8)
     assert len(pieces) > GOAL.batch_size
     monkeypatch.setattr(privacy, "CLIP_NORM", 1e-3)
-    monkeypatch.setattr(steps, "new_optimizer", lambda model, rate: torch.optim.SGD(trained(model), rate))
+    monkeypatch.setattr(steps, "new_optimizer", lambda model, rate, *_: torch.optim.SGD(trained(model), rate))
 
     def trained(model):
         return [parameter for parameter in model.parameters() if parameter.requires_grad]

@@ -37,17 +37,26 @@ def register(commands: Commands) -> None:
     add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
     add = parser.add_argument_group("settings", "Each follows the admin's, unless it is given here.").add_argument
     add("--rank", type=count, help="the adapter's rank (default: 16)")
-    add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
-    add("--steps", type=count, help="the most steps in a round (default: one pass over the file)")
-    add("--batch-size", type=count, help="records in a step, over all processes (default: 8)")
-    add("--length", type=_above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
-    add("--learning-rate", type=amount, help="for AdamW (default: 2e-4)")
-    add("--completions-only", action=argparse.BooleanOptionalAction, help="put the loss on the answers only")
+    add_settings(add)
     add = parser.add_argument_group("differential privacy", "For each record, over all the --rounds.").add_argument
     add("--epsilon", type=amount, metavar="E", help="the budget, such as 3")
     add("--delta", type=amount, metavar="D", help="far below 1 over the number of records, such as 1e-6")
     add("--budget", type=Path, metavar="FILE", help="where the spent budget is kept (default: privacy.json in --dir)")
     add("--new-records", action="store_true", help="none of the file's records was in this site's earlier uploads")
+
+
+def add_settings(add: Callable[..., object]) -> None:
+    """All but the rank."""
+    count, amount = _above(0, int), _above(0, float)
+    add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
+    add("--steps", type=count, help="the most steps in a round (default: one pass over the file)")
+    add("--batch-size", type=count, help="records in a batch, over all processes (default: 8)")
+    add("--length", type=_above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
+    add("--learning-rate", type=amount, help="for AdamW (default: 2e-4)")
+    add("--completions-only", action=argparse.BooleanOptionalAction, help="put the loss on the answers only")
+    add("--gradient-accumulation", type=count, metavar="N", help="batches in a step (default: 1)")
+    add("--warmup-steps", type=_unsigned(int), metavar="N", help="the rate rises over each round's first N steps")
+    add("--weight-decay", type=_unsigned(float), help="for AdamW (default: 0)")
 
 
 def run(args: argparse.Namespace) -> None:
@@ -101,6 +110,15 @@ def _above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:
     def number(text: str) -> float:
         if not bound < (value := kind(text)) < math.inf:
             raise argparse.ArgumentTypeError(f"must be above {bound}")
+        return value
+
+    return number
+
+
+def _unsigned(kind: Callable[[str], float]) -> Callable[[str], float]:
+    def number(text: str) -> float:
+        if not 0 <= (value := kind(text)) < math.inf:
+            raise argparse.ArgumentTypeError("must be 0 or more")
         return value
 
     return number

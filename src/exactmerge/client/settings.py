@@ -25,6 +25,13 @@ class Settings(Struct, frozen=True):
     # Spends the updates on the answers alone. Off, so that all of a record's text is learnt. Turn it on where the
     # prompts are boilerplate. See journal/training-state.md.
     completions_only: bool = False
+    gradient_accumulation: Count = 1  # batches in a step
+    warmup_steps: Annotated[int, Meta(ge=0)] = 0  # of each new optimizer
+    weight_decay: Annotated[float, Meta(ge=0, le=sys.float_info.max)] = 0.0
+
+    @property
+    def step_size(self) -> int:
+        return self.batch_size * self.gradient_accumulation
 
 
 def plain(name: str) -> str:

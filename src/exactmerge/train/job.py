@@ -174,7 +174,7 @@ class Job:
 
     def _train(self, round: Round) -> None:
         settings, steps_ahead = self._settings, 0
-        one_pass = math.ceil(len(self._pieces) / settings.batch_size)
+        one_pass = math.ceil(len(self._pieces) / settings.step_size)
         whole = settings.steps or one_pass
         earlier = min(whole - 1, math.floor(round.resumed * whole + 0.5))  # before a restart
         planned = whole - earlier
@@ -185,10 +185,10 @@ class Job:
             round.progress, steps_ahead = (earlier + batches.taken) / whole, steps_ahead + round.is_ahead
             return round.time_is_up()
 
-        order = steps.shuffled_batches(self._pieces, settings.batch_size, f"{self._options.seed}/{round.number}")
+        order = steps.shuffled_batches(self._pieces, settings.step_size, f"{self._options.seed}/{round.number}")
         batches, round.progress = steps.Until(itertools.islice(order, earlier, None), stop), 0.0
         try:
-            loss = steps.train(round.model, batches, planned, settings.learning_rate, self._group)
+            loss = steps.train_by(settings, round.model, batches, planned, self._group)
         except Refused:
             self._learner.carrier.forget()  # Or a restart would resume a run that has diverged.
             raise
@@ -212,7 +212,8 @@ class Job:
         log.info("round %d: training privately for %d steps", round.number, planned)
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
         batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
-        loss = privacy.train(round.model, iter(batches), budget, self._settings.learning_rate, self._group)
+        rate, rest = self._settings.learning_rate, (self._settings.warmup_steps, self._settings.weight_decay)
+        loss = privacy.train(round.model, iter(batches), budget, rate, self._group, *rest)
         told = {"loss": loss if math.isfinite(loss) else None, "steps": batches.taken, "steps_ahead": 0}
         latest = self._group.lead("privacy", self._check_privacy)
         if batches.taken < planned or not _takes_upload(latest, round.number):
@@ -286,7 +287,7 @@ class Job:
 
         # The admin's settings are left out: a plan that they could change between rounds would not be one plan.
         own = follow(options.settings, {}, self._learner.layout, self._learner.live.names)
-        goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.batch_size, own.steps)
+        goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.step_size, own.steps)
         busy = f"another `train` is spending the budget in {path}"
         with _alone(path.with_name(path.name + ".lock"), "the privacy budget", busy):
             most_steps = self._steps_that_fit(goal.batch_size)

@@ -234,14 +234,22 @@ def step_s(model: Any, batch_size: int, length: int, group: Group) -> float:
     return max(group.each("step_s", lambda: own_s))
 
 
-def train(model: Any, batches: Iterator[list[Piece]], budget: Budget, learning_rate: float, group: Group) -> float:
+def train(
+    model: Any,
+    batches: Iterator[list[Piece]],
+    budget: Budget,
+    learning_rate: float,
+    group: Group,
+    warmup_steps: int = 0,
+    weight_decay: float = 0.0,
+) -> float:
     """Returns the mean loss, which the guarantee does not cover.
 
     Each record has a pass of its own. So its gradient is its alone in any model, also one that is quantized, recomputes
     its activations or routes to experts, and a record of many pieces is clipped once.
     """
     optimizer = _Optimizer(
-        steps.new_optimizer(model, learning_rate),
+        steps.new_optimizer(model, learning_rate, warmup_steps, weight_decay),
         noise_multiplier=budget.plan.noise / math.sqrt(group.size),  # The processes' noises add up.
         max_grad_norm=CLIP_NORM,
         expected_batch_size=budget.plan.rate * budget.records,

@@ -8,6 +8,7 @@ from typing import Any
 
 import torch
 
+from exactmerge.client.settings import Settings
 from exactmerge.errors import Refused
 from exactmerge.train.group import Group
 from exactmerge.train.tokens import IGNORED, Piece, tokenize
@@ -42,27 +43,60 @@ class Until:
                 return
 
 
-def new_optimizer(model: Any, learning_rate: float) -> torch.optim.Optimizer:
-    """It is new each round, since merging rotates the factors."""
+def new_optimizer(
+    model: Any, learning_rate: float, warmup_steps: int = 0, weight_decay: float = 0.0
+) -> torch.optim.Optimizer:
+    """It is new each round, since merging rotates the factors. Its rate never falls, since a deadline may end it."""
     parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-    return torch.optim.AdamW(parameters, lr=learning_rate, weight_decay=0.0, fused=True)
+    groups: list[dict[str, Any]] = [
+        {"params": [each for each in parameters if each.ndim > 1], "weight_decay": weight_decay},
+        {"params": [each for each in parameters if each.ndim <= 1], "weight_decay": 0.0},  # biases and norms
+    ]
+    optimizer, taken = torch.optim.AdamW(groups, lr=learning_rate, fused=True), itertools.count(1)
+
+    def warm_up(stepping: torch.optim.Optimizer, *_: Any) -> None:
+        rate = learning_rate * min(1.0, next(taken) / warmup_steps)
+        for group in stepping.param_groups:
+            group["lr"] = rate
+
+    if warmup_steps:
+        optimizer.register_step_pre_hook(warm_up)
+    return optimizer
+
+
+def train_by(
+    settings: Settings, model: Any, batches: Iterable[list[Piece]], steps: int, group: Group | None = None
+) -> float:
+    rest = settings.gradient_accumulation, settings.warmup_steps, settings.weight_decay
+    return train(model, batches, steps, settings.learning_rate, group, *rest)
 
 
 def train(
-    model: Any, batches: Iterable[list[Piece]], steps: int, learning_rate: float, group: Group | None = None
+    model: Any,
+    batches: Iterable[list[Piece]],
+    steps: int,
+    learning_rate: float,
+    group: Group | None = None,
+    parts: int = 1,
+    warmup_steps: int = 0,
+    weight_decay: float = 0.0,
 ) -> float:
-    """Returns the mean loss of the steps. The processes of a group share each batch, and take the step of one."""
-    optimizer = new_optimizer(model, learning_rate)
-    parameters = optimizer.param_groups[0]["params"]
+    """Returns the mean loss of the steps. The processes of a group share each batch, and take the step of one.
+
+    Each goes through its share in so many `parts`, which saves memory and makes no difference to the step.
+    """
+    optimizer = new_optimizer(model, learning_rate, warmup_steps, weight_decay)
+    parameters = [parameter for each in optimizer.param_groups for parameter in each["params"]]
     model.train()
     losses = []
     for batch in itertools.islice(batches, steps):
         loss, own = torch.zeros((), device=model.device), own_part(batch, group)
-        if own:
-            loss = mean_loss(model, own) * (_predicted(own) / _predicted(batch))
-            loss.backward()
+        for part in (own[first::parts] for first in range(min(parts, len(own)))):
+            share = mean_loss(model, part) * (_predicted(part) / _predicted(batch))
+            share.backward()
+            loss += share.detach()
         if group and group.size > 1:
-            group.add_up([loss.detach(), *gradients(parameters)])
+            group.add_up([loss, *gradients(parameters)])
         losses.append(loss.item())
         if not math.isfinite(losses[-1]):
             raise Refused("the loss is not finite, so nothing was pushed; lower the learning rate")
