@@ -24,6 +24,7 @@ SAFETENSORS_HEADER_BYTES = 16 * MIB
 HTTP_LINE_BYTES = 8190
 HTTP_HEADERS = 64
 SITES_PER_REQUEST = 10_000
+ADMINS = 10_000
 
 IDLE_S = 30.0  # A connection that makes no progress for this long is closed.
 PROGRESS_BYTES = 4096  # The least that counts as progress in a body.

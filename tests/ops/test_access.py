@@ -13,15 +13,40 @@ from tests.ops.tools import connect, logs_of, request
 
 MODEL = "/v1/models/{model}"
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name}"
-# Written out, not read from the table: a new route is for the admin alone until it is added here.
-OPEN = {"PUT /live", "GET /live", "GET /ready", "GET /", "GET /static/{file}", "GET /metrics", "GET /v1/openapi.json"}
-READ_BY_SITES = {
-    f"GET {MODEL}/{tail}"
-    for tail in ("latest", "refusals", "origin", "versions/{version}/{file}", "versions/{version}/pull.tar")
+ROLES = {"viewer", "approver", "auditor", "owner", "metrics"}
+ADMINS = ROLES - {"metrics"}
+# Written out, not read from the routes. M stands for a model's path, and R for one of its rounds.
+TABLE = [
+    ({"anyone"}, "PUT /live, GET /live, GET /ready, GET /, GET /static/{file}, GET /v1/openapi.json"),
+    ({"none", *ROLES}, "GET /metrics"),
+    ({"another site", "another model", *ADMINS}, "GET /v1/me"),
+    ({"another site", "another model", "approver", "owner"}, "GET /v1/staged/{name}, PUT /v1/staged/{name}"),
+    ({"another site"}, "PUT R/uploads/{name}, GET R/uploads/{name}, POST M/adapters, PUT M/trial"),
+    ({"another site"}, "GET M/charge, PUT M/charge"),
+    ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin"),
+    ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
+    (ADMINS, "GET /v1/status, GET /v1/nodes, GET /v1/pending/{node}/{ticket}"),
+    (ADMINS, "GET /v1/admins, GET /v1/log"),
+    (ADMINS, "GET M, GET M/sites, GET M/overview, GET M/metrics, GET M/metrics.csv"),
+    (ADMINS, "GET R, GET R/report, GET R/sheet"),
+    ({"approver", "owner"}, "POST R/close, POST R/drop, POST R/exclude, POST R/approve, POST R/rollback"),
+    ({"approver", "owner"}, "PUT M/versions/{version}/pin, DELETE M/versions/{version}/pin"),
+    ({"auditor", "owner"}, "GET R/uploads/{name}/pack"),
+    ({"auditor", "owner"}, "GET /v1/backup, GET /v1/backup/blobs/{blob}, POST M/versions/{version}/check"),
+    ({"owner"}, "POST /v1/admins, POST /v1/admins/{admin}/token, DELETE /v1/admins/{admin}/token"),
+    ({"owner"}, "POST /v1/models, PUT M/chunks/{number}, POST M/ready, DELETE M, PATCH M/policy, DELETE M/lock"),
+    ({"owner"}, "POST M/sites, POST M/sites/{site}/token, DELETE M/sites/{site}/token, PUT M/sites/{site}/cap"),
+    ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
+    ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
+    ({"owner"}, "POST /v1/restore/log, POST /v1/restore/admins"),
+]
+CALLERS = {
+    name.replace(" R", " M/rounds/{round}").replace(" M", f" {MODEL}"): callers
+    for callers, names in TABLE
+    for name in names.split(", ")
 }
-SITES_ONLY = {f"PUT {UPLOAD}", f"GET {UPLOAD}", f"POST {MODEL}/adapters", f"PUT {MODEL}/trial"}
-SITES_ONLY |= {f"GET {MODEL}/charge", f"PUT {MODEL}/charge"}
-ANY_TOKEN = {"GET /v1/me", "GET /v1/staged/{name}", "PUT /v1/staged/{name}"}
+STRANGERS = ["none", "forged", "revoked", "rotated", "another model", "deleted model"]
+STRANGERS += ["forged owner", "revoked owner", "rotated owner"]
 
 
 def label(route):
@@ -46,11 +71,17 @@ class World:
         self.model_id = federation.admin.model_status(federation.model).id
         federation.admin.revoke_token(federation.model, "revoked")
         federation.admin.rotate_token(federation.model, "rotated")
+        people = {role: federation.admin.add_admin(role, role) for role in ROLES}
+        people |= {f"{name} owner": federation.admin.add_admin(name, "owner") for name in ("revoked", "rotated")}
+        people["forged owner"] = people["owner"].rpartition(".")[0] + people["viewer"][-44:]
+        federation.admin.revoke_admin("revoked")
+        federation.admin.rotate_admin("rotated")
         for node in cluster.nodes:  # It makes each node's view current.
             request(node.url, "GET", "/v1/me", cluster.admin_token)
         node = Path(cluster.nodes[0].dir)
         self.blob = next(Path(cluster.dir).glob(f"node*/data/blobs/*.{self.upload}")).name
         self.tokens = {
+            **people,
             "none": None,
             "forged": federation.tokens["owner"].rpartition(".")[0] + "." + "A" * 43,
             "revoked": federation.tokens["revoked"],
@@ -73,7 +104,7 @@ class World:
             "name": self.upload,
         }
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
-        values |= {"key": "none", "ticket": "00", "which": "current", "ledgers": "none"}
+        values |= {"key": "none", "ticket": "00", "which": "current", "ledgers": "none", "admin": "rotated"}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)
@@ -89,36 +120,30 @@ def world(cluster, tmp_path_factory):
 
 
 def may_call(name, caller):
-    if name in OPEN:
-        return name != "GET /metrics" or caller in ("none", "admin")
-    if " /peer/" in name:
-        return caller == "peer"
-    if caller == "admin":
-        return name not in SITES_ONLY
-    if name in ANY_TOKEN:
-        return caller in ("another site", "another model")
-    return caller == "another site" and name in READ_BY_SITES | SITES_ONLY
+    callers = {"peer"} if " /peer/" in name else CALLERS[name]
+    return "anyone" in callers or ("owner" if caller == "admin" else caller) in callers
 
 
-@pytest.mark.parametrize(
-    "caller",
-    ["none", "forged", "revoked", "rotated", "another site", "another model", "deleted model", "peer", "admin"],
-)
+def test_the_table_has_every_route():
+    assert {name for name in map(label, ROUTES) if " /peer/" not in name} == CALLERS.keys()
+
+
+@pytest.mark.parametrize("caller", [*STRANGERS, "another site", "peer", "admin", *sorted(ROLES)])
 def test_a_caller_gets_nothing_that_is_not_its_own(world, caller):
-    names, before = [label(route) for route in ROUTES], world.state()
-    assert {*OPEN, *READ_BY_SITES, *SITES_ONLY, f"DELETE {MODEL}"} <= set(names)
-    for name in names:
+    before, is_trusted = world.state(), caller in (*ADMINS, "admin", "peer")
+    for name in map(label, ROUTES):
         allowed = may_call(name, caller)
-        if allowed and caller in ("admin", "peer") and not name.startswith("GET"):
+        is_change = allowed and is_trusted and not name.startswith("GET")
+        if is_change and caller == "peer":
             continue
-        answer = world.call(name, caller)
+        answer = world.call(name, caller, **dict.fromkeys(("model", "node", "admin") * is_change, "absent"))
         assert (answer.status not in (401, 403)) == allowed, (name, answer)
         if not allowed:
             assert set(answer.json) == {"outcome", "code", "message"}
-        if caller not in ("admin", "peer"):
+        if not is_trusted:
             assert world.upload.encode() not in answer.body, name
             assert b"EMPK" not in answer.body, name
-        if caller in ("none", "forged", "revoked", "rotated", "another model", "deleted model"):
+        if caller in STRANGERS:
             assert world.federation.model.encode() not in answer.body, name
     assert world.state() == before
 

@@ -638,3 +638,24 @@ def test_a_slow_link_is_not_taken_for_a_silent_node(cluster, tmp_path, page):
         assert page.get_by_role("alert").count() == 0
         link.is_slow = False
         expect(page.locator("#slow")).to_be_hidden()
+
+
+def test_each_role_sees_who_it_is_and_only_its_own_buttons(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, ["a", MARKUP])
+    upload_all(federation, ["a"], 1.0, {})
+    page.goto(cluster.url)
+    for role in ("viewer", "approver"):
+        sign_in(page, federation.admin.add_admin(f"the-{role}", role))
+        page.get_by_label("Model").select_option(federation.model)
+        expect(page.locator("#who")).to_have_text(f"the-{role} ({role})")
+        expect(page.locator("#sites")).to_contain_text(MARKUP)
+        if role == "viewer":
+            assert page.locator("[data-action]").count() == 0
+            with page.expect_navigation():
+                page.get_by_role("button", name="Sign out").click()
+    decide(page, "Discard the round", "Discard")
+    page.locator("#people summary").click()
+    expect(page.locator("#admins")).to_contain_text("the-viewer")
+    expect(page.locator("#log tr", has_text="discard").first).to_contain_text("the-approver")
+    expect(page.locator("#log")).to_contain_text(MARKUP)
+    picture(page, "people")

@@ -4,12 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
-from exactmerge.formats.api import Action
-from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, retention
+from exactmerge.rounds import admin, backup
 from exactmerge.rounds.facts import Enrolment, Placed
-from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.lineage import Lineage
 from tests.rounds.toy import Toy
 
@@ -105,18 +102,6 @@ def test_a_restore_starts_over_unless_the_cut_one_wrote_the_same_facts(cut):
     assert toy.commit(backup.begin(toy.view(), saved))
     assert not (toy.model().entries or toy.model().sites)
     assert backup.begin(toy.view(), saved) is None
-
-
-@pytest.mark.parametrize("room", [0, 3])
-def test_a_backups_lines_push_none_out_of_the_log(room):
-    toy = Toy()
-    own = range(retention.LOG_LINES - len(toy.view().log) - room)
-    toy.commit(Transaction((), tuple(Put(f"log/{n}", encode(Action(100 + n, "pin", ""))) for n in own)))
-    older = [Action(n, "unpin", "") for n in range(5)]
-    for facts in backup.log_batches(toy.view(), older):
-        assert toy.commit(backup.put_new(toy.view(), facts))
-    assert retention.trim_log(toy.view()) is None
-    assert [line for line in toy.view().log.values() if line in older] == older[5 - room :]
 
 
 def valid_tokens(toy):

@@ -8,7 +8,7 @@ from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import admin, lineage, rules
+from exactmerge.rounds import admin, lineage, rules, trail
 from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
 from exactmerge.rounds.ledger import Change, Is, Put, Reached, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -60,6 +60,10 @@ class Toy:
                 gone = (lambda key, w=write: key.startswith(w.key)) if write.prefix else write.key.__eq__
                 self.keys = {key: change for key, change in self.keys.items() if not gone(key)}
         return True
+
+    def act(self, transaction, actor="root"):
+        """As a node commits what has lines for the log."""
+        return self.commit(trail.chained(self.view(), transaction, trail.Actor(actor, "10.0.0.1"), secrets.token_hex))
 
     def put(self, key, value):
         self.commit(Transaction((), (Put(key, encode(value)),)))

@@ -32,7 +32,8 @@ def _login(args: argparse.Namespace) -> None:
     with open(descriptor, "w") as file:
         json.dump({"url": url, "token": token.strip(), "ca": ca and str(Path(ca).resolve())}, file)
     os.replace(draft, path)
-    who = "the admin" if me.role == "admin" else f"site {me.site} of model {me.model}"
+    admin = f"{me.admin} ({me.admin_role})" if me.admin not in (None, "root") else "the admin"
+    who = admin if me.role == "admin" else f"site {me.site} of model {me.model}"
     result = {"role": me.role, "model": me.model, "site": me.site, "file": path}
     show(args, result, f"Logged in as {who}. Saved in {path}.")
 

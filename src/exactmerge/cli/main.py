@@ -16,6 +16,7 @@ MODULES: tuple[str, ...] = (
     "cluster",
     "recover",
     "admin",
+    "people",
     "rounds",
     "roster",
     "status",

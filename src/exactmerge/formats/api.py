@@ -17,6 +17,7 @@ REQUEST_HEADER = "Idempotency-Key"  # the same in every attempt of one call
 Positive = Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 ModelId = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}\Z")]
+Role = Literal["viewer", "approver", "auditor", "owner", "metrics"]
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -40,6 +41,8 @@ class Identity(Struct, frozen=True):
     revision: int = 0  # of the ledger; an admin's change names it, and so cannot take effect after a later one
     asks_for_proof: bool = False  # of a push's start, unless a policy says otherwise; no cluster before 0.7.0 does
     layout_format: int = 1  # the newest that the cluster reads
+    admin: str | None = None  # its name
+    admin_role: Role | None = None
 
 
 class Policy(Struct, frozen=True):
@@ -327,8 +330,15 @@ class CopyCheck(Struct, frozen=True):
 
 
 class Action(Struct, frozen=True):
-    """One line of the admin log."""
+    """One line of the log. See formats/chain.py for the last three fields."""
 
     time: float
     action: str
     detail: str
+    actor: str = ""  # an admin's name, or in brackets what else it was
+    address: str = ""  # that the connection came from
+    forwarded_for: str = ""  # as the request's X-Forwarded-For claims
+    number: int = 0  # its place in this cluster's log, from 1
+    previous: tuple[str, ...] = ()
+    salts: tuple[str, ...] = ()
+    hash: str = ""

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from exactmerge import limits
 from exactmerge.errors import Refused, quote
 
-SITE_TOKEN_PREFIX = "ems"
+SITE_TOKEN_PREFIX, NAMED_TOKEN_PREFIX = "ems", "emn"
 
 
 def check_name(name: str, what: str) -> str:
@@ -51,23 +51,40 @@ def new_secret(prefix: str) -> str:
     return f"{prefix}.{secrets.token_urlsafe(32)}"
 
 
-def new_site_token(model: str, site: str, seed: bytes | None = None) -> str:
+def _new_token(kind: str, name: str, seed: bytes | None) -> str:
     """Random, unless a secret `seed` is given: the same seed gives the same token."""
-    names = base64.urlsafe_b64encode(f"{model}/{site}".encode()).decode().rstrip("=")
-    prefix = f"{SITE_TOKEN_PREFIX}.{names}"
+    names = base64.urlsafe_b64encode(name.encode()).decode().rstrip("=")
+    prefix = f"{kind}.{names}"
     if seed is None:
         return new_secret(prefix)
     return f"{prefix}.{base64.urlsafe_b64encode(hmac.digest(seed, prefix.encode(), 'sha256')).decode().rstrip('=')}"
 
 
-def named_in(token: str) -> SiteName | None:
-    """Whom a site token claims to be, or None for any other text. This proves nothing."""
+def _claim(kind: str, token: str) -> str | None:
     try:
-        prefix, names, _ = token.split(".")
-        model, site = base64.urlsafe_b64decode(names + "==").decode().split("/")
+        prefix, name, _ = token.split(".")
+        return base64.urlsafe_b64decode(name + "==").decode() if prefix == kind else None
     except ValueError:
         return None
-    return SiteName(model, site) if prefix == SITE_TOKEN_PREFIX else None
+
+
+def new_site_token(model: str, site: str, seed: bytes | None = None) -> str:
+    return _new_token(SITE_TOKEN_PREFIX, f"{model}/{site}", seed)
+
+
+def named_in(token: str) -> SiteName | None:
+    """Whom a site token claims to be, or None for any other text. This proves nothing."""
+    names = (_claim(SITE_TOKEN_PREFIX, token) or "").split("/")
+    return SiteName(*names) if len(names) == 2 else None
+
+
+def new_admin_token(name: str, seed: bytes | None = None) -> str:
+    return _new_token(NAMED_TOKEN_PREFIX, name, seed)
+
+
+def admin_named_in(token: str) -> str | None:
+    """Likewise for a named admin's token."""
+    return _claim(NAMED_TOKEN_PREFIX, token)
 
 
 def token_hash(token: str) -> str:

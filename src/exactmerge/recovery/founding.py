@@ -1,5 +1,6 @@
 """The facts that a new ledger begins with, and how they get into it."""
 
+import socket
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 from operator import attrgetter
@@ -12,7 +13,7 @@ from exactmerge.deploy.member.voters import LEAVING
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, lineage, tokens
+from exactmerge.rounds import admin, ended_tokens, lineage, people, tokens, trail
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
@@ -36,7 +37,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
 
     def apply(transaction: Transaction | None) -> None:
         puts = [write for write in transaction.writes if isinstance(write, Put)] if transaction else []
-        view.apply([Change(put.key, put.value, view.revision + 1) for put in puts])
+        view.apply([Change(put.key, _signed(put), view.revision + 1) for put in puts])
 
     def put(fact: Put) -> None:
         apply(Transaction((), (fact,)))
@@ -55,10 +56,17 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):
             put(tokens.lock(model_id))
+        for name in sorted(view.admins):
+            apply(people.set_token(view, name, None, trail.RECOVERY, now))
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.source))))
     return view
+
+
+def _signed(fact: Put) -> bytes:
+    line = trail.line_in(fact)
+    return encode(trail.Actor(trail.RECOVERY, socket.gethostname()).sign(line)) if line else fact.value
 
 
 def _inherited(view: View) -> Iterator[Change]:

@@ -6,6 +6,7 @@ from functools import cached_property
 from typing import Literal
 
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
@@ -205,8 +206,8 @@ def _lacking(view: View, other: View) -> Iterator[str]:
             yield f"model {name}"
         else:
             yield from _lacking_of_model(own, theirs)
-    known = set(view.log.values())
-    lines = [line for line in other.log.values() if line not in known]
+    known = set(map(identity, view.log.values()))
+    lines = [line for line in other.log.values() if identity(line) not in known]
     named = [line for line in lines if line.action not in UNNAMED][:MOST_ACTIONS]
     yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in named)
     if others := len(lines) - len(named):

@@ -13,16 +13,17 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
+from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
+from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, history, rules, tokens
+from exactmerge.rounds import admin, history, people, rules, tokens, trail
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.lineage import Lineage, Position, forked
-from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.view import Model, View
 
 T = TypeVar("T")
@@ -102,6 +103,7 @@ class Backup(Document, frozen=True):
     deleted_models: tuple[SavedModel, ...] = ()  # which the one snapshot of a release before 0.7.0 carried along
     lineage: Lineage = msgspec.field(default_factory=Lineage)  # of the ledger, from 0.7.0
     gaps: tuple[str, ...] = ()  # in words, the versions that could not be read
+    admins: tuple[AdminStatus, ...] = ()
 
     @property
     def every_model(self) -> list[SavedModel]:
@@ -171,7 +173,9 @@ def _saved(view: View, model: Model) -> SavedModel:
 def snapshot(view: View, now: float) -> Backup:
     models = [_saved(view, model) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
-    return Backup(now, models, log, tuple(sorted(view.gone)), lineage=_lineage(view))
+    return Backup(
+        now, models, log, tuple(sorted(view.gone)), lineage=_lineage(view), admins=tuple(people.statuses(view))
+    )
 
 
 def _placeholder(saved: SavedModel) -> Round:
@@ -294,8 +298,11 @@ class Finishing:
         return admin.logged(transaction, now, "restore", f"{saved.name}: version {saved.version}")
 
 
-def log_batches(view: View, log: Sequence[Action]) -> Iterator[Sequence[Put]]:
-    """The lines that the log lacks, under keys that sort in their order. They push none of its own lines out."""
-    known, prefix, room = set(view.log.values()), digest(encode(log))[:8], LOG_LINES - len(view.log)
-    lines = [Put(f"log/{prefix}{n:08}", encode(line)) for n, line in enumerate(log) if line not in known]
-    return batches(lines[-room:] if room > 0 else [])
+def add_lines(view: View, lines: Sequence[Action], now: float) -> Transaction | None:
+    """Those of a backup's that the ledger lacks. A last line ties them in, and shows who brought them."""
+    known = set(map(identity, view.log.values()))
+    if not (lacking := [trail.Actor(ROOT).sign(line) for line in lines if identity(line) not in known]):
+        return None
+    return trail.adding(
+        [*lacking, Action(now, "restore_log", f"the {len(lacking)} lines before this are from a backup")]
+    )

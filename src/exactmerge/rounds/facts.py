@@ -27,7 +27,10 @@ deleted/MODELID                 how often it was deleted, since a restore can br
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 locked/MODELID                  no site's token works until the admin confirms them
-log/ID                          Action
+admin/NAME                      Person
+log/NUMBER                      Action; see trail.py
+trail                           Trail
+chained                         the revision of the last line that was written without a hash
 outcome/MODEL/SUBJECT/REQUEST   Outcome
 """
 
@@ -39,6 +42,7 @@ from typing import ClassVar, Literal, NamedTuple
 from msgspec import Struct
 
 from exactmerge.flow.capacity import Capacity
+from exactmerge.formats.api import Role
 from exactmerge.formats.charges import Charge
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.manifest import Fixed, Piece, Result
@@ -294,6 +298,22 @@ class Placed:
     blob: BlobId
     size: int
     holders: Mapping[str, int]
+
+
+class Person(Struct, frozen=True):
+    """A named admin."""
+
+    role: Role
+    token_hash: str | None  # None once revoked
+    issued_by: str
+    issued_at: float
+
+
+class Trail(Struct, frozen=True):
+    """The end of the log."""
+
+    lines: int = 0
+    tips: tuple[str, ...] = ()  # the hashes of the lines that no other follows yet
 
 
 class Outcome(Struct, frozen=True):

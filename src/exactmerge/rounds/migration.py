@@ -13,6 +13,7 @@ from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.saved_view import as_view
+from exactmerge.rounds.trail import CHAINED
 from exactmerge.rounds.view import Model, View
 
 GOING_BACK = ("restore", "accept_ledger")  # in their admin log
@@ -47,7 +48,8 @@ class _Line(Struct, frozen=True):
 
     def is_in(self, view: View) -> bool:
         trimmed = len(view.log) >= LOG_LINES and view.revision_of(f"log/{next(iter(view.log))}") >= self.revision
-        return trimmed or self.line in view.log
+        chained = view.raw.get(CHAINED)  # which gives a line another key
+        return trimmed or self.line in view.log or (chained is not None and self.revision <= int(chained.value or 0))
 
 
 class OldWitness(Struct, frozen=True):

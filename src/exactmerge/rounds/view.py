@@ -25,10 +25,12 @@ from exactmerge.rounds.facts import (
     Generation,
     Member,
     Outcome,
+    Person,
     Presence,
     Recorded,
     Refusals,
     Round,
+    Trail,
     UsualNorm,
     Version,
 )
@@ -302,6 +304,8 @@ class View:
     locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
+    trail: Trail = field(default_factory=Trail)
+    admins: dict[str, Person] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
     losses: int = field(default=0, compare=False)  # changes after which a round may lack an input or a result
@@ -428,6 +432,10 @@ class View:
             _update(self.outcomes, rest, value, Outcome)
         elif table == "log":
             _update(self.log, rest, value, Action)
+        elif table == "trail":
+            self.trail = msgspec.json.decode(value or b"{}", type=Trail)
+        elif table == "admin":
+            _update(self.admins, rest, value, Person)
         elif table == "cluster":
             self.cluster = None if value is None else decode(value, Cluster, "the ledger")
         elif table == "founding":

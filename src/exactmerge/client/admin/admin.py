@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.client.admin.changing import change, enrol_all
-from exactmerge.client.http.blocking import Client
+from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
 from exactmerge.client.settings import remarks
@@ -79,8 +79,8 @@ def _model(model: str, *segments: object, **query: object) -> str:
     return route("models", check_name(model, "model"), *segments, **query)
 
 
-class Admin(Client):
-    """Takes the admin token."""
+class Admin(Oversight):
+    """Takes an admin's token. A call that its role may not make is refused with the code `forbidden`."""
 
     @functools.cached_property
     def _seen(self) -> dict[str, int]:

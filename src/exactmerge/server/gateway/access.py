@@ -1,7 +1,9 @@
 """Who may call what."""
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.formats.names import SiteName, token_matches
+from exactmerge.formats.api import Role
+from exactmerge.formats.names import SiteName, admin_named_in, token_matches
+from exactmerge.formats.people import ROOT
 from exactmerge.rounds import admin, obstacles
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
@@ -47,6 +49,51 @@ async def _note_use(call: Call, claimed: SiteName) -> None:
         check_site_token(call.services.view, claimed, call.token)
 
 
+def require(call: Call, access: Access) -> None:
+    """Refuses an admin who has none of these roles."""
+    if not (roles := access & ~Access.SITE):
+        raise Refused("this takes a site's token, not the admin's; `exactmerge site add` makes one", "forbidden")
+    if Access[str(call.role).upper()] not in access:
+        raise Refused(
+            f"this takes the role {roles}, and {call.admin} has the role {call.role}; an owner makes such a token with "
+            f"`exactmerge admin add NAME --role {next(iter(roles))}`",
+            "forbidden",
+        )
+
+
+def _role_of(view: View, name: str, token: str) -> Role:
+    person = view.admins.get(name)
+    if not token_matches(token, (person and person.token_hash) or _NO_TOKEN) or person is None:
+        raise _unknown()
+    return person.role
+
+
+async def _admit_admin(call: Call, route: Route) -> None:
+    """Only the token in the node's settings can be checked without the ledger."""
+    services = call.services
+    if token_matches(call.token, services.admin_token_hash):
+        call.admin, call.role = ROOT, "owner"
+        require(call, route.access)
+        if route.current:
+            services.check_serving()
+            await services.mirror.sync()
+        return
+    if (name := admin_named_in(call.token)) is None:
+        raise _unknown()
+    services.check_serving()
+    if route.current:
+        await services.mirror.sync()
+
+    def check_again() -> None:
+        if not services.stopping:
+            services.check_serving()
+        call.role = _role_of(services.view, name, call.token)
+
+    await services.mirror.check(lambda _: check_again())
+    call.admin, call.check_access = name, check_again
+    require(call, route.access)
+
+
 async def admit(call: Call, route: Route) -> None:
     """Refuses a caller who may not use the route. A site's name is left in the call."""
     services = call.services
@@ -56,23 +103,16 @@ async def admit(call: Call, route: Route) -> None:
         if not token_matches(call.token, services.peer_secret_hash):
             raise _unknown()
         return
-    if token_matches(call.token, services.admin_token_hash):
-        if route.access is Access.SITE:
-            raise Refused("this takes a site's token, not the admin's; `exactmerge site add` makes one", "forbidden")
-        if route.current:
-            services.check_serving()
-            await services.mirror.sync()
-        return
     claimed = call.caller
     if claimed is None:
-        raise _unknown()
+        return await _admit_admin(call, route)
     services.check_serving()
     if route.current:
         await services.mirror.sync()
     await services.mirror.check(lambda view: check_site_token(view, claimed, call.token))
-    if route.access is Access.ADMIN:
+    if Access.SITE not in route.access:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
-    if route.access is not Access.ANY_TOKEN and claimed.model != call.path("model"):
+    if claimed.model != call.request.match_info.get("model", claimed.model):
         raise Refused(f"the token is for model {claimed.model} only", "forbidden")
     await _note_use(call, claimed)
 

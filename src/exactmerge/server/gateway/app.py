@@ -3,8 +3,10 @@
 import asyncio
 import logging
 import re
+import weakref
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from functools import partial
 
 from aiohttp import web
 
@@ -14,7 +16,7 @@ from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.staging import STAGED_HEADER
-from exactmerge.rounds import placement
+from exactmerge.rounds import placement, trail
 from exactmerge.server import host
 from exactmerge.server.gateway import (
     access,
@@ -30,6 +32,7 @@ from exactmerge.server.gateway import (
     multipart,
     older_clients,
     openapi,
+    people,
     proxied,
     recovering,
     reviewing,
@@ -38,6 +41,7 @@ from exactmerge.server.gateway import (
 from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.crowding import CROWD, Crowd
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.mirror import ACTOR
 from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
 
@@ -48,6 +52,7 @@ ROUTES: list[Route] = [
     for route in part.routes
 ]
 ROUTES += [*reviewing.routes, *recovering.routes]
+ROUTES += people.routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64
@@ -127,7 +132,7 @@ def _using_up_staged(call: Call, route: Route) -> Iterator[None]:
 def _patience_s(call: Call, route: Route) -> float | None:
     """After how long the caller would rather be told where to ask for the answer (RFC 7240)."""
     preferred = call.request.headers.get("Prefer", "")
-    if "respond-async" not in preferred or route.access is not Access.ADMIN or route.method == "GET":
+    if "respond-async" not in preferred or call.admin is None or Access.SITE in route.access or route.method == "GET":
         return None
     wait = re.search("wait=([0-9]{1,9})", preferred)
     return min(int(wait[1]), limits.LONGEST_WAIT_S) if wait else 0
@@ -198,6 +203,10 @@ async def _earlier_answers(transport: asyncio.Transport | None) -> None:
         await sent.wait()
 
 
+def _actor_of(reference: "weakref.ref[Call]") -> trail.Actor:
+    return call.actor if (call := reference()) else trail.Actor(trail.NODE)
+
+
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
     async def answer(call: Call) -> web.StreamResponse:
         try:
@@ -212,6 +221,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             if call.caller and route.access is not Access.ANYONE:
                 await crowd.enter()
             await access.admit(call, route)
+            ACTOR.set(partial(_actor_of, weakref.ref(call)))  # Timers inherit it, and must not keep the call alive.
             call.revision = services.view.revision
             wait_s = _patience_s(call, route)
             response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))

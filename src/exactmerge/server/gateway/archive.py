@@ -135,7 +135,13 @@ def _end(layout: Layout, stamp: Stamp, samples: dict[str, str]) -> bytes:
     return b"".join([*_member(PULL_FILE, [describe(layout, stamp, samples)]), bytes(2 * tarfile.BLOCKSIZE)])
 
 
-@routes.add("GET", MODEL + "/versions/{version}/pull.tar", Access.MODEL, query=PullQuery, answer="application/x-tar")
+@routes.add(
+    "GET",
+    MODEL + "/versions/{version}/pull.tar",
+    Access.SITE | Access.EXPORTERS,
+    query=PullQuery,
+    answer="application/x-tar",
+)
 async def pull_archive(call: Call) -> web.StreamResponse:
     """The folders base/ and adapter/ for one rank, which plain PEFT loads, and what the verifier needs. No patch."""
     (model, version), asked = await kept_version(call), call.query(PullQuery)

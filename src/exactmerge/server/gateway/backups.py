@@ -9,7 +9,9 @@ from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode
-from exactmerge.rounds import backup
+from exactmerge.formats.names import check_name
+from exactmerge.formats.people import AdminStatus
+from exactmerge.rounds import backup, people
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server import host
@@ -27,13 +29,13 @@ FACTS_BYTES = 128 * limits.MIB
 routes = Routes()
 
 
-@routes.add("GET", "/v1/backup", Access.ADMIN, answer=Backup)
+@routes.add("GET", "/v1/backup", Access.AUDITOR | Access.OWNER, answer=Backup)
 async def snapshot(call: Call) -> Backup:
     """Every model's facts as of one revision of the ledger, and the blobs that they need."""
     return backup.snapshot(call.services.view, host.wall())
 
 
-@routes.add("GET", "/v1/backup/blobs/{blob}", Access.ADMIN, answer=BYTES, current=False)
+@routes.add("GET", "/v1/backup/blobs/{blob}", Access.AUDITOR | Access.OWNER, answer=BYTES, current=False)
 async def read_blob(call: Call) -> web.StreamResponse:
     """One whole blob, named MODELID.ROUND.HASH, from any good copy."""
     services, blob = call.services, blob_in_path(call)
@@ -60,7 +62,7 @@ async def _facts(call: Call, kind: type[T]) -> T:
     return decode(await Source(call.body()).read(call.length(FACTS_BYTES)), kind, "the backup")
 
 
-@routes.add("POST", RESTORE, Access.ADMIN, query=ChangeQuery, body=SavedModel, answer=list[SavedBlob])
+@routes.add("POST", RESTORE, Access.OWNER, query=ChangeQuery, body=SavedModel, answer=list[SavedBlob])
 async def begin_restore(call: Call) -> list[SavedBlob]:
     """Begin or resume the restore of one model. Answers with the blobs that are still to be sent."""
     saved = await _facts(call, SavedModel)
@@ -69,7 +71,7 @@ async def begin_restore(call: Call) -> list[SavedBlob]:
     return backup.missing(call.services.view, saved)
 
 
-@routes.add("PUT", RESTORE + "/{model}/blobs/{blob}", Access.ADMIN, query=KindQuery, body=BYTES)
+@routes.add("PUT", RESTORE + "/{model}/blobs/{blob}", Access.OWNER, query=KindQuery, body=BYTES)
 async def restore_blob(call: Call) -> None:
     """One of those blobs. It is checked against its name and made durable."""
     store, name, blob, kind = call.services.store, call.path("model"), blob_in_path(call), call.query(KindQuery).kind
@@ -85,7 +87,7 @@ async def restore_blob(call: Call) -> None:
     await store.mirror.transact(lambda view: backup.add_blob(view, name, begun, placed, kind))
 
 
-@routes.add("POST", RESTORE + "/finish", Access.ADMIN, body=SavedModel)
+@routes.add("POST", RESTORE + "/finish", Access.OWNER, body=SavedModel)
 async def finish_restore(call: Call) -> None:
     """Write the model's facts. Only then can sites use it."""
     saved, mirror = await _facts(call, SavedModel), call.services.mirror
@@ -99,9 +101,17 @@ async def finish_restore(call: Call) -> None:
     await mirror.transact(lambda view: finishing.end(view, host.wall()))
 
 
-@routes.add("POST", "/v1/restore/log", Access.ADMIN, body=list[Action])
+@routes.add("POST", "/v1/restore/log", Access.OWNER, body=list[Action])
 async def restore_log(call: Call) -> None:
     """Add a backup's lines to the admin log."""
     log = await _facts(call, list[Action])
-    for facts in backup.log_batches(call.services.view, log):
-        await call.services.mirror.transact(partial(backup.put_new, facts=facts))
+    for lines in backup.batches(log):
+        await call.services.mirror.transact(partial(backup.add_lines, lines=lines, now=host.wall()))
+
+
+@routes.add("POST", "/v1/restore/admins", Access.OWNER, body=list[AdminStatus])
+async def restore_admins(call: Call) -> None:
+    """Add a backup's admins, without their tokens."""
+    for saved in await _facts(call, list[AdminStatus]):
+        check_name(saved.name, "admin")
+        await call.services.mirror.transact(partial(people.restore, saved=saved, now=host.wall()))

@@ -2,9 +2,9 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from enum import Enum
+from enum import Flag, auto
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -13,10 +13,12 @@ from msgspec import Meta
 
 from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.formats.api import Role
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.staging import STAGED_HEADER, Staged
+from exactmerge.rounds import trail
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model
@@ -24,6 +26,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store import intake
 from exactmerge.server.store.meter import Meter
+from exactmerge.wire.transport import Transport
 
 T = TypeVar("T")
 
@@ -32,15 +35,27 @@ Wait = Annotated[float, Meta(ge=0)]
 
 WRITE_BYTES = limits.MIB // 2
 RECHECK_S = 1.0
+FORWARDED_CHARACTERS = 100
 
 
-class Access(Enum):
-    ANYONE = "no token"
-    ANY_TOKEN = "any valid token"
-    MODEL = "the admin, or a site of the model"
-    SITE = "a site of the model"
-    ADMIN = "the admin"
-    PEER = "another node"
+class Access(Flag):
+    """Who may call a route. If its path names a model, a site must be of that model."""
+
+    ANYONE = auto()  # with no token
+    PEER = auto()
+    SITE = auto()
+    METRICS = auto()
+    VIEWER = auto()
+    APPROVER = auto()
+    AUDITOR = auto()
+    OWNER = auto()
+    DECIDERS = APPROVER | OWNER
+    EXPORTERS = DECIDERS | AUDITOR
+    ADMINS = EXPORTERS | VIEWER
+    MODEL = SITE | ADMINS
+
+    def __str__(self) -> str:
+        return " or ".join(str(each.name).lower() for each in self)
 
 
 class HeadersSent(Exception):
@@ -60,11 +75,14 @@ class Call:
         self.caller = named_in(self.token)  # the site that the token names, which proves nothing
         self.began = host.wall()
         self.site: str | None = None  # once its token is checked; None for the admin
+        self.admin: str | None = None  # its name, once its token is checked
+        self.role: Role | None = None  # likewise
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted
         self.upload: Named | None = None  # that it is about, once known
         self.response: web.StreamResponse | None = None  # once its headers have gone out
-        self.check_access: Callable[[], None] | None = None  # Raises once a site's token can no longer be vouched for.
+        self.check_access: Callable[[], None] | None = None  # Raises once the token can no longer be vouched for.
+        self._address = "" if self.caller or request.path.startswith("/peer/") else self._peer()  # before it can close
         self._invited = request.headers.get("Expect", "").lower() != "100-continue" or request.version < (1, 1)
 
     @property
@@ -72,6 +90,19 @@ class Call:
         """The body, if it was sent ahead in pieces."""
         named = self.request.headers.get(STAGED_HEADER)
         return None if named is None else Staged.parse(named)
+
+    @property
+    def actor(self) -> trail.Actor:
+        name = self.admin or (trail.SITE if self.site else trail.UNKNOWN)
+        # A proxy adds to the end, so that is the part to keep.
+        claimed = ",".join(self.request.headers.getall("X-Forwarded-For", ()))[-FORWARDED_CHARACTERS:]
+        return trail.Actor(name, self._address or self._peer(), ascii(claimed)[1:-1])
+
+    def _peer(self) -> str:
+        with suppress(OSError):
+            if isinstance(transport := self.request.transport, Transport):
+                return str(transport.get_extra_info("socket").getpeername()[0])
+        return ""
 
     def staging_key(self, name: str) -> str:
         return f"{token_hash(self.token)[:32]}.{name}"

@@ -43,6 +43,16 @@ def _request_name(call: Call, content: object = None) -> str:
     return digest(encode([ascii(key), call.request.method, ascii(call.request.path), content]))[:32]
 
 
+def token_seed(call: Call, *context: object) -> bytes | None:
+    """Every attempt of a request that states its key and revision gets the same token, whichever node makes it."""
+    key, revision = call.request.headers.get(REQUEST_HEADER), call.query(ChangeQuery).revision
+    if not key or revision is None:
+        return None
+    return encode(
+        [call.services.peer_secret_hash, call.token, ascii(key), revision, ascii(call.request.path), *context]
+    )
+
+
 def has_outcome(call: Call, subject: str, mark: str) -> bool:
     """Of an earlier attempt at this change to a model."""
     return Intent(call.model.name, subject, 0, mark + _request_name(call)).name in call.services.view.outcomes
@@ -64,6 +74,10 @@ async def change(
     def while_wanted(view: View) -> Transaction | None:
         if request.transport is None:
             raise Unavailable("the caller has gone")
+        if (
+            call.check_access and intent.name not in view.outcomes
+        ):  # A revocation moves the log on, and so fails a write.
+            call.check_access()
         if stated is None and intent.name not in view.outcomes and _would_write(view, decide):
             intents.check_undoes_nothing(view, at_stake)
         return (intents.once if once else intents.in_time)(view, intent, decide)

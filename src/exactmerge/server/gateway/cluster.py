@@ -43,13 +43,23 @@ async def ready(call: Call) -> str:
     return "ready"
 
 
-@routes.add("GET", "/v1/me", Access.ANY_TOKEN, answer=Identity)
+@routes.add("GET", "/v1/me", Access.SITE | Access.ADMINS, answer=Identity)
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     if call.site and (name := named_in(call.token)):
         return Identity("site", *name, host.wall(), asks_for_proof=True)
     revision = shown_revision(call.services.view, call.revision)
-    return Identity("admin", None, None, host.wall(), revision, asks_for_proof=True, layout_format=Layout.NEWEST)
+    return Identity(
+        "admin",
+        None,
+        None,
+        host.wall(),
+        revision,
+        asks_for_proof=True,
+        layout_format=Layout.NEWEST,
+        admin=call.admin,
+        admin_role=call.role,
+    )
 
 
 async def status_of_cluster(services: Services, with_models: bool) -> ClusterStatus:
@@ -72,21 +82,21 @@ async def status_of_cluster(services: Services, with_models: bool) -> ClusterSta
     return zones.with_members(found, members)
 
 
-@routes.add("GET", "/v1/status", Access.ADMIN, answer=ClusterStatus, current=False)
+@routes.add("GET", "/v1/status", Access.ADMINS, answer=ClusterStatus, current=False)
 async def cluster_status(call: Call) -> ClusterStatus:
     """Nodes, ledger members, copies and models. It answers without a quorum too, and then says so in `problem`."""
     return await status_of_cluster(call.services, with_models=True)
 
 
-@routes.add("GET", "/v1/log", Access.ADMIN, answer=list[Action])
+@routes.add("GET", "/v1/log", Access.ADMINS, answer=list[Action])
 async def admin_log(call: Call) -> list[Action]:
     """The last 10,000 admin actions, oldest first."""
     view = call.services.view
     return [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
 
 
-@routes.add("PUT", "/v1/nodes/{node}/drain", Access.ADMIN, query=ChangeQuery)
-@routes.add("DELETE", "/v1/nodes/{node}/drain", Access.ADMIN, query=ChangeQuery)
+@routes.add("PUT", "/v1/nodes/{node}/drain", Access.OWNER, query=ChangeQuery)
+@routes.add("DELETE", "/v1/nodes/{node}/drain", Access.OWNER, query=ChangeQuery)
 async def drain(call: Call) -> None:
     """PUT moves a node's work and copies to the others; DELETE puts it back in service."""
     draining = call.request.method == "PUT"
@@ -97,7 +107,7 @@ async def drain(call: Call) -> None:
     )
 
 
-@routes.add("DELETE", "/v1/nodes/{node}", Access.ADMIN, query=ForgetQuery)
+@routes.add("DELETE", "/v1/nodes/{node}", Access.OWNER, query=ForgetQuery)
 async def forget_node(call: Call) -> None:
     """Remove a node that is down or drained. Refused if it has the only copy of a version or an upload."""
     node, disk_lost = call.path("node"), call.query(ForgetQuery).disk_lost

@@ -49,7 +49,7 @@ class ChunkQuery(DraftQuery):
     count: Annotated[int, Meta(ge=1, le=admin.CHUNKS_AT_ONCE)] = 1
 
 
-@routes.add("POST", "/v1/models", Access.ADMIN, query=ChangeQuery, body=NewModel, answer=Draft)
+@routes.add("POST", "/v1/models", Access.OWNER, query=ChangeQuery, body=NewModel, answer=Draft)
 async def create_model(call: Call) -> Draft:
     """Begin a model. Then PUT each chunk that the answer lists, and POST to `ready`."""
     new, mirror = await call.json(NewModel, limits.LAYOUT_BYTES), call.services.mirror
@@ -121,7 +121,7 @@ async def _store(store: Store, model_id: str, prepared: list[Prepared]) -> dict[
     return placed
 
 
-@routes.add("PUT", MODEL + "/chunks/{number}", Access.ADMIN, query=ChunkQuery, body=BYTES, current=False)
+@routes.add("PUT", MODEL + "/chunks/{number}", Access.OWNER, query=ChunkQuery, body=BYTES, current=False)
 async def put_chunk(call: Call) -> None:
     """One chunk of the base, as the checkpoint's file has it, or `count` consecutive ones, end to end."""
     services, first, asked = call.services, call.number("number"), call.query(ChunkQuery)
@@ -169,7 +169,7 @@ async def put_chunk(call: Call) -> None:
     await services.mirror.transact(lambda view: admin.record_chunks(view, model.name, stored), "chunk", wait=False)
 
 
-@routes.add("POST", MODEL + "/ready", Access.ADMIN, query=DraftQuery, answer=ModelStatus)
+@routes.add("POST", MODEL + "/ready", Access.OWNER, query=DraftQuery, answer=ModelStatus)
 async def finish_model(call: Call) -> ModelStatus:
     """Publish version 0 and open round 1."""
     services, model = call.services, _draft(call)

@@ -10,7 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.formats.api import ClusterStatus, ModelStatus
+from exactmerge.formats.api import ClusterStatus, ModelStatus, Role
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
@@ -26,7 +26,7 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.cluster import status_of_cluster
 from exactmerge.server.gateway.services import Services
 
-SCRIPTS = ("page", "api", "dom", "plot", "learning", "sites", "running", "rounds", "actions", "own")
+SCRIPTS = ("page", "api", "dom", "plot", "learning", "sites", "running", "rounds", "actions", "own", "people")
 ASSETS = {"index.html": "text/html", "page.css": "text/css", **{f"{name}.js": "text/javascript" for name in SCRIPTS}}
 HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
@@ -45,6 +45,8 @@ routes = Routes()
 class Nodes(Struct, frozen=True):
     cluster: ClusterStatus  # without its models
     models: list[str]  # those that have a version
+    admin: str | None  # who asks
+    role: Role | None
 
 
 class RoundFigures(Struct, frozen=True):
@@ -150,16 +152,15 @@ def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now
     )
 
 
-@routes.add("GET", "/v1/nodes", Access.ADMIN, answer=Nodes, current=False)
+@routes.add("GET", "/v1/nodes", Access.ADMINS, answer=Nodes, current=False)
 async def list_nodes(call: Call) -> web.Response:
     """The same as /v1/status, with only the names of the models."""
     cluster = await status_of_cluster(call.services, with_models=False)
-    return _json(
-        Nodes(cluster, sorted(name for name, model in call.services.view.models.items() if model.version >= 0))
-    )
+    models = sorted(name for name, model in call.services.view.models.items() if model.version >= 0)
+    return _json(Nodes(cluster, models, call.admin, call.role))
 
 
-@routes.add("GET", MODEL + "/overview", Access.ADMIN, query=OverviewQuery, answer=Overview, current=False)
+@routes.add("GET", MODEL + "/overview", Access.ADMINS, query=OverviewQuery, answer=Overview, current=False)
 async def overview(call: Call) -> web.Response:
     """For the dashboard: the round under way with a page of its sites, refusals, the merge, and figures by round."""
     services, query = call.services, call.query(OverviewQuery)
@@ -172,7 +173,7 @@ async def overview(call: Call) -> web.Response:
     return _json(await services.reporter.read_model(call.model, work))
 
 
-@routes.add("GET", MODEL + "/rounds/{round}/sheet", Access.ADMIN, query=TableQuery, answer=sheet.Sheet)
+@routes.add("GET", MODEL + "/rounds/{round}/sheet", Access.ADMINS, query=TableQuery, answer=sheet.Sheet)
 async def round_sheet(call: Call) -> web.Response:
     """For the dashboard: the round of a kept version, with a page of its sites."""
     services, number, query = call.services, call.number("round"), call.query(TableQuery)

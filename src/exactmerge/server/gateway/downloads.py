@@ -204,7 +204,14 @@ async def origin(call: Call) -> web.StreamResponse:
     return web.Response(body=bytes(data), content_type="application/json")
 
 
-@routes.add("GET", MODEL + "/versions/{version}/{file}", Access.MODEL, query=FileQuery, answer=BYTES, current=False)
+@routes.add(
+    "GET",
+    MODEL + "/versions/{version}/{file}",
+    Access.SITE | Access.EXPORTERS,
+    query=FileQuery,
+    answer=BYTES,
+    current=False,
+)
 async def version_file(call: Call) -> web.StreamResponse:
     """An immutable file of a version: manifest, head, head_patch, base, grid, patch or (version 0) fixed.
 

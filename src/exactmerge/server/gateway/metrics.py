@@ -3,6 +3,7 @@
 import logging
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -11,6 +12,7 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from exactmerge.errors import Unavailable
 from exactmerge.formats.api import ClusterStatus, LedgerMember
 from exactmerge.rounds import report, status
 from exactmerge.rounds.view import Model, View
@@ -135,7 +137,7 @@ def _of_models(view: View, now: float) -> list[Metric]:
 
 @routes.add("GET", "/metrics", Access.ANYONE, answer="text/plain")
 async def metrics(call: Call) -> web.Response:
-    """This node's metrics for Prometheus. Those that name a model are given only for the admin's token."""
+    """This node's metrics for Prometheus. Those that name a model are given only for a token of any role."""
     services = call.services
     found = [
         _of_ledger(await services.mirror.ledger.members()),
@@ -143,7 +145,8 @@ async def metrics(call: Call) -> web.Response:
         *services.timings.registry.collect(),
     ]
     if "Authorization" in call.request.headers:
-        await access.admit(call, replace(routes[0], access=Access.ADMIN, current=False))
-        found += await services.reporter.read(partial(_of_models, now=host.wall()))
+        with suppress(Unavailable):  # A node that cannot check the token still gives what it gives to anyone.
+            await access.admit(call, replace(routes[0], access=Access.METRICS | Access.ADMINS, current=False))
+            found += await services.reporter.read(partial(_of_models, now=host.wall()))
     headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8", "Cache-Control": "no-store"}
     return web.Response(body=generate_latest(_Taken(found)), headers=headers)

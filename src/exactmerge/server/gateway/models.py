@@ -9,7 +9,6 @@ import msgspec
 
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
-from exactmerge.formats.documents import encode
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
 from exactmerge.rounds import admin, status
 from exactmerge.rounds.facts import BlobId, Enrolment
@@ -17,7 +16,7 @@ from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change
+from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change, token_seed
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
@@ -43,13 +42,13 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
     return await services.reporter.read_model(model, partial(status.model_status, layout=layout, now=host.wall()))
 
 
-@routes.add("GET", MODEL, Access.ADMIN, answer=api.ModelStatus)
+@routes.add("GET", MODEL, Access.ADMINS, answer=api.ModelStatus)
 async def model_status(call: Call) -> api.ModelStatus:
     """The round under way, what it waits for, and the versions that are kept."""
     return await status_of(call.services, call.path("model"))
 
 
-@routes.add("DELETE", MODEL, Access.ADMIN, query=DeleteQuery)
+@routes.add("DELETE", MODEL, Access.OWNER, query=DeleteQuery)
 async def delete_model(call: Call) -> None:
     """Delete a model for good, with its versions, uploads and sites, even if its creation was never finished.
 
@@ -61,7 +60,7 @@ async def delete_model(call: Call) -> None:
     )
 
 
-@routes.add("PATCH", MODEL + "/policy", Access.ADMIN, query=ChangeQuery, body=api.NewPolicy, answer=api.Policy)
+@routes.add("PATCH", MODEL + "/policy", Access.OWNER, query=ChangeQuery, body=api.NewPolicy, answer=api.Policy)
 async def set_policy(call: Call) -> api.Policy:
     """Change the fields that are given. They apply to the round under way."""
     given = await call.json(dict[str, Any])
@@ -75,18 +74,13 @@ async def set_policy(call: Call) -> api.Policy:
 
 
 def _token(call: Call, site: str, given_hash: str | None) -> tuple[str | None, str]:
-    """Every attempt of a request that states its key and revision gets the same token, whichever node makes it."""
     if given_hash:
         return None, given_hash
-    key, revision, seed = call.request.headers.get(api.REQUEST_HEADER), call.query(ChangeQuery).revision, None
-    if key and revision is not None:
-        request = [ascii(key), revision, ascii(call.request.path), call.model.round.model_id]
-        seed = encode([call.services.peer_secret_hash, call.token, *request])
-    token = new_site_token(call.model.name, site, seed)
+    token = new_site_token(call.model.name, site, token_seed(call, call.model.round.model_id))
     return token, token_hash(token)
 
 
-@routes.add("POST", MODEL + "/sites", Access.ADMIN, query=ChangeQuery, body=api.NewSites, answer=list[api.Enrolled])
+@routes.add("POST", MODEL + "/sites", Access.OWNER, query=ChangeQuery, body=api.NewSites, answer=list[api.Enrolled])
 async def add_sites(call: Call) -> list[api.Enrolled]:
     """Enrol sites. Each token is shown only this once."""
     enrolled, sites = [], dict[str, Enrolment]()
@@ -118,14 +112,14 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
     return enrolled
 
 
-@routes.add("GET", MODEL + "/sites", Access.ADMIN, answer=list[api.SiteStatus])
+@routes.add("GET", MODEL + "/sites", Access.ADMINS, answer=list[api.SiteStatus])
 async def list_sites(call: Call) -> list[api.SiteStatus]:
     """Every site, with its latest accepted upload."""
     return await call.services.reporter.read_model(call.model, lambda _, model: status.site_statuses(model))
 
 
 @routes.add(
-    "POST", MODEL + "/sites/{site}/token", Access.ADMIN, query=ChangeQuery, body=api.NewToken, answer=api.Enrolled
+    "POST", MODEL + "/sites/{site}/token", Access.OWNER, query=ChangeQuery, body=api.NewToken, answer=api.Enrolled
 )
 async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
@@ -135,29 +129,29 @@ async def rotate_token(call: Call) -> api.Enrolled:
     return api.Enrolled(site, token)
 
 
-@routes.add("DELETE", MODEL + "/sites/{site}/token", Access.ADMIN, query=ChangeQuery)
+@routes.add("DELETE", MODEL + "/sites/{site}/token", Access.OWNER, query=ChangeQuery)
 async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
     await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, host.wall()))
 
 
-@routes.add("DELETE", MODEL + "/lock", Access.ADMIN, query=ChangeQuery)
+@routes.add("DELETE", MODEL + "/lock", Access.OWNER, query=ChangeQuery)
 async def confirm_sites(call: Call) -> None:
     """Let the sites in again after a restore that could not know of every revocation."""
     name = call.model.name
     await change(call, "lock/", lambda view: admin.confirm_sites(view, name, host.wall()))
 
 
-@routes.add("PUT", MODEL + "/sites/{site}/cap", Access.ADMIN, query=ChangeQuery, body=api.SiteCap)
+@routes.add("PUT", MODEL + "/sites/{site}/cap", Access.OWNER, query=ChangeQuery, body=api.SiteCap)
 async def cap_site(call: Call) -> None:
     """Set the most examples that one site may claim, in place of the model's `max_examples`."""
     name, site, cap = call.model.name, check_site_name(call.path("site")), (await call.json(api.SiteCap)).max_examples
     await change(call, about(SITES, site), lambda view: admin.set_cap(view, name, site, cap, host.wall()), cap)
 
 
-@routes.add("PUT", MODEL + "/versions/{version}/pin", Access.ADMIN, query=ChangeQuery)
-@routes.add("DELETE", MODEL + "/versions/{version}/pin", Access.ADMIN, query=ChangeQuery)
+@routes.add("PUT", MODEL + "/versions/{version}/pin", Access.DECIDERS, query=ChangeQuery)
+@routes.add("DELETE", MODEL + "/versions/{version}/pin", Access.DECIDERS, query=ChangeQuery)
 async def pin(call: Call) -> None:
     """PUT keeps a version for ever; DELETE lets it expire."""
     name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
@@ -174,7 +168,7 @@ def _lost(view: View, model: Model, number: int) -> list[BlobId]:
     ]
 
 
-@routes.add("POST", MODEL + "/versions/{version}/check", Access.ADMIN, answer=list[api.CopyCheck])
+@routes.add("POST", MODEL + "/versions/{version}/check", Access.AUDITOR | Access.OWNER, answer=list[api.CopyCheck])
 async def check_copies(call: Call) -> list[api.CopyCheck]:
     """Read every copy of a version's blobs, and of its uploads while they are kept. Damaged ones get repaired."""
     model, number, services = call.model, call.number("version"), call.services

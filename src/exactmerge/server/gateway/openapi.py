@@ -38,7 +38,7 @@ class _Description:
         operation: Json = {
             "operationId": f"{route.method.lower()}_{route.handler.__name__}",
             "summary": summary,
-            "description": f"{details} Access: {route.access.value}.".strip(),
+            "description": f"{details} Access: {route.access}.".strip(),
             "security": [] if route.access is Access.ANYONE else [{"token": []}],
             "parameters": _parameters(route),
             "responses": {**(done or {"204": {"description": "Done."}}), "default": failed},

@@ -47,7 +47,7 @@ def _key(call: Call) -> str:
     return call.staging_key(check_name(call.path("name")))
 
 
-@routes.add("PUT", STAGED, Access.ANY_TOKEN, query=PieceQuery, body=BYTES, current=False)
+@routes.add("PUT", STAGED, Access.SITE | Access.DECIDERS, query=PieceQuery, body=BYTES, current=False)
 async def stage_piece(call: Call) -> None:
     """Up to 1 MiB of a body that a proxy will not pass whole. Its name is any 16 to 64 hex digits.
 
@@ -64,7 +64,7 @@ async def stage_piece(call: Call) -> None:
         await services.staging.add(_key(call), offset, data, call.generation and call.generation.model_id)
 
 
-@routes.add("GET", STAGED, Access.ANY_TOKEN, answer=list[Range], current=False)
+@routes.add("GET", STAGED, Access.SITE | Access.DECIDERS, answer=list[Range], current=False)
 async def staged_ranges(call: Call) -> list[Range]:
     """The start and end of each stretch of that body that the cluster has."""
     held = await call.services.staging.locate(_key(call))
@@ -146,7 +146,7 @@ async def own_answer(call: Call) -> tuple[int, str]:
     return response.status, response.text or ""
 
 
-@routes.add("GET", "/v1/pending/{node}/{ticket:[0-9a-f]+}", Access.ADMIN, query=WaitQuery, answer=Any, current=False)
+@routes.add("GET", "/v1/pending/{node}/{ticket:[0-9a-f]+}", Access.ADMINS, query=WaitQuery, answer=Any, current=False)
 async def pending_answer(call: Call) -> web.Response:
     """The answer to a request that had `Prefer: respond-async` and got 202, or 202 again after `wait` seconds."""
     node, ticket, wait_s = (

@@ -66,14 +66,14 @@ async def _closed(call: Call, number: int, wait_s: float) -> api.Closed:
     return replace(closed, sites=model.versions[number].sites) if number in model.versions else closed
 
 
-@routes.add("GET", A_ROUND, Access.ADMIN, query=WaitQuery, answer=api.Closed)
+@routes.add("GET", A_ROUND, Access.ADMINS, query=WaitQuery, answer=api.Closed)
 async def follow_round(call: Call) -> api.Closed:
     """Whether a round's version is published or held. With `wait`, the answer comes as soon as it is."""
     rules.check_round(call.model, call.number("round"))
     return await _closed(call, call.number("round"), call.query(WaitQuery).wait)
 
 
-@routes.add("POST", A_ROUND + "/close", Access.ADMIN, query=EndingQuery, answer=api.Closed)
+@routes.add("POST", A_ROUND + "/close", Access.DECIDERS, query=EndingQuery, answer=api.Closed)
 async def close_round(call: Call) -> api.Closed:
     """Close a round. Repeating it is safe. It fails if the round is discarded or rolled back."""
     name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
@@ -114,7 +114,7 @@ async def _receipts(call: Call, number: int) -> Receipts | None:
     return await call.services.catalog.receipts(call.model, number) if number in call.model.versions else None
 
 
-@routes.add("POST", A_ROUND + "/drop", Access.ADMIN, query=ChangeQuery, body=api.Drop)
+@routes.add("POST", A_ROUND + "/drop", Access.DECIDERS, query=ChangeQuery, body=api.Drop)
 async def drop_uploads(call: Call) -> None:
     """Let a closed round go on without accepted uploads of which no copy can be reached."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
@@ -122,7 +122,7 @@ async def drop_uploads(call: Call) -> None:
     await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall(), receipts), sites)
 
 
-@routes.add("POST", A_ROUND + "/exclude", Access.ADMIN, query=ExpectingQuery, body=api.Drop)
+@routes.add("POST", A_ROUND + "/exclude", Access.DECIDERS, query=ExpectingQuery, body=api.Drop)
 async def exclude_uploads(call: Call) -> None:
     """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
     name, number, sites = call.model.name, call.number("round"), await _sites(call)
@@ -144,7 +144,7 @@ async def _answering(store: Store) -> set[str]:
     return {*own, *heard}
 
 
-@routes.add("POST", A_ROUND + "/approve", Access.ADMIN, query=ChangeQuery, body=api.Approval, answer=api.Closed)
+@routes.add("POST", A_ROUND + "/approve", Access.DECIDERS, query=ChangeQuery, body=api.Approval, answer=api.Closed)
 async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
     name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
@@ -170,7 +170,7 @@ async def approve_version(call: Call) -> api.Closed:
     return await _closed(call, number, 0)
 
 
-@routes.add("POST", A_ROUND + "/rollback", Access.ADMIN, query=EndingQuery, body=api.Rollback, answer=api.Closed)
+@routes.add("POST", A_ROUND + "/rollback", Access.DECIDERS, query=EndingQuery, body=api.Rollback, answer=api.Closed)
 async def rollback(call: Call) -> api.Closed:
     """Make the round under way publish an earlier version's weights. With the newest, that discards the round."""
     name, number, query = call.model.name, call.number("round"), call.query(EndingQuery)
@@ -185,7 +185,7 @@ async def rollback(call: Call) -> api.Closed:
     return (await _closed(call, number, query.wait)).restoring(asked.version)
 
 
-@routes.add("GET", A_ROUND + "/report", Access.ADMIN, answer=RoundReport)
+@routes.add("GET", A_ROUND + "/report", Access.ADMINS, answer=RoundReport)
 async def round_report(call: Call) -> RoundReport:
     """Each site's weight, rank, update norm and metrics, in the round under way or that of a kept version."""
     number, reporter = call.number("round"), call.services.reporter
@@ -197,13 +197,13 @@ async def round_report(call: Call) -> RoundReport:
     return await reporter.read_model(call.model, lambda _, model: report.published(model, number, receipts))
 
 
-@routes.add("GET", MODEL + "/metrics", Access.ADMIN, answer=list[RoundMetrics])
+@routes.add("GET", MODEL + "/metrics", Access.ADMINS, answer=list[RoundMetrics])
 async def metrics_by_round(call: Call) -> list[RoundMetrics]:
     """The weighted means of the sites' metrics, for every published round that had any."""
     return call.model.metrics
 
 
-@routes.add("GET", MODEL + "/metrics.csv", Access.ADMIN, answer="text/csv")
+@routes.add("GET", MODEL + "/metrics.csv", Access.ADMINS, answer="text/csv")
 async def metrics_as_csv(call: Call) -> web.Response:
     """The same means, with a row for each round and a column for each metric."""
     return web.Response(

@@ -137,7 +137,7 @@ async def upload_state(call: Call) -> UploadState:
     return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
 
 
-@routes.add("GET", PACKS, Access.ADMIN, query=PartsQuery, answer=BYTES, current=False)
+@routes.add("GET", PACKS, Access.AUDITOR | Access.OWNER, query=PartsQuery, answer=BYTES, current=False)
 async def read_uploads(call: Call) -> web.StreamResponse:
     """For audits: a kept upload's header, followed by all its parts or by those listed.
 

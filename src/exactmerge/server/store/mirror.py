@@ -5,6 +5,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import aclosing
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import COMPANY_S, RETURN_S
-from exactmerge.rounds import lineage
+from exactmerge.rounds import lineage, trail
 from exactmerge.rounds.ages import Age, Which
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
@@ -32,6 +33,7 @@ MILESTONES = {"model", "policy", "held"}
 # behind or a caller waits for it.
 RUSH_TABLES, RUSH_CHANGES = {"entry", "blob", "training", "beat", "alive", STRETCH}, 256
 NEW_LEDGER = "new_ledger"  # the code with which a node stops, to start afresh
+ACTOR = ContextVar("actor", default=lambda: trail.Actor(trail.NODE))  # whose request the task serves
 
 log = logging.getLogger(__name__)
 
@@ -72,7 +74,7 @@ class Mirror:
         self._reaching, self._wanted = 0, Signal()  # callers that wait for a revision
         self._following: asyncio.Task[None] | None = None
         self._next_sync: asyncio.Task[None] | None = None
-        self._syncing = asyncio.Lock()
+        self._syncing, self._logging = asyncio.Lock(), asyncio.Lock()
         self.syncs_begun = self._last_synced = 0
 
     @property
@@ -303,6 +305,12 @@ class Mirror:
 
         A rule is believed to refuse, or to have nothing to do, only on a view that is current.
         """
+        await self._transact(decide, step, wait, has_turn=False)
+
+    async def _transact(
+        self, decide: Callable[[View], Transaction | None], step: str, wait: bool, has_turn: bool
+    ) -> None:
+        """Writes to the log take turns, since each names the line before it."""
         current = False
         for attempt in range(ATTEMPTS):
             try:
@@ -314,6 +322,11 @@ class Mirror:
             if transaction is None and current:
                 return
             if transaction is not None:
+                if any(map(trail.line_in, transaction.writes)):
+                    if not has_turn:
+                        async with self._logging:
+                            return await self._transact(decide, step, wait, has_turn=True)
+                    transaction = trail.chained(self.view, transaction, ACTOR.get()(), host.token)
                 failpoints.reach(f"before_{step}")
                 if (revision := await self.commit(transaction, attempt >= SHARED_ATTEMPTS)) is not None:
                     failpoints.reach(f"after_{step}")

@@ -96,6 +96,11 @@ def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], sour
     check_blobs(archive, sizes_of(models))
     begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
     admin.run(transport.ask("POST", route("restore", "log"), object, source.log, WORK_S))
+    if source.admins:
+        admin.run(transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
+        valid = {each.name for each in source.admins if not each.revoked}
+        if ended := [each.name for each in admin.admins() if each.revoked and each.name in valid]:
+            log.warning("a backup holds no admin's token; `admin rotate` lets %s back in", listed(ended, 100))
     restored: list[str] = []
     with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
         for model in models:

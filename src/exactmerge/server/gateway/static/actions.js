@@ -3,6 +3,7 @@
 import { ask, ofModel } from "./api.js";
 import { $, count, counted, element, fill, named, sentence } from "./dom.js";
 
+const DECIDERS = ["approver", "owner"];
 const MOST_NAMED = 8;
 const MANY_UPLOADS = 20; // In a rush, a change that names their number might never land.
 const ARMING_MS = 700; // The second half of a double tap must not confirm what the first half asked.
@@ -94,6 +95,7 @@ function showWarnings(state) {
 // After each drawing of the page, which makes its buttons afresh.
 export function allowActions(state, doubt) {
   doubted = Boolean(doubt);
+  if (!DECIDERS.includes(state.role)) for (const action of document.querySelectorAll("[data-action]")) action.remove();
   if (doubted) for (const action of document.querySelectorAll("[data-action]")) action.disabled = true;
   fill("confirm-doubt", doubt ?? "");
   const isUndecided = ["arming", "asking"].includes(question?.phase) && !question.mayHaveLanded;

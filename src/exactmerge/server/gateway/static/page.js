@@ -5,6 +5,7 @@ import { SILENT, ask, ofModel, withQuery } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
+import { loadPeople, showPeople } from "./people.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
 import { forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
@@ -15,9 +16,9 @@ const REFRESH_MS = 2000, LATE_MS = 5000, LONGEST_REST_MS = 8000;
 let state = null, doubt = null, turn = 0, isRefreshing = false, lastTook = 0, timer;
 
 async function loadAdmin(me) {
-  const { cluster, models } = await ask("nodes");
+  const { cluster, models, admin, role } = await ask("nodes");
   if (models.length) sessionStorage.model ??= models[0]; // No other may take its place unasked.
-  const name = sessionStorage.model, loaded = { me, cluster, models };
+  const name = sessionStorage.model, loaded = { me, cluster, models, admin, role, people: cluster.problem ? null : await loadPeople() };
   if (!models.includes(name)) return { ...loaded, isGone: name !== undefined && !cluster.problem };
   try {
     const query = tableQuery(), overview = await ask(withQuery(ofModel(name, "overview"), { ...query, stale: Boolean(cluster.problem) }));
@@ -28,7 +29,9 @@ async function loadAdmin(me) {
   }
 }
 
-function showAdmin({ cluster, models, model, isGone }) {
+function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
+  fill("who", `${admin} (${role})`);
+  if (people) showPeople(people);
   choices("model", models.map((name) => [name, name]), sessionStorage.model);
   $("no-model").hidden = models.length > 0 || Boolean(cluster.problem); // A node that has just started knows of none.
   $("no-figures").hidden = Boolean(model) || sessionStorage.model === undefined;
@@ -98,7 +101,8 @@ async function refresh() {
     pause = state.query && !isAsked(state.query) ? 0 : restAfter(performance.now() - began);
   } catch (error) {
     if (mine !== turn) return;
-    if (["unauthorized", "forbidden"].includes(error.code)) return signOut("That token is wrong, or has been revoked.");
+    if (error.code === "forbidden") return signOut("That token's role may not use the dashboard.");
+    if (error.code === "unauthorized") return signOut("That token is wrong, or has been revoked.");
     showLost(error.message);
   } finally {
     clearTimeout(late);
@@ -161,6 +165,7 @@ $("report-round").addEventListener("change", () => {
 });
 $("metric").addEventListener("input", show);
 for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
+$("people").addEventListener("toggle", () => isRefreshing || refresh());
 addEventListener("resize", show);
 $("admin").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) confirm(state, dataset, refresh);

@@ -1,0 +1,82 @@
+"""The log's hash chain, from which a site's name can be erased. docs/log.md has the format.
+
+A line's hash covers each quoted text in its detail only through a salted digest. An erasure puts that digest in the
+text's place and drops the salt. So the hash stays the same, and nothing else can be changed under it.
+
+A line follows the one before it. The line after a restore also follows the last of those that the backup brought.
+"""
+
+import hashlib
+import re
+from collections.abc import Callable, Iterable
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from exactmerge.errors import ExactMergeError
+from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
+
+SALT_BYTES, DIGEST_DIGITS = 12, 32
+# As `quote` writes it: whole, or cut at 200 characters.
+QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*\1)""")
+
+
+class Verified(Struct, frozen=True):
+    lines: int
+    head: str  # the last line's hash, which vouches for all that it follows
+
+
+def _sha256(*fields: object) -> str:
+    return hashlib.sha256(encode(fields)).hexdigest()
+
+
+def erased(line: Action, text: str | None = None) -> Action:
+    """Without this quoted text, or without all."""
+    salts, kept = iter(line.salts), list[str]()
+
+    def hide(found: re.Match[str]) -> str:
+        salt = next(salts, "")
+        if text in (None, found[0]):
+            return f"[erased {_sha256(salt, found[0])[:DIGEST_DIGITS]}]"
+        kept.append(salt)
+        return found[0]
+
+    return replace(line, detail=QUOTED.sub(hide, line.detail), salts=tuple(kept))
+
+
+def hash_of(line: Action) -> str:
+    who = (line.actor, line.address, line.forwarded_for)
+    return _sha256(line.previous, f"{line.time:.6f}", *who, line.action, erased(line).detail)
+
+
+def linked(line: Action, previous: tuple[str, ...], new_salt: Callable[[int], str]) -> Action:
+    line = replace(line, previous=previous, salts=tuple(new_salt(SALT_BYTES) for _ in QUOTED.finditer(line.detail)))
+    return replace(line, hash=hash_of(line))
+
+
+def identity(line: Action) -> tuple[float, str, str]:
+    """The same before and after an erasure, and before and after a line of an earlier release is chained."""
+    return line.time, line.action, re.sub(r"\[erased \w+\]", "", QUOTED.sub("", line.detail))
+
+
+def _broken(cause: str) -> ExactMergeError:
+    return ExactMergeError(f"the log is not whole: {cause}", "broken_log")
+
+
+def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
+    """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
+    seen, tips, found = set[str](), dict[str, int](), Verified(0, "")
+    for place, line in enumerate(lines, 1):
+        if hash_of(line) != line.hash:
+            raise _broken(f"line {place} does not match its hash")
+        if line.number != place or not seen.issuperset(line.previous):
+            raise _broken(f"a line is missing or out of place before line {place}")
+        seen.add(line.hash)
+        tips = {tip: at for tip, at in tips.items() if tip not in line.previous} | {line.hash: place}
+        found = Verified(place, line.hash)
+    if len(tips) > 1:
+        raise _broken(f"no line follows line {min(tips.values())}")
+    if head is not None and head not in seen:
+        raise _broken(f"it has no line with the hash {head}, so it was cut or rewritten since")
+    return found

@@ -1,0 +1,97 @@
+"""The log's chain: what breaks it, and what must not."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge import ExactMergeError
+from exactmerge.errors import quote
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action
+from exactmerge.rounds import admin, backup, trail
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.migration import OldWitness
+from tests.rounds.toy import Toy
+
+NAMES = ["a", "St Mary's", 'x "a" y', "x 'a' \"y\"", "back\\", ",", "عيادة", "\U000e0080" * 40, "[erased 00]"]
+
+
+def lines_of(toy):
+    return sorted(toy.view().log.values(), key=lambda line: line.number)
+
+
+def chained_toy():
+    toy = Toy()
+    while transaction := trail.chain_loose_lines(toy.view()):
+        assert toy.act(transaction, trail.NODE)
+    return toy
+
+
+@pytest.fixture
+def lines():
+    toy = chained_toy()
+    assert toy.act(admin.add_sites(toy.view(), "m", dict.fromkeys(NAMES, Enrolment("h")), 5.0), "ann")
+    assert toy.act(admin.set_pin(toy.view(), "m", 0, True, 6.0), "bo")
+    return lines_of(toy)
+
+
+def test_any_change_to_a_line_or_to_their_order_is_found(lines):
+    head = chain.verify(lines).head
+    changes = dict.fromkeys(("action", "actor", "address", "forwarded_for", "hash"), "other")
+    changes |= {"time": 5.5, "previous": (), "salts": (), "detail": lines[2].detail.replace("'a'", "'b'", 1)}
+    forged = [[*lines[:2], replace(lines[2], **{field: value}), lines[3]] for field, value in changes.items()]
+    forged += [lines[1:], lines[:3], [*lines[:2], replace(lines[3], number=3)], [lines[1], lines[0], *lines[2:]]]
+    for each in forged:
+        with pytest.raises(ExactMergeError, match="the log is not whole"):
+            chain.verify(each, head)
+
+
+def test_a_line_that_nothing_follows_cannot_be_slipped_in(lines):
+    extra = chain.linked(Action(5.5, "export", "m: version 0", "bo"), (lines[2].hash,), str)
+    forged = [replace(line, number=n) for n, line in enumerate([*lines[:3], extra, lines[3]], 1)]
+    with pytest.raises(ExactMergeError, match="line 4"):
+        chain.verify(forged, lines[3].hash)
+
+
+@pytest.mark.parametrize("order", [NAMES, NAMES[::-1]])
+def test_each_name_can_be_erased_alone_and_the_hashes_stay(lines, order):
+    verified = chain.verify(lines)
+    for done, name in enumerate(order, 1):
+        lines = [chain.erased(line, quote(name)) for line in lines]
+        left = [found[0] for found in chain.QUOTED.finditer(lines[2].detail)]
+        assert sorted(left) == sorted(map(quote, order[done:])) and len(lines[2].salts) == len(left)
+        assert chain.verify(lines) == verified
+
+
+def test_two_writers_cannot_both_follow_one_line():
+    toy = chained_toy()
+    late = trail.chained(toy.view(), admin.set_cap(toy.view(), "m", "x", 1, 0.0), trail.Actor("ann"), str)
+    assert toy.act(admin.set_pin(toy.view(), "m", 0, True, 0.0))
+    assert not toy.commit(late)
+
+
+def test_an_earlier_releases_lines_are_chained_in_the_ledgers_order_and_its_witness_still_tells():
+    toy, behind = Toy(), Toy()
+    for number in range(100):
+        toy.put(f"log/{hash(str(number)):x}", {"time": -number, "action": "pin", "detail": f"m: version {number}"})
+    witness = OldWitness.of(toy.view())
+    for each in (toy, behind):
+        while transaction := trail.chain_loose_lines(each.view()):
+            assert each.act(transaction, trail.NODE)
+    assert chain.verify(lines_of(toy)).lines == 102
+    assert [(line.time, line.actor, line.address) for line in lines_of(toy)[2:]] == [
+        (-n, "root", "") for n in range(100)
+    ]
+    assert witness.is_in(toy.view()) and not witness.is_in(behind.view())
+
+
+def test_a_backups_lines_join_another_log_once_and_both_heads_still_hold(lines):
+    toy = Toy()
+    toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("log/")}
+    assert toy.act(admin.set_cap(toy.view(), "m", "x", 1, 9.0))
+    own = chain.verify(lines_of(toy)).head
+    for part in (lines[:2], lines, [Action(1.0, "pin", "from an earlier release")]):
+        assert toy.act(backup.add_lines(toy.view(), part, 10.0))
+        assert backup.add_lines(toy.view(), part, 10.0) is None
+        assert chain.verify(lines_of(toy), own)
+    assert chain.verify(lines_of(toy), lines[-1].hash)
+    assert len([line for line in lines_of(toy) if line.action != "restore_log"]) == 6
