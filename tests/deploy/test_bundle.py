@@ -18,7 +18,7 @@ from cryptography.exceptions import InvalidSignature
 
 from exactmerge import Admin
 from exactmerge.cli.main import run
-from exactmerge.deploy import bundle
+from exactmerge.deploy import bundle, rotation
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
@@ -187,7 +187,8 @@ def test_a_withdrawn_option_says_what_replaces_it(capsys, option):
 
 
 def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):
-    bundle.init(tmp_path, ["a", "b"])
+    a, b, c, d = (f"localhost:{port},name={name}" for name, port in zip("abcd", take_ports(4), strict=True))
+    bundle.init(tmp_path, [a, b])
     old = token_hash((tmp_path / "admin-token").read_text().strip())
     (tmp_path / "admin-token").write_text("new\n")
     for host, cause in (("a", "is not the token"), ("b", "differ in admin_token_hash")):
@@ -195,36 +196,11 @@ def test_a_changed_admin_token_is_the_one_that_new_hosts_get(tmp_path):
             bundle.add(tmp_path, "c")
         path = tmp_path / "hosts" / host / "node.toml"
         path.write_text(path.read_text().replace(old, token_hash("new")))
-    bundle.add(tmp_path, "c")
-    bundle.add(tmp_path, "d", replaces="b")
-    bundle.rotate(tmp_path)
+    bundle.add(tmp_path, c)
+    bundle.add(tmp_path, d, replaces="b")
+    rotation.rotate(tmp_path)
     hashes = [load_config(path).admin_token_hash for path in tmp_path.glob("hosts/*/node.toml")]
     assert hashes == [token_hash("new")] * 3
-
-
-def test_a_rotation_changes_nothing_for_a_mistyped_file_and_is_finished_by_its_repeat(tmp_path):
-    bundle.init(tmp_path, ["a", "b", "c"])
-    path, in_use = tmp_path / "hosts/b/node.toml", (tmp_path / "ca.pem").read_text()
-    sound, secret = path.read_text(), load_config(path).peer_secret
-    path.write_text("memory_bytes = 8GB\n" + sound)
-    before = contents(tmp_path)
-    with pytest.raises(Refused, match="cannot read"):
-        bundle.rotate(tmp_path)
-    assert contents(tmp_path) == before
-    path.write_text(sound)
-
-    (obstacle := tmp_path / "hosts/b/.node.toml.new").mkdir()
-    with pytest.raises(OSError):
-        bundle.rotate(tmp_path)
-    obstacle.rmdir()
-    with pytest.raises(Refused, match="cut short"):
-        bundle.add(tmp_path, "d")
-    bundle.rotate(tmp_path)
-    new = (tmp_path / "ca.pem").read_text()
-    assert (tmp_path / bundle.BOTH_AUTHORITIES).read_text() == in_use + new
-    assert {path.read_text() for path in tmp_path.glob("hosts/*/ca.pem")} == {new}
-    [rotated] = {load_config(path).peer_secret for path in tmp_path.glob("hosts/*/node.toml")}
-    assert rotated != secret
 
 
 def member_host(name):
@@ -324,11 +300,12 @@ def test_a_renewal_keeps_trust_and_a_rotation_shuts_out_all_that_a_host_had(tmp_
         assert lets_in(stolen) == (True, True)
     assert passes_for_the_cluster(old / "hosts/a")
     in_use = (folder / "ca.pem").read_text()
-    assert run(["cluster", "rotate", "--dir", str(folder)]) == 0
+    for _ in range(rotation.PASSES + 1):
+        assert run(["cluster", "rotate", "--dir", str(folder), "--skip", "a", "m"]) == 0
     assert run(["cluster", "rotate", "--dir", str(folder)]) == 3
-    assert in_use in (folder / bundle.BOTH_AUTHORITIES).read_text()
+    assert in_use in (folder / rotation.BOTH_AUTHORITIES).read_text()
     assert passes_for_the_cluster(folder / "hosts/a") and not passes_for_the_cluster(old / "hosts/a")
-    with serving(folder / bundle.BOTH_AUTHORITIES) as admin:
+    with serving(folder / rotation.BOTH_AUTHORITIES) as admin:
         assert admin.latest("kept").version == 0
         assert lets_in(stolen) == (False, False)
         assert lets_in(load_config(folder / "hosts/a/node.toml")) == (True, True)

@@ -2,19 +2,25 @@
 
 import argparse
 import shlex
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from exactmerge.cli.common import Commands, add_command, add_group, report, show
+from exactmerge.cli.common import Commands, add_command, add_group, report, show, table
 from exactmerge.errors import Refused
 
 if TYPE_CHECKING:
-    from exactmerge.deploy.bundle import Written
+    from exactmerge.deploy.bundle import Folder, Written
+    from exactmerge.deploy.rotation import Progress
 
 EXIT_REMOVED = 5  # A service manager must not restart the node then, since any start joins.
 FOUND = "exactmerge cluster found --config ledger.toml"
 HOST_FORM = "HOST[:PORT][,zone=ZONE][,data=FOLDER][,name=NAME][,listen=IP]"
+PASS_AIMS = (
+    "the hosts learn to accept the new CA and peer secret",
+    "the hosts begin to use the new certificates and peer secret",
+    "the hosts stop accepting the old CA and peer secret",
+)
 
 
 def register(commands: Commands) -> None:
@@ -67,13 +73,25 @@ def register(commands: Commands) -> None:
     )
     grow.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
 
-    for name, summary, run in (
-        ("renew", "write new certificates that sites and hosts trust already", _renew),
-        ("rotate", "write a new CA, certificates and peer secret, which shut a replaced host out", _rotate),
-    ):
-        add_command(group, name, summary, run).add_argument(
-            "--dir", type=Path, required=True, help="the folder that `cluster init` wrote"
-        )
+    remove = add_command(group, "remove", "retire a host, so that it gets no new secrets", _remove)
+    remove.add_argument("name", metavar="NAME", help="that of its folder")
+
+    shown = add_command(group, "site-certificate", "show sites a certificate from another CA", _site_certificate)
+    shown.add_argument("certificate", help="its path on each node's host: a PEM file, with any intermediates after it")
+    shown.add_argument("key", help="the path of its key there")
+
+    renew = add_command(group, "renew", "write new certificates that sites and hosts trust already", _renew)
+    rotate = add_command(group, "rotate", "replace the CA and the peer secret host by host; repeat until done", _rotate)
+    rotate.add_argument(
+        "--skip",
+        nargs="+",
+        action="extend",
+        default=[],
+        metavar="NAME",
+        help="do not wait for these hosts; one that falls two passes behind is cut off until it has its folder",
+    )
+    for command in (remove, shown, renew, rotate):
+        command.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
 
 
 def _init(args: argparse.Namespace) -> None:
@@ -85,7 +103,7 @@ def _init(args: argparse.Namespace) -> None:
         f"  export EXACTMERGE_CA={shlex.quote(str(Path(written.ca).resolve()))}",
         f"  export EXACTMERGE_TOKEN=$(cat {shlex.quote(str(Path(written.admin_token_file).resolve()))})",
     ]
-    lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
+    lines = ["Copy each folder to its host, and run these in it:", *_steps(written.folders)]
     lines += [
         "Then found the ledger, once, on any host that has a member:",
         f"    {FOUND}",
@@ -117,7 +135,7 @@ def _add(args: argparse.Namespace) -> None:
     from exactmerge.deploy.hosts import NODE_PORT, parse_host
 
     written = add(args.dir, args.host, args.replaces)
-    lines = ["Copy each folder to its host, and run these in it:", *_steps(written)]
+    lines = ["Copy each folder to its host, and run these in it:", *_steps(written.folders)]
     if len(written.folders) > 1:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
     lines += _ledger_advice(args.dir, written) if written.new_seats else []
@@ -153,32 +171,93 @@ def _grow_ledger(args: argparse.Namespace) -> None:
         "Start the new members, and restart the others and the nodes, one at a time.",
         *_ledger_advice(args.dir, written),
     ]
-    show(args, written, "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written), *order]))
+    show(
+        args,
+        written,
+        "\n".join(["Copy each folder to its host, and run these in it:", *_steps(written.folders), *order]),
+    )
 
 
 def _renew(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import renew
 
     written = renew(args.dir)
-    lines = ["One host at a time, copy its folder to it, and restart these:", *_steps(written)]
+    lines = ["One host at a time, copy its folder to it, and restart these:", *_steps(written.folders)]
     show(args, written, "\n".join([*lines, f"Give sites {written.ca} before the copy that they have runs out."]))
 
 
-def _rotate(args: argparse.Namespace) -> None:
-    from exactmerge.deploy.bundle import BOTH_AUTHORITIES, rotate
+def _remove(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import remove
 
-    written = rotate(args.dir)
-    lines = [
-        f"1. Give sites and proxies {args.dir / BOTH_AUTHORITIES}, with which they trust the old CA and the new.",
-        "2. Copy each folder to its host. Stop these on every host, and then start them all:",
-        *_steps(written),
-        f"3. Give sites and proxies {written.ca}, so that they trust the old certificates no longer.",
+    written, name = remove(args.dir, args.name), shlex.quote(args.name)
+    lines = [f"{args.name} gets no more settings or secrets."]
+    if written.folders:
+        lines += ["One host at a time, copy its folder to it, and start or restart these:", *_steps(written.folders)]
+        lines += _ledger_advice(args.dir, written)
+    lines += [
+        f"If `exactmerge status` still lists its node, run `exactmerge nodes drain {name}` and wait until it is "
+        f"drained. Then stop and disable its services, and run `exactmerge nodes forget {name}`.",
+        "It still has a certificate and the peer secret. To end both, run: "
+        f"exactmerge cluster rotate --dir {shlex.quote(str(args.dir))}",
     ]
     show(args, written, "\n".join(lines))
 
 
-def _steps(written: "Written") -> Iterator[str]:
-    for folder in written.folders:
+def _site_certificate(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import set_site_certificate
+
+    written = set_site_certificate(args.dir, args.certificate, args.key)
+    lines = [
+        "1. Add the issuer's root certificate to the CA file of each site, proxy and admin.",
+        f"2. Put {args.certificate} and {args.key} on each node's host. A relative path begins beside node.toml.",
+        "3. One host at a time, copy its folder to it, and start or restart its node:",
+    ]
+    show(args, written, "\n".join([*lines, *_steps(written.folders)]))
+
+
+def _rotate(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.rotation import rotate
+
+    progress = rotate(args.dir, args.skip)
+    show(args, progress, "\n".join(_after_rotation(progress) if progress.done else _during_rotation(progress)))
+
+
+def _during_rotation(progress: "Progress") -> Iterator[str]:
+    yield f"Pass {progress.pass_number} of {len(PASS_AIMS)}: {PASS_AIMS[progress.pass_number - 1]}."
+    yield table([(host.folder.name, host.state, host.detail) for host in progress.hosts], "  ")
+    if progress.pass_number < len(PASS_AIMS):
+        yield f"Before any host gets pass 2, sites and proxies that trust the old CA need {progress.ca_for_sites}."
+    if progress.next and progress.next.state == "behind":
+        yield "Next, copy this folder to its host, and restart these:"
+        yield from _steps([progress.next.folder])
+    elif progress.next:
+        name = progress.next.folder.name
+        yield f"Next, wait for {name}, and restart no other host. It should be running these, from this folder:"
+        yield from _steps([progress.next.folder])
+        yield f"To go on without it, add --skip {name}."
+    elif progress.strays:
+        names = " ".join(progress.strays)
+        yield f"Next, drain, stop and forget the nodes that have no folder, since they may have needed copies: {names}."
+        yield f"To cut them off as they are, add --skip {names}."
+    yield "Then run this command again."
+
+
+def _after_rotation(progress: "Progress") -> Iterator[str]:
+    skipped = [host.folder for host in progress.hosts if host.state == "skipped"]
+    yield f"The rotation is done. Every host{' but those skipped' * bool(skipped)} refuses the old CA and peer secret."
+    if skipped:
+        yield "Copy each skipped host its folder, and restart these:"
+        yield from _steps(skipped)
+    yield (
+        f"Give {progress.ca_for_sites} to sites and proxies that trust the old CA. Until then, an old host can pose "
+        "as the cluster to them."
+    )
+    if progress.left:
+        yield f"Rotate again, since these hosts left meanwhile and may have the new secrets: {' '.join(progress.left)}"
+
+
+def _steps(folders: Iterable["Folder"]) -> Iterator[str]:
+    for folder in folders:
         yield f"  {folder.dir} -> {folder.host}"
         for file in sorted(folder.files):
             yield f"    exactmerge {'node' if file == 'node.toml' else 'ledger-member'} --config {file}"

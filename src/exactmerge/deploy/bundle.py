@@ -15,15 +15,31 @@ from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
 from exactmerge.deploy.member.config import Seat, url_of
-from exactmerge.durable import exists, sync, write_private
+from exactmerge.durable import exists, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
 from exactmerge.rounds.zones import majority_warning
 
 RECORD_FILE = "hosts.json"
 TOKEN_FILE = "admin-token"
-BOTH_AUTHORITIES = "ca-old-and-new.pem"
-OLD_AUTHORITY = "ca-before-rotation.pem"  # exists only while a rotation is unfinished
+OLD_AUTHORITY = "ca-before-rotation.pem"  # left by a rotation of 0.6.0 or before that was cut short
+
+
+class Rotation(Struct, frozen=True):
+    """One that is under way. See rotation.py."""
+
+    pass_number: int
+    old_ca: str
+    new_ca: str
+    new_key: str
+    other_peer_secret: str | None  # as in node.toml
+    is_written: bool = False  # whether every folder has this pass
+    left: tuple[str, ...] = ()  # hosts that were removed or replaced meanwhile, and may have the new secrets
+
+    @property
+    def trusted(self) -> str:
+        """The CA that issues certificates comes first."""
+        return (self.old_ca + self.new_ca, self.new_ca + self.old_ca, self.new_ca)[self.pass_number - 1]
 
 
 class Record(Struct, frozen=True, kw_only=True):
@@ -38,6 +54,23 @@ class Record(Struct, frozen=True, kw_only=True):
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
     reseated: int = 0  # as in ledger.toml
+    removed: list[str] = []  # the names of hosts that were removed or replaced
+    site_tls: dict[str, str] | None = None  # as in node.toml
+    rotation: Rotation | None = None
+
+    @property
+    def addresses(self) -> dict[str, str]:
+        return {host.name: host.address for host in (*self.nodes, *self.members)}
+
+    def certified(self, name: str) -> list[str]:
+        """The names and addresses in a host's certificate."""
+        return [self.addresses[name], *self.public_names, "localhost", "127.0.0.1"]
+
+    def folders(self, dir: Path) -> Iterator["Folder"]:
+        kinds = {"node.toml": self.nodes, "ledger.toml": self.members}
+        for name, address in self.addresses.items():
+            files = [file for file, listed in kinds.items() if any(host.name == name for host in listed)]
+            yield Folder(name, address, str(dir / "hosts" / name), files)
 
 
 class Folder(Struct, frozen=True):
@@ -136,33 +169,59 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
     return _write(dir, authority, before, replace(before, members=grown, reseated=before.reseated + 1))
 
 
+def remove(dir: Path, name: str) -> Written:
+    """The host gets nothing from now on. Its seat in the ledger, if it has one, moves beside a node that has none."""
+    before, authority = _read(dir)
+    if name not in before.addresses:
+        raise Refused(f"no host is named {quote(name)}; the names are those of the folders in {dir / 'hosts'}")
+    nodes = [node for node in before.nodes if node.name != name]
+    left = [member for member in before.members if member.name == name]
+    members = hosts.more_members([member for member in before.members if member not in left], nodes, len(left))
+    if len(nodes) < before.copies or len(members) < len(before.members):
+        raise Refused(
+            f"the cluster needs at least {before.copies} of its nodes and {len(before.members)} of its ledger's hosts, "
+            f"so {name} needs a successor: run `exactmerge cluster add HOST --replaces {name}`",
+            "conflict",
+        )
+    hosts.check_apart(nodes, members)
+    left = [old for old in left if _seat(old) not in map(_seat, members)]
+    record = replace(
+        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated + len(left)
+    )
+    return _write(dir, authority, before, record, replaced=name)
+
+
+def set_site_certificate(dir: Path, certificate: str, key: str) -> Written:
+    """The paths are those on the nodes' hosts, so the key never passes through this folder."""
+    if {certificate, key} & set(TLS_FILES.values()):
+        raise Refused(f"{', '.join(TLS_FILES.values())} are the cluster's own files on each host; use other names")
+    before, authority = _read(dir)
+    return _write(dir, authority, before, replace(before, site_tls={"certificate": certificate, "key": key}))
+
+
 def renew(dir: Path) -> Written:
     """New certificates and a longer life for the CA. Old and new work together, so hosts restart one at a time."""
     record, authority = _read(dir)
+    if record.rotation:
+        raise Refused("a rotation is under way, and renews all; go on with `exactmerge cluster rotate`", "conflict")
     return _write(dir, authority.renewed(dir), record, record, reissue=True)
 
 
-def rotate(dir: Path) -> Written:
-    """A new CA, certificates and peer secret. Nothing that a host was given before is of any use afterwards.
+def restock(dir: Path, record: Record) -> None:
+    """Writes a folder again that was moved to its host, and not copied."""
+    if not all(exists(Path(folder.dir, file)) for folder in record.folders(dir) for file in folder.files):
+        _write(dir, _read(dir)[1], record, record)
 
-    A certificate names the load balancer too, so only a new CA keeps its holder from posing as the cluster to sites.
-    """
+
+def read_record(dir: Path) -> Record:
+    if exists(dir / OLD_AUTHORITY):
+        raise Refused(f"an earlier release's rotation was cut short in {dir}; repeat it with that release", "conflict")
     with _reading(dir):
-        before, both, kept = _record(dir), dir / BOTH_AUTHORITIES, dir / OLD_AUTHORITY
-        old = (kept if exists(kept) else dir / TLS_FILES["ca"]).read_bytes()
-    if exists(both) and not exists(kept):  # A repeat would drop the CA that the hosts still use from it.
-        raise Refused(
-            f"the secrets were rotated already, so nothing was changed. Once every host runs from its new folder, "
-            f"delete {both}; then they can be rotated again",
-            "conflict",
-        )
-    write_private(kept, old)
-    written = _write(dir, Authority.create(dir), before, replace(before, peer_secret=new_secret("emp")), reissue=True)
-    write_private(both, old + (dir / TLS_FILES["ca"]).read_bytes())
-    both.chmod(0o644)
-    kept.unlink()
-    sync(dir)
-    return written
+        return _record(dir)
+
+
+def save_record(dir: Path, record: Record) -> None:
+    write_private(dir / RECORD_FILE, msgspec.json.format(msgspec.json.encode(record)))
 
 
 def member_file(dir: Path) -> Path:
@@ -194,10 +253,11 @@ def _admin_hash(dir: Path, record: Record) -> str:
 
 
 def _read(dir: Path) -> tuple[Record, Authority]:
-    if exists(dir / OLD_AUTHORITY):
+    record = read_record(dir)
+    if record.rotation and not record.rotation.is_written:
         raise Refused(f"a rotation was cut short in {dir}; run `exactmerge cluster rotate` again first", "conflict")
     with _reading(dir):
-        return _record(dir), Authority.load(dir)
+        return record, Authority.load(dir)
 
 
 @contextmanager
@@ -220,6 +280,8 @@ def _write(
     old, new = _settings(before, admin_hash) if before else {}, _settings(record, admin_hash)
     folders = []
     if before and replaced:
+        rotation = record.rotation and replace(record.rotation, left=(*record.rotation.left, replaced))
+        record = replace(record, removed=sorted({*record.removed, replaced}), rotation=rotation)
         has_the_ledger = len(record.members) == 1 and "ledger.toml" in old[replaced]
         _clear(dir / "hosts" / replaced, replaced in new, has_the_ledger)
         if has_the_ledger and replaced not in new and "node.toml" in old[replaced]:
@@ -229,16 +291,16 @@ def _write(
         for earlier in before.retired if has_the_ledger else ():
             if earlier.name not in {*old, *new}:
                 _follow_ledger(dir, earlier, *record.members)
-    for name, address in {host.name: host.address for host in (*record.nodes, *record.members)}.items():
+    for name, address in record.addresses.items():
         folder, changed = dir / "hosts" / name, []
         if reissue or name not in old or not (folder / TLS_FILES["certificate"]).exists():
-            authority.issue(folder, [address, *record.public_names, "localhost", "127.0.0.1"])
+            authority.issue(folder, record.certified(name), record.rotation.trusted if record.rotation else None)
         for file, settings in new[name].items():
             if update_settings(folder / file, old.get(name, {}).get(file), settings) or reissue:
                 changed.append(file)
         if changed:
             folders.append(Folder(name, address, str(folder), changed))
-    write_private(dir / RECORD_FILE, msgspec.json.format(msgspec.json.encode(record)))
+    save_record(dir, record)
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
     new_seats = bool(before and set(map(_seat, before.members)) != set(map(_seat, record.members)))
@@ -280,8 +342,10 @@ def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, 
             "copies": record.copies,
             "admin_token_hash": admin_hash,
             "peer_secret": record.peer_secret,
+            "other_peer_secret": record.rotation and record.rotation.other_peer_secret,
             "etcd": [seat.client_url for seat in seats.values()],
             "tls": TLS_FILES,
+            "site_tls": record.site_tls,
         }
     for member in record.members:
         folders.setdefault(member.name, {})["ledger.toml"] = {

@@ -28,17 +28,30 @@ class Authority:
     key: ec.EllipticCurvePrivateKey
 
     @classmethod
-    def create(cls, folder: Path) -> "Authority":
+    def generate(cls) -> "Authority":
         key = ec.generate_private_key(ec.SECP256R1())
         name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"exactmerge {secrets.token_hex(4)}")])
-        return cls._save(folder, name, key)
+        return cls._signed(name, key)
+
+    @classmethod
+    def create(cls, folder: Path) -> "Authority":
+        return cls.generate()._save(folder)
 
     def renewed(self, folder: Path) -> "Authority":
         """With the same name and key, so that each of its two certificates vouches for what the other issued."""
-        return self._save(folder, self.certificate.subject, self.key)
+        return self._signed(self.certificate.subject, self.key)._save(folder)
+
+    def texts(self) -> tuple[str, str]:
+        """The certificate and the key."""
+        return _certificate_text(self.certificate), _key_text(self.key).decode()
+
+    def _save(self, folder: Path) -> "Authority":
+        write_private(folder / AUTHORITY_KEY, _key_text(self.key))
+        write_public(folder / TLS_FILES["ca"], _certificate_text(self.certificate))
+        return self
 
     @classmethod
-    def _save(cls, folder: Path, name: x509.Name, key: ec.EllipticCurvePrivateKey) -> "Authority":
+    def _signed(cls, name: x509.Name, key: ec.EllipticCurvePrivateKey) -> "Authority":
         usage = x509.KeyUsage(False, False, False, False, False, True, True, False, False)  # signs certificates, CRLs
         certificate = (
             _builder(name, name, key)
@@ -46,22 +59,23 @@ class Authority:
             .add_extension(usage, critical=True)
             .sign(key, hashes.SHA256())
         )
-        write_private(folder / AUTHORITY_KEY, _key_text(key))
-        _write_certificate(folder / TLS_FILES["ca"], certificate)
         return cls(certificate, key)
 
     @classmethod
     def load(cls, folder: Path) -> "Authority":
-        key = serialization.load_pem_private_key((folder / AUTHORITY_KEY).read_bytes(), None)
-        certificate = x509.load_pem_x509_certificate((folder / TLS_FILES["ca"]).read_bytes())
+        return cls.parse((folder / TLS_FILES["ca"]).read_text(), (folder / AUTHORITY_KEY).read_text())
+
+    @classmethod
+    def parse(cls, certificates: str, key_text: str) -> "Authority":
+        """Of several certificates, the first is its own."""
+        key = serialization.load_pem_private_key(key_text.encode(), None)
+        certificate = x509.load_pem_x509_certificates(certificates.encode())[0]
         if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
-            raise ValueError(
-                f"{folder / AUTHORITY_KEY} is not the CA's key; `exactmerge cluster rotate` makes a new CA"
-            )
+            raise ValueError(f"{AUTHORITY_KEY} is not the CA's key; `exactmerge cluster rotate` makes a new CA")
         return cls(certificate, key)
 
-    def issue(self, folder: Path, hosts: Iterable[str]) -> None:
-        """Write the three TLS files of one machine, which is both a server and a client."""
+    def issue(self, folder: Path, hosts: Iterable[str], trusted: str | None = None) -> None:
+        """Write the three TLS files of a machine, which is both a server and a client. By default it trusts this CA."""
         key = ec.generate_private_key(ec.SECP256R1())
         # No common name: with authentication on, etcd's JSON gateway turns away a client certificate that has one.
         name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, "exactmerge")])
@@ -76,8 +90,8 @@ class Authority:
             .sign(self.key, hashes.SHA256())
         )
         write_private(folder / TLS_FILES["key"], _key_text(key))
-        _write_certificate(folder / TLS_FILES["certificate"], certificate)
-        _write_certificate(folder / TLS_FILES["ca"], self.certificate)
+        write_public(folder / TLS_FILES["certificate"], _certificate_text(certificate))
+        write_public(folder / TLS_FILES["ca"], trusted or _certificate_text(self.certificate))
 
 
 def _builder(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
@@ -101,6 +115,10 @@ def _key_text(key: ec.EllipticCurvePrivateKey) -> bytes:
     )
 
 
-def _write_certificate(path: Path, certificate: x509.Certificate) -> None:
-    write_private(path, certificate.public_bytes(serialization.Encoding.PEM))
+def _certificate_text(certificate: x509.Certificate) -> str:
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def write_public(path: Path, text: str) -> None:
+    write_private(path, text)
     path.chmod(0o644)

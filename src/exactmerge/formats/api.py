@@ -303,6 +303,16 @@ class LedgerMember(Struct, frozen=True):
     zone: str
     state: MemberState
     problem: str | None = None  # what it waits for, and what ends the wait
+    fingerprint: str = ""  # of the certificates that it was started with
+
+
+class Running(Struct, frozen=True):
+    """What a node tells `exactmerge cluster rotate`."""
+
+    fingerprint: str  # of the certificates and peer secrets that it was started with
+    problem: str | None
+    nodes: list[str]
+    ledger: list[LedgerMember]
 
 
 class ClusterStatus(Struct, frozen=True):

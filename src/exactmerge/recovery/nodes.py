@@ -84,7 +84,7 @@ class Nodes:
             require_same_user(folder)
         self._files, tls = Files(), configs[0].tls
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls.client_context() if tls else True, force_close=True, limit=0),
+            connector=aiohttp.TCPConnector(ssl=tls.peer_context() if tls else True, force_close=True, limit=0),
             headers={"Authorization": f"Bearer {configs[0].peer_secret}"},
             timeout=aiohttp.ClientTimeout(connect=CONNECT_S, sock_read=ANSWER_S),
         )

@@ -74,6 +74,14 @@ class CoreMeter:
 
 
 @dataclass(frozen=True)
+class Credentials:
+    """What a node runs with, whatever its files hold by now."""
+
+    fingerprint: str = ""  # of the cluster's certificates and peer secrets
+    ends: dict[str, float] = field(default_factory=dict)  # when each certificate expires
+
+
+@dataclass(frozen=True)
 class Ambient:
     monotonic: Callable[[], float] = time.monotonic
     wall: Callable[[], float] = lambda: time.time()
@@ -96,6 +104,7 @@ class Host:
     open_files: int = 1 << 20  # the most that the process may have
     accepted: Callable[[], int] = lambda: 0  # how many accepted connections are open
     threads: Pool = Threads
+    credentials: Credentials = field(default_factory=Credentials)
     workers: Workers = field(default_factory=Workers)
     core_flops: Callable[[], float] = field(default_factory=CoreMeter)
     cpu_s: Callable[[], float] = time.process_time

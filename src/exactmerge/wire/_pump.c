@@ -10,6 +10,11 @@
 /* For TLS 1.2: those that Python's ssl module allows. */
 #define CIPHERS "@SECLEVEL=2:ECDHE+AESGCM:ECDHE+CHACHA20:ECDHE+AES:DHE+AES:!aNULL:!aDSS:!SHA1:!AESCCM"
 
+/* What a node offers by ALPN when it calls another, with each name's length before it. Others speak the second. */
+#define PEER_PROTOCOLS "\017exactmerge-peer\010http/1.1"
+#define PEER_PROTOCOLS_BYTES (sizeof PEER_PROTOCOLS - 1)
+#define LIST_LENGTH_BYTES 2
+
 static BIO_METHOD *records;
 
 static PyObject *tls_error(const char *what, const char *more) {
@@ -22,12 +27,28 @@ static PyObject *tls_error(const char *what, const char *more) {
 
 static void free_context(PyObject *capsule) { SSL_CTX_free(PyCapsule_GetPointer(capsule, "context")); }
 
+/* A connection that began with the sites' certificate names the cluster's own, which a peer is shown instead. */
+static int choose_certificate(SSL *tls, int *alert, void *unused) {
+    SSL_CTX *for_peers = SSL_get_app_data(tls);
+    const unsigned char *offer;
+    size_t size;
+    if (!for_peers) return SSL_CLIENT_HELLO_SUCCESS;
+    if (!SSL_client_hello_get0_ext(tls, TLSEXT_TYPE_application_layer_protocol_negotiation, &offer, &size))
+        return SSL_CLIENT_HELLO_SUCCESS;
+    if (size != LIST_LENGTH_BYTES + PEER_PROTOCOLS_BYTES) return SSL_CLIENT_HELLO_SUCCESS;
+    if (memcmp(offer + LIST_LENGTH_BYTES, PEER_PROTOCOLS, PEER_PROTOCOLS_BYTES)) return SSL_CLIENT_HELLO_SUCCESS;
+    if (SSL_set_SSL_CTX(tls, for_peers)) return SSL_CLIENT_HELLO_SUCCESS;
+    *alert = SSL_AD_INTERNAL_ERROR;
+    return SSL_CLIENT_HELLO_ERROR;
+}
+
 static PyObject *new_context(PyObject *self, PyObject *args) {
     const char *ca, *certificate, *key;
     unsigned long verify_flags;
     if (!PyArg_ParseTuple(args, "yyyk", &ca, &certificate, &key, &verify_flags)) return NULL;
     ERR_clear_error();
     SSL_CTX *context = SSL_CTX_new(TLS_method());
+    if (context) SSL_CTX_set_default_passwd_cb_userdata(context, ""); /* It would ask on the terminal. */
     if (!context || !SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) ||
         !SSL_CTX_set_cipher_list(context, CIPHERS))
         tls_error("OpenSSL", "");
@@ -43,6 +64,7 @@ static PyObject *new_context(PyObject *self, PyObject *args) {
     /* Tickets are a quarter of a handshake's cost, and the clients never resume a session. */
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_client_hello_cb(context, choose_certificate, NULL);
     return PyCapsule_New(context, "context", free_context);
 }
 
@@ -82,17 +104,19 @@ static PyObject *stop_pump(PyObject *self, PyObject *capsule) {
 }
 
 /* With a host, as a client that accepts no certificate but that host's. */
-static int secure(Link *link, SSL_CTX *context, const char *host) {
-    SSL *tls = link->tls = SSL_new(context);
+static int secure(Link *link, SSL_CTX *context, SSL_CTX *for_sites, const char *host) {
+    SSL *tls = link->tls = SSL_new(for_sites && !host ? for_sites : context);
     BIO *bio = tls ? BIO_new(records) : NULL;
     if (!bio) return 0;
     BIO_set_data(bio, link);
     SSL_set_bio(tls, bio, bio);
     if (!host) {
         SSL_set_mode(tls, SSL_MODE_NO_AUTO_CHAIN); /* It would verify our own chain in every handshake. */
+        if (for_sites && !SSL_set_app_data(tls, context)) return 0;
         return SSL_set_accept_state(tls), 1;
     }
     SSL_set_connect_state(tls);
+    if (SSL_set_alpn_protos(tls, (const unsigned char *)PEER_PROTOCOLS, PEER_PROTOCOLS_BYTES)) return 0;
     SSL_set_verify(tls, SSL_VERIFY_PEER, NULL);
     SSL_set_hostflags(tls, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
     if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls), host)) return 1;
@@ -103,24 +127,27 @@ static int secure(Link *link, SSL_CTX *context, const char *host) {
 static void free_link(PyObject *capsule) {
     Link *link = PyCapsule_GetPointer(capsule, "link");
     SSL_free(link->tls);
+    Py_XDECREF((PyObject *)PyCapsule_GetContext(capsule));
     free(link);
 }
 
 static PyObject *open_link(PyObject *self, PyObject *args) {
-    PyObject *pump_capsule, *context_capsule, *capsule;
+    PyObject *pump_capsule, *context_capsule, *sites_capsule = Py_None, *capsule;
     const char *host;
     int fd;
-    if (!PyArg_ParseTuple(args, "OiOz", &pump_capsule, &fd, &context_capsule, &host)) return NULL;
+    if (!PyArg_ParseTuple(args, "OiOz|O", &pump_capsule, &fd, &context_capsule, &host, &sites_capsule)) return NULL;
     Pump *pump = PyCapsule_GetPointer(pump_capsule, "pump");
     SSL_CTX *context = pump && context_capsule != Py_None ? PyCapsule_GetPointer(context_capsule, "context") : NULL;
+    SSL_CTX *for_sites = context && sites_capsule != Py_None ? PyCapsule_GetPointer(sites_capsule, "context") : NULL;
     if (PyErr_Occurred()) return NULL;
     if (pump->is_stopping) return PyErr_Format(PyExc_ValueError, "the pump is stopped");
     Link *link = malloc(sizeof(Link));
     if (!link) return PyErr_NoMemory();
     *link = (Link){.fd = fd, .readable = 1, .writable = 1, .pump = pump};
     if (!(capsule = PyCapsule_New(link, "link", free_link))) return free(link), NULL;
+    PyCapsule_SetContext(capsule, Py_NewRef(context_capsule)); /* The handshake may yet turn to it. */
     struct epoll_event events = {.events = EPOLLIN | EPOLLOUT | EPOLLET, .data.ptr = link};
-    if (context && !secure(link, context, host)) tls_error("TLS cannot begin with ", host ? host : "a client");
+    if (context && !secure(link, context, for_sites, host)) tls_error("TLS cannot begin with ", host ? host : "a client");
     else if (epoll_ctl(pump->epoll, EPOLL_CTL_ADD, fd, &events) < 0) PyErr_SetFromErrno(PyExc_OSError);
     else return Py_NewRef(capsule); /* The pump's own reference, until it has delivered the close. */
     Py_DECREF(capsule);

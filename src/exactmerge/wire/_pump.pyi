@@ -21,10 +21,11 @@ def stop(pump: Pump, /) -> None: ...
 def deliver(pump: Pump, /) -> None:
     """Call back for each read, write and close that has ended, in the order in which they did."""
 
-def open(pump: Pump, fd: int, context: Context | None, host: str | None, /) -> Link:
+def open(pump: Pump, fd: int, context: Context | None, host: str | None, for_sites: Context | None = None, /) -> Link:
     """For a connected, non-blocking socket. Keep that open until `close` has called back.
 
     With `host`, this end is the client, and sends nothing unless the other has that host's certificate.
+    Without, a caller is shown the certificate of `for_sites`, if there is one, unless it calls as a peer.
     """
 
 def read(pump: Pump, link: Link, then: Callable[[bytes | ConnectionError], object], /) -> None:

@@ -35,6 +35,7 @@ class Pumps:
 
     def __init__(self, tls: tuple[Path, Path, Path] | None) -> None:
         self._context = _context(*tls) if tls else None
+        self._for_sites: _pump.Context | None = None
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
         self._accepted: set[Transport] = set()
@@ -58,6 +59,10 @@ class Pumps:
     def has_enough_handshakes(self) -> bool:
         return self._unattended >= HANDSHAKES_EACH * len(self._pumps)
 
+    def show_to_sites(self, certificate: Path, key: Path) -> None:
+        """To every caller from now on but peers. Nobody is trusted for this certificate. Any thread may call it."""
+        self._for_sites = _context(certificate, certificate, key)
+
     def accepted(self) -> int:
         """How many of the open connections were accepted."""
         return len(self._accepted)
@@ -71,7 +76,7 @@ class Pumps:
             connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
             if host is None:  # Only the kernel sees how little a slow reader takes, so it tells slow from stalled.
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * REPLY_S))
-            link = _pump.open(pump, connection.fileno(), self._context, host)
+            link = _pump.open(pump, connection.fileno(), self._context, host, self._for_sites)
         except OSError:
             connection.close()
             raise

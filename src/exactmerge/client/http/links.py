@@ -29,14 +29,15 @@ def tls_context(ca: str | Path, with_system: bool = False) -> ssl.SSLContext:
     """Trusts the certificates in this file, which may be PEM or DER. It trusts the system's too only if asked to."""
     try:
         path = Path(ca).expanduser().absolute()
-        return _tls_context(path, os.stat(path).st_mtime_ns, with_system)
+        found = os.stat(path)  # A copy may keep its original's time of modification.
+        return _tls_context(path, (found.st_ino, found.st_size, found.st_ctime_ns), with_system)
     except (OSError, ValueError) as error:
         cause = "it is not a certificate in PEM or DER" if isinstance(error, ssl.SSLError | ValueError) else error
         raise Refused(f"cannot use {ca} as the cluster's CA certificate: {cause}", "certificate") from error
 
 
 @functools.lru_cache(maxsize=16)
-def _tls_context(path: Path, _changed_ns: int, with_system: bool) -> ssl.SSLContext:
+def _tls_context(path: Path, _state: tuple[int, ...], with_system: bool) -> ssl.SSLContext:
     data = path.read_bytes()
     is_der = data and b"-----BEGIN" not in data
     context = ssl.create_default_context(cadata=data) if is_der else ssl.create_default_context(cafile=path)
@@ -131,11 +132,14 @@ def _kept_alive(address: tuple[Any, ...]) -> socket.socket:
 
 
 class Connector(aiohttp.TCPConnector):
-    """With a `ca`, a node is trusted by that alone. An https proxy is trusted by that or by the system's CAs."""
+    """With a `ca`, a node is trusted by that alone. An https proxy is trusted by that or by the system's CAs.
+
+    Each new connection goes by the file as it is then.
+    """
 
     def __init__(self, links: Links, ca: str | Path | None) -> None:
-        trust = tls_context(ca) if ca else True
-        super().__init__(limit=0, ssl=trust, keepalive_timeout=limits.IDLE_S / 2, socket_factory=_kept_alive)
+        self._trust = tls_context(ca) if ca else None
+        super().__init__(limit=0, keepalive_timeout=limits.IDLE_S / 2, socket_factory=_kept_alive)
         self._links, self._ca = links, ca
 
     def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:
@@ -143,4 +147,8 @@ class Connector(aiohttp.TCPConnector):
         proxies = (link.proxy.url for link in self._links.values() if link.proxy)
         if self._ca and req.is_ssl() and not req.proxy and req.url.origin() in proxies:
             return tls_context(self._ca, with_system=True)
+        if self._ca and req.is_ssl():
+            with suppress(Refused):  # The file is being replaced just now.
+                self._trust = tls_context(self._ca)
+            return self._trust
         return super()._get_ssl_context(req)

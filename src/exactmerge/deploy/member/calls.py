@@ -19,7 +19,7 @@ from exactmerge.rounds.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 from exactmerge.server.ledger.etcd_wire import Status
-from exactmerge.server.ledger.supervisors import HEALTH
+from exactmerge.server.ledger.supervisors import HEALTH, Health
 
 CALL_S = 2.0
 SLOW_CALL_S = 60.0
@@ -128,12 +128,13 @@ Answer = Callable[[Question], Awaitable[Any]]
 
 @asynccontextmanager
 async def answering(
-    config: MemberConfig, answers: Mapping[str, Answer], health: Callable[[], object]
+    config: MemberConfig, answers: Mapping[str, Answer], health: Callable[[], Health]
 ) -> AsyncIterator[None]:
     """Answer the other supervisors, and the nodes. The calls have the form of etcd's, so one client makes both."""
+    fingerprint = config.tls.fingerprint() if config.tls else ""
 
     async def tell_health(_: web.Request) -> web.Response:
-        return web.json_response(msgspec.to_builtins(health()))
+        return web.json_response(msgspec.to_builtins(msgspec.structs.replace(health(), fingerprint=fingerprint)))
 
     async def answer(request: web.Request) -> web.Response:
         try:

@@ -100,7 +100,8 @@ async def admit(call: Call, route: Route) -> None:
     if route.access is Access.ANYONE:
         return
     if route.access is Access.PEER:
-        if not token_matches(call.token, services.peer_secret_hash):
+        accepted = (services.peer_secret_hash, services.other_peer_secret_hash)
+        if not any(token_matches(call.token, each) for each in accepted if each):
             raise _unknown()
         return
     claimed = call.caller

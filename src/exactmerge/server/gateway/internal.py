@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import PROBE_BYTES, SMALL_UPLOAD_BYTES
-from exactmerge.formats.api import Usage
+from exactmerge.formats.api import Running, Usage
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds.ages import Reckoning
@@ -195,6 +195,14 @@ async def discard_start(call: Call) -> bool:
 async def usage(call: Call) -> Usage:
     """This node's counters."""
     return call.services.usage()
+
+
+@routes.add("GET", "/peer/running", Access.PEER)
+async def running(call: Call) -> Running:
+    """Which secrets this node and the ledger's members run with."""
+    services = call.services
+    members = await services.mirror.ledger.members()
+    return Running(services.credentials.fingerprint, services.problem(), sorted(services.view.members), members)
 
 
 @routes.add("GET", "/peer/summed/{name}/{round}", Access.PEER)

@@ -77,6 +77,8 @@ def _of_node(services: Services, cluster: ClusterStatus) -> Iterator[Metric]:
     yield _gauge("memory_bytes", "This node's resident memory.", usage.memory_bytes)
     yield _gauge("disk_used_bytes", "What this node's blobs take.", usage.disk_bytes)
     yield _gauge("disk_free_bytes", "What is left for uploads on this node.", services.store.writer.room_for_uploads())
+    help = "When this node's own certificate, its CA's, or the one that it shows to sites expires."
+    yield _labelled("certificate_expiry_timestamp_seconds", help, "certificate", services.credentials.ends.items())
     yield CounterMetricFamily("exactmerge_cpu_seconds", "This node's processor time.", usage.cpu_s)
     yield CounterMetricFamily("exactmerge_received_bytes", "Bodies from sites and peers.", usage.received_bytes)
     yield CounterMetricFamily("exactmerge_sent_bytes", "Bodies to sites and peers.", usage.sent_bytes)

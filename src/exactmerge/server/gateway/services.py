@@ -21,7 +21,7 @@ from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
-from exactmerge.server.host import Threads
+from exactmerge.server.host import Credentials, Threads
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
@@ -39,6 +39,8 @@ class Services:
     threads: Threads
     admin_token_hash: str
     peer_secret_hash: str
+    other_peer_secret_hash: str | None  # during a rotation
+    credentials: Credentials
     admission: Admission
     bulk: Budget  # of memory, for large requests
     archives: Budget  # of memory, for `pull.tar`

@@ -24,6 +24,7 @@ class Health(Struct, frozen=True):
     names: dict[str, str]  # of all the seats, by client URL, so that one which does not answer has a name
     zones: dict[str, str]  # by name
     trouble: str
+    fingerprint: str = ""  # of the certificates that it was started with
 
 
 async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMember]:
@@ -43,7 +44,7 @@ async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMe
     for url, status, health in zip(client_urls, statuses, healths, strict=True):
         name, state = names.get(url, urlsplit(url).netloc), _state(status, health)
         problem = health.trouble if health and health.trouble and state != "voting" else None
-        found.append(LedgerMember(name, url, zones.get(name, ""), state, problem))
+        found.append(LedgerMember(name, url, zones.get(name, ""), state, problem, health.fingerprint if health else ""))
     return sorted(found, key=lambda member: member.name)
 
 

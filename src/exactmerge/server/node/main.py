@@ -26,10 +26,12 @@ from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from exactmerge.server.node.aside import AsideLoops
 from exactmerge.server.node.config import NodeConfig, load_config
+from exactmerge.server.node.credentials import SiteCertificate, loaded
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
 from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process
 from exactmerge.server.store.mirror import NEW_LEDGER
+from exactmerge.server.store.waiting import spawn
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener
@@ -81,6 +83,8 @@ def _worker_count(config: NodeConfig) -> int:
 async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     pumps = Pumps((config.tls.ca, config.tls.certificate, config.tls.key) if config.tls else None)
     tls = config.tls.client_context() if config.tls else None
+    credentials = loaded(config)
+    for_sites = SiteCertificate(config.site_tls, pumps, credentials) if config.site_tls else None
     ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
 
     @asynccontextmanager
@@ -104,11 +108,14 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
         open_files=resource.getrlimit(resource.RLIMIT_NOFILE)[0],
         accepted=pumps.accepted,
         workers=workers,
+        credentials=credentials,
     )
     node, stop = Node(config, host), asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
     listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)
+    if for_sites:
+        spawn(for_sites.keep_current())
     try:
         await node.run(stop, listener.close)
     finally:

@@ -86,6 +86,8 @@ class Node:
             host.threads(self._tools.cores, "convert", CONVERT_NICENESS),
             admin_token_hash=config.admin_token_hash,
             peer_secret_hash=token_hash(config.peer_secret),
+            other_peer_secret_hash=config.other_peer_secret and token_hash(config.other_peer_secret),
+            credentials=host.credentials,
             admission=admission,
             bulk=Budget(memory.transfers, "large requests", 1000),
             archives=Budget(memory.archives, "archives", 1000),
