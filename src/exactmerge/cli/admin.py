@@ -38,6 +38,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "max_examples": (_or_none(int), "N", "the most weight that a site may claim, or none"),
     "keep_versions": (int, "N", "how many versions stay, besides pinned ones (at first 8)"),
     "keep_uploads": (int, "N", "for how many published rounds uploads stay, for audits (at first 2)"),
+    "token_lifetime": (_or_none(duration), "TIME", "how long a site's token lasts unrenewed, such as 30d, or none"),
     "settings": (assignments, "NAME=VALUE,...", "what all sites are told, such as learning_rate=2e-4; or none"),
 }
 SWITCHES = {
@@ -225,11 +226,13 @@ def _cap(args: argparse.Namespace) -> None:
 
 def _list_sites(args: argparse.Namespace) -> None:
     sites = open_admin(args).sites(args.model)
-    rows: list[tuple[object, ...]] = [("site", "token", "cap", "last round", "examples", "accepted")]
+    rows: list[tuple[object, ...]] = [("site", "token", "expires", "cap", "last round", "examples", "accepted")]
     for site in sites:
         last = (site.receipt.round, site.receipt.examples) if site.receipt else ("-", "-")
-        state = "revoked" if site.revoked else "valid"
-        rows.append((site.name, state, site.max_examples or "-", *last, moment(site.accepted_at)))
+        state = "revoked" if site.revoked else "expired" if site.expired else "valid"
+        rows.append(
+            (site.name, state, moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
+        )
     show(args, sites, table(rows) if sites else f"{args.model} has no sites; enrol one with `exactmerge site add`.")
 
 

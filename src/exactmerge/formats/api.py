@@ -43,6 +43,7 @@ class Identity(Struct, frozen=True):
     layout_format: int = 1  # the newest that the cluster reads
     admin: str | None = None  # its name
     admin_role: Role | None = None
+    expires_at: float | None = None  # a site's token, as it was sent
 
 
 class Policy(Struct, frozen=True):
@@ -74,6 +75,10 @@ class Policy(Struct, frozen=True):
     # Each round asks only so many sites to train, in turns, so that none has to race for the close. Off, since a round
     # then learns from fewer records. Turn it on where a round cannot take every site. See journal/sampling.md.
     sample: Annotated[int, Meta(ge=1, le=limits.SAMPLE)] | None = None
+    # A site's token expires this long after it was given out or last renewed, so a forgotten copy stops working. Off,
+    # since a site that is away that long needs a new token, and sites before 0.7.0 do not renew. Turn it on where
+    # credentials must expire. See journal/expiring-tokens.md.
+    token_lifetime_s: Annotated[float, Meta(ge=3600, le=1e9)] | None = None
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -128,6 +133,8 @@ class SiteStatus(Struct, frozen=True):
     accepted_at: float | None
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
     drawn: bool = True  # False if the round under way asks only other sites to train
+    expires_at: float | None = None  # its token, with the last renewal that the site was seen to have
+    expired: bool = False  # by the node's clock
 
 
 class Latest(Struct, frozen=True):

@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import last_copies, obstacles, placement, room, rules, sampling, tokens
+from exactmerge.rounds import expiry, last_copies, obstacles, placement, room, rules, sampling, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -61,7 +61,7 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
-    tables = ("result", "version", "pin", "site", "entry", "refusal", "means")
+    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry")
     prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
     return [
         Delete(f"history/{model.name}"),
@@ -121,7 +121,9 @@ def set_policy(view: View, name: str, changes: Mapping[str, object], now: float)
     policy = replace(old, **changes)
     check_policy(policy)
     detail = ", ".join(f"{key}={value}" for key, value in asdict(policy).items() if value != getattr(old, key))
-    return logged(_set(view, f"policy/{name}", encode(policy)), now, "set_policy", f"{name}: {detail}")
+    if setting := _set(view, f"policy/{name}", encode(policy)):
+        setting = Transaction(setting.guards, (*setting.writes, *expiry.new_terms(view, view.model(name), policy, now)))
+    return logged(setting, now, "set_policy", f"{name}: {detail}")
 
 
 def new_sites(model: Model, sites: Mapping[str, Enrolment]) -> list[str]:
@@ -138,7 +140,9 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     if not fresh:
         return None
     first_round = model.round.number + (not model.round.open)
-    writes = tuple(Put(f"site/{name}/{site}", encode(replace(sites[site], first_round=first_round))) for site in fresh)
+    given = {"first_round": first_round, "expires_at": expiry.end_of_new(model, now)}
+    enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], **given))) for site in fresh)
+    writes = (*enrolments, *expiry.first_terms(view, model))
     guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
     return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
 
@@ -153,13 +157,16 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
     key, old = f"site/{name}/{site}", _enrolment(view, name, site)
     model_id, deletions = view.generation(view.model(name))
-    facts = [Put(key, encode(replace(old, token_hash=token_hash)))]
+    expires_at = old.expires_at if token_hash == old.token_hash else expiry.end_of_new(view.model(name), now)
+    facts = [Put(key, encode(replace(old, token_hash=token_hash, expires_at=expires_at)))]
+    seen = expiry.seen_key(name, old.token_hash or "")
+    forgotten = [Delete(seen)] if seen in view.raw and old.token_hash != token_hash else []
     if old.token_hash and old.token_hash != token_hash:
         facts.append(tokens.ended(model_id, old.token_hash))
     if deletions:
         facts.append(tokens.ended(model_id, tokens.all_before(site, deletions)))
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
-    transaction = Transaction((view.unchanged(key),), writes) if writes else None
+    transaction = Transaction((view.unchanged(key),), (*writes, *forgotten)) if writes else None
     return logged(transaction, now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}")
 
 

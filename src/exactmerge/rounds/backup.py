@@ -19,7 +19,7 @@ from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, history, people, rules, tokens, trail
+from exactmerge.rounds import admin, expiry, history, people, rules, tokens, trail
 from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
@@ -63,6 +63,7 @@ class SavedModel(Document, frozen=True):
     lives: tuple[Life, ...] = ()  # those that it was restored from, and last its own
     ended: frozenset[str] = frozenset()  # see tokens.py
     locked: bool = False
+    expiry: dict[str, str] = msgspec.field(default_factory=dict)  # see expiry.py
 
     @property
     def id(self) -> str:
@@ -167,6 +168,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         lives=_lives(view, model),
         ended=tokens.all_ended(view, model.round.model_id),
         locked=model.round.model_id in view.locked,
+        expiry=expiry.saved(view, model),
     )
 
 
@@ -259,6 +261,7 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
     yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
     yield from batches(_token_facts(view, saved))
+    yield from batches(expiry.restored(name, saved.expiry))
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)

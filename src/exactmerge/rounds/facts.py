@@ -26,6 +26,7 @@ history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
+expiry/MODEL/ITEM               the key that seals renewals of tokens, and each one's last; see expiry.py
 locked/MODELID                  no site's token works until the admin confirms them
 admin/NAME                      Person
 log/NUMBER                      Action; see trail.py
@@ -184,6 +185,7 @@ class Enrolment(Struct, frozen=True):
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
+    expires_at: float = 0.0  # the token without a renewal, while the policy gives tokens a lifetime
 
 
 class Entry(Struct, frozen=True):

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-import os
 import random
 import secrets
 import ssl
@@ -20,6 +19,7 @@ from numpy.typing import NDArray
 from opacus.optimizers import DPOptimizer
 
 from exactmerge.client.files import disk_errors, locked, write_whole
+from exactmerge.client.http.renewals import state_folder
 from exactmerge.durable import exists
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
@@ -152,8 +152,7 @@ def _derived_id(budget: Budget) -> str:
 
 def _spare(budget: Budget) -> Path:
     """Where its rounds are counted again, so that neither a folder that is put back nor a cluster can undo one."""
-    state = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
-    return state / "exactmerge" / "budgets" / budget.id
+    return state_folder() / "budgets" / budget.id
 
 
 def _keep(path: Path, budget: Budget, uncharged: Budget | None = None) -> Budget:

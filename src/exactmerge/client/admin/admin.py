@@ -66,9 +66,9 @@ def _request(kind: type[T], fields: Mapping[str, Any]) -> T:
 
 def _policy_fields(fields: Mapping[str, Any]) -> dict[str, Any]:
     changes = dict(fields)
-    if "round_every" in changes:
-        every = changes.pop("round_every")
-        changes["round_every_s"] = None if every is None else seconds(every)
+    for name in changes.keys() & {"round_every", "token_lifetime"}:
+        given = changes.pop(name)
+        changes[f"{name}_s"] = None if given is None else seconds(given)
     policy = _request(api.NewPolicy, changes)
     for remark in remarks(policy.settings):
         log.warning("%s", remark)

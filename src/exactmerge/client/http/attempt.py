@@ -15,6 +15,7 @@ from exactmerge.client.http.links import EXPECT_AGAIN_S, Links
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import decode
+from exactmerge.formats.renewals import RENEWAL_HEADER
 
 T = TypeVar("T")
 
@@ -71,6 +72,7 @@ class Attempt:
         self.advanced = False  # whether it got further than any attempt before it
         self.headers: dict[str, str] = {}  # of every request
         self.nodes_named: str | None = None
+        self.renewal: str | None = None  # of the token
         self.is_called_down: Callable[[], Awaitable[bool]] | None = None  # asks the other nodes
         self._session, self._links = session, links
         self._first: Attempt | None = None  # that this one is a fork of
@@ -141,6 +143,7 @@ class Attempt:
                     self.link.is_impatient |= response.status == 504
                     raise await _error_in(response)
                 self.nodes_named = response.headers.get(NODES_HEADER) or self.nodes_named
+                self.renewal = response.headers.get(RENEWAL_HEADER) or self.renewal
                 yield response
         finally:
             self._timeout = None

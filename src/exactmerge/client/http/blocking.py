@@ -96,6 +96,7 @@ class Client:
         if os.getpid() not in self._transports:
             forked, parents = self._connect(), next(reversed(self._transports.values()))
             forked.nodes.learn([*parents.nodes.urls, *parents.nodes.spares])
+            forked.credential = parents.credential
             self._transports[os.getpid()] = forked
         return self._transports[os.getpid()]
 

@@ -20,6 +20,7 @@ from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import LOCAL_CODES, Body
 from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
+from exactmerge.client.http.renewals import Credential
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
 from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
 from exactmerge.formats.documents import encode
@@ -87,6 +88,7 @@ class Transport:
         self.token = token.strip()
         if not (0 < len(self.token) < limits.HTTP_LINE_BYTES // 2 and all("!" <= c <= "~" for c in self.token)):
             raise Refused("that is not a token: a token is one word of ASCII; copy it again", "unauthorized")
+        self.credential = Credential(self.token)
         self._ca = Path(ca).expanduser().absolute() if ca else None
         if ca:
             tls_context(ca)  # A file that cannot be used is refused at once.
@@ -120,7 +122,7 @@ class Transport:
 
     def _attempt(self, url: str, quiet_s: float, hold_s: float = 0.0, probes: bool = False) -> Attempt:
         attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
-        attempt.headers["Authorization"] = f"Bearer {self.token}"
+        attempt.headers["Authorization"] = self.credential.bearer
         return attempt
 
     async def call(
@@ -153,6 +155,8 @@ class Transport:
             try:
                 result = await action(attempt)
             except Refused as refusal:
+                if refusal.code == "unauthorized" and await self._was_renewed_since(attempt):
+                    continue
                 if refusal.code != "unauthorized" or url in self.nodes.urls:
                     raise (in_doubt(refusal) if unsure else refusal) from None
                 failure: ExactMergeError = Unusable(str(refusal))  # A spare's address may be another cluster's by now.
@@ -164,6 +168,8 @@ class Transport:
                     quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
             else:
                 self.nodes.answered(url)
+                if attempt.renewal:
+                    await asyncio.to_thread(self.credential.renew, attempt.renewal)
                 if NODES_HEADER in attempt.headers and attempt.nodes_named:
                     self.nodes.asking = False
                     with contextlib.suppress(Refused):
@@ -202,6 +208,10 @@ class Transport:
                     await self._skip_turns(url)
             if was_silent:
                 answering, _ = await self.ask_around(url, "/live", lane) or (None, None)
+
+    async def _was_renewed_since(self, attempt: Attempt) -> bool:
+        await asyncio.to_thread(self.credential.reread)
+        return self.credential.bearer != attempt.headers["Authorization"]
 
     async def _skip_turns(self, url: str) -> None:
         """A repeat is a fixed number of requests, so a balancer that goes round can bring each to an unfit node."""

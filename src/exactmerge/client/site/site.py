@@ -27,7 +27,7 @@ from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
-from exactmerge.client.site.workspace import Workspace
+from exactmerge.client.site.workspace import PRIVATE, Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
@@ -76,6 +76,7 @@ class Site(Client):
         super().__init__(url, token, ca=ca, patience_s=patience_s, progress=progress)
         self._names = named_in(token.strip())
         self.workspace = Workspace(folder)
+        self.transport.credential.keep_in(self.workspace.folder / PRIVATE)  # A container may keep nothing else.
         self.trust_code = trust_code  # of an embedder, which a library may run unasked
         self.base = base  # the site's own copy of the original checkpoint: a folder, or a name in the hub's cache
         self._heard = Heard()

@@ -8,6 +8,7 @@ from exactmerge.rounds import admin, obstacles
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Access, Call, Route
+from exactmerge.server.gateway.renewing import check_expiry
 
 _NO_TOKEN = "0" * 64
 
@@ -110,7 +111,12 @@ async def admit(call: Call, route: Route) -> None:
     services.check_serving()
     if route.current:
         await services.mirror.sync()
-    await services.mirror.check(lambda view: check_site_token(view, claimed, call.token))
+
+    def check(view: View) -> None:
+        check_site_token(view, claimed, call.token)
+        check_expiry(call, claimed)
+
+    await services.mirror.check(check)
     if Access.SITE not in route.access:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
     if claimed.model != call.request.match_info.get("model", claimed.model):

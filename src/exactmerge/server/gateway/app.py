@@ -151,6 +151,7 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         call.services.timings.note(value.model, value.round, "upload", value.site, call.began)
     value = older_clients.as_read_by(call.request.headers.get("User-Agent", ""), value)
     response = web.Response(status=204) if value is None else _json(value)
+    response.headers.update(call.answer_headers)
     if NODES_HEADER in call.request.headers and route.access is not Access.ANYONE:
         view = call.services.view
         nodes = placement.rendezvous_order(

@@ -17,6 +17,7 @@ from exactmerge.formats.api import Role
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
+from exactmerge.formats.renewals import split_renewal
 from exactmerge.formats.staging import STAGED_HEADER, Staged
 from exactmerge.rounds import trail
 from exactmerge.rounds.facts import Generation
@@ -71,7 +72,8 @@ class BadRange(Refused):
 class Call:
     def __init__(self, request: web.Request, services: Services) -> None:
         self.request, self.services = request, services
-        self.token = request.headers.get("Authorization", "").partition(" ")[2].strip()
+        self.token, self.renewal = split_renewal(request.headers.get("Authorization", "").partition(" ")[2].strip())
+        self.answer_headers: dict[str, str] = {}
         self.caller = named_in(self.token)  # the site that the token names, which proves nothing
         self.began = host.wall()
         self.site: str | None = None  # once its token is checked; None for the admin

@@ -13,6 +13,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
+from exactmerge.server.gateway.renewing import renew
 from exactmerge.server.gateway.services import Services
 
 routes = Routes()
@@ -47,7 +48,7 @@ async def ready(call: Call) -> str:
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     if call.site and (name := named_in(call.token)):
-        return Identity("site", *name, host.wall(), asks_for_proof=True)
+        return Identity("site", *name, host.wall(), asks_for_proof=True, expires_at=renew(call))
     revision = shown_revision(call.services.view, call.revision)
     return Identity(
         "admin",

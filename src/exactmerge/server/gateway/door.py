@@ -12,6 +12,7 @@ from typing import cast
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import named_in
+from exactmerge.formats.renewals import split_renewal
 from exactmerge.server.gateway import access, uploads
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.services import Services
@@ -43,7 +44,8 @@ class Door:
         request, token = UPLOAD.match(data, 0, HEAD_CHARACTERS), TOKEN.search(data, 0, HEAD_CHARACTERS)
         if not (request and token and (caller := named_in(token[1].decode()))):
             return None
-        if not access.is_site_token(view, caller, token[1].decode()):
+        secret, _ = split_renewal(token[1].decode())
+        if not access.is_site_token(view, caller, secret):
             return None
         model = view.models[caller.model]
         if not model.round.open or model.has_upload_of(caller.site):  # The answer to that needs no place in the queue.

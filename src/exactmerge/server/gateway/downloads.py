@@ -21,6 +21,7 @@ from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.gateway.crowding import CROWD
 from exactmerge.server.gateway.polling import Poll
+from exactmerge.server.gateway.renewing import renew
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, version_blob
 from exactmerge.wire.transport import PAUSE_BYTES
 
@@ -54,6 +55,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
     if call.site is None:
         await mirror.sync()
     await mirror.check(lambda _: call.model)
+    renew(call)
 
     def resend() -> bool:
         if call.site is None or not rules.wanted_again(services.view, call.model, call.site):

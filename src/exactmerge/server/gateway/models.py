@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, status
+from exactmerge.rounds import admin, expiry, status
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -115,7 +115,10 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
 @routes.add("GET", MODEL + "/sites", Access.ADMINS, answer=list[api.SiteStatus])
 async def list_sites(call: Call) -> list[api.SiteStatus]:
     """Every site, with its latest accepted upload."""
-    return await call.services.reporter.read_model(call.model, lambda _, model: status.site_statuses(model))
+    now = host.wall()
+    return await call.services.reporter.read_model(
+        call.model, lambda view, model: expiry.with_ends(view, model, status.site_statuses(model), now)
+    )
 
 
 @routes.add(

@@ -43,7 +43,9 @@ class Poll:
                 elif not call.model.round.open:
                     await mirror.sync_since(syncs_begun)  # Now, so that the news of the publish waits for no write.
                 if is_held and call.response is None:
-                    await call.start(None, Content_Type="application/json", X_Accel_Buffering="no")
+                    await call.start(
+                        None, 200, Content_Type="application/json", X_Accel_Buffering="no", **call.answer_headers
+                    )
                 if not self._has_news():
                     await crowd.lobby.wait(
                         mirror.signals(call.model.name).milestone, self._left_s(), self._look, look_s

@@ -13,6 +13,7 @@ from aiohttp import web
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import NODES_TRIED
 from exactmerge.formats.api import Usage
+from exactmerge.formats.names import SiteName
 from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
@@ -53,6 +54,7 @@ class Services:
     held_back: str | None = None  # why the node does not join the cluster yet
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
+    renewals_seen: dict[SiteName, tuple[str, int]] = field(default_factory=dict)  # not yet noted; see renewing.py
     timings: Timings = field(default_factory=Timings)
 
     @cached_property

@@ -18,6 +18,7 @@ from exactmerge.formats.names import token_hash
 from exactmerge.rounds import migration, trail
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
+from exactmerge.server.gateway import renewing
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
 from exactmerge.server.gateway.crowding import Crowd
@@ -175,6 +176,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(tools.store.memory.keep_witness, 1, "saving what this node has seen"),
         forever(tools.store.memory.keep_note, 0, "saving this node's note of the ledger"),
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
+        forever(lambda: renewing.note_seen(services), renewing.NOTE_EVERY_S, "noting renewals of tokens"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

@@ -1,0 +1,33 @@
+# Tokens that expire and renew themselves
+
+## The problem
+
+A token in an old e-mail, or on the disk of a clinic that closed, worked for ever. Expiry alone would have the admin hand 6,229 clinics a new
+token each month. So tokens must renew unattended, and a renewal must never lock an honest site out.
+
+## Options
+
+They were compared on paper, and only the last was built.
+
+| | A new random token each time | The next token derived from the last | The ledger's expiry moves on | A sealed renewal after the token |
+|---|---|---|---|---|
+| A lost answer, or a kill | needs two phases | safe | safe | safe |
+| Two machines with one token | the second is locked out | safe if both call in each period | safe | safe |
+| A restore | the ledger has a token that the site gave up | the same, unless sites keep the whole chain | every token may look expired | safe, since the key is in the backup |
+| Ended tokens, with weekly renewals at 6,229 sites | 324,000 a year | none | none | none |
+| The copy in the e-mail | ends | ends | works while the site does | ends |
+| A thief who renews | is noticed, since the site is locked out | is not noticed | is not noticed | is not noticed |
+
+The last row is the price. Noticing a thief is the same event as locking out a second honest machine, or a site that was restored from its own backup.
+
+## The design
+
+A renewal is two times and an HMAC over them and the token's hash, under a key of the model's. The token stays the site's identity, so revocation,
+ended tokens, staged bodies and the accept's guard are unchanged, and a revocation ends every renewal. A request costs one more HMAC if the model has a
+lifetime, and no ledger write or round trip. Whoever has both a backup and an expired token can forge a renewal.
+
+- A token is renewed when an eighth to a quarter of its life has passed, by its hash. Of 6,229 sites that were enrolled together with 32 days, a quarter renew on each of four days.
+- The ledger notes a renewal only when a site shows it. Noting it when it is sent would list a client that ignores renewals as safe.
+- That note has a key of its own. In the enrolment, each would have failed the guard of a close and thrown away the round's tally.
+  A node writes at most 100 a second, in one transaction, so a fleet that returns from an outage makes no rush.
+- Switching expiry on writes one time before which nothing expires, and not 6,229 enrolments.

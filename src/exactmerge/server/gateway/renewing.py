@@ -1,0 +1,44 @@
+"""Refuses a site's token that has expired, and renews one that is due. The rules are in rounds/expiry.py."""
+
+from itertools import islice
+
+from exactmerge.formats.names import SiteName
+from exactmerge.formats.renewals import RENEWAL_HEADER
+from exactmerge.rounds import expiry
+from exactmerge.server.gateway.call import Call
+from exactmerge.server.gateway.services import Services
+
+NOTED_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
+NOTE_EVERY_S = 1.0
+
+
+def end_of_token(call: Call, named: SiteName) -> float | None:
+    view = call.services.view
+    model = view.model(named.model, unfinished=True)
+    return expiry.end_of(view, model, named.site, call.renewal) if named.site in model.sites else None
+
+
+def check_expiry(call: Call, named: SiteName) -> None:
+    """As the request began, so a long transfer is not cut."""
+    if (end := end_of_token(call, named)) is not None:
+        expiry.check(named, end, call.began)
+
+
+def renew(call: Call) -> float | None:
+    """Returns when the token expires as it was sent. Only for routes whose answers no cache may keep."""
+    view, named = call.services.view, call.caller
+    if not (call.site and named and (end := end_of_token(call, named))):
+        return None
+    model = view.models[named.model]
+    if end > (expiry.known_end(view, model, named.site) or end):
+        call.services.renewals_seen[named] = model.sites[named.site].token_hash or "", int(end)
+    if renewal := expiry.renewal_due(view, model, named.site, end, call.began):
+        call.answer_headers[RENEWAL_HEADER] = str(renewal)
+    return end
+
+
+async def note_seen(services: Services) -> None:
+    """What a failure or a restart loses is seen again at the site's next poll."""
+    seen = services.renewals_seen
+    if batch := {named: seen.pop(named) for named in list(islice(seen, NOTED_AT_ONCE))}:
+        await services.mirror.transact(lambda view: expiry.note_seen(view, batch))
