@@ -44,6 +44,7 @@ class Data:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self.live = config.dir / "etcd"
+        self.changes = 0  # how often that folder has been moved away or made anew
         self._label = self.live / "charter.json"
         self._joining = self.live / "joining"
         if exists(recovered := config.dir / "etcd.next") and not exists(self.live):
@@ -103,6 +104,7 @@ class Data:
 
     def begin(self, charter: Charter, found: Log) -> None:
         """Make way for a new member of this ledger."""
+        self.changes += 1
         if (held := self.ledger_id(found)) not in ("", charter.id):
             self.keep(held)
         # A learner has only what the leader sent it, and a rejoin that keeps failing must not push out older data.
@@ -145,6 +147,7 @@ class Data:
         sync(self._config.dir)
 
     def keep(self, ledger_id: str) -> None:
+        self.changes += 1
         self._move_to("kept", f"{ledger_id}.")
 
     def kept(self) -> list[Path]:

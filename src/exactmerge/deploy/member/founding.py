@@ -157,8 +157,13 @@ class Seats:
             await asyncio.sleep(0.05)
         return charter.id
 
+    async def first_survey(self) -> Holdings:
+        """Seats answer at different moments, so one may tell of an election whose voters had no log when they did."""
+        found = await self.survey()
+        return await self.survey() if _after_election(found) and not _is_founded(found) else found
+
     async def found_first(self) -> bool:
-        if is_new := _is_new(found := await self.survey()):
+        if is_new := _is_new(found := await self.first_survey()):
             for cut_short in found.ledger_ids:
                 await self.retire(cut_short)
             await self.found()
@@ -178,7 +183,7 @@ def found_first(config_path: Path, wait_s: float = SLOW_CALL_S) -> bool:
 
 async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
     async with aclosing(Seats(config)) as seats, aclosing(Calls(config)) as calls:
-        while (found := await seats.survey()).silent and not _is_founded(found) and time.monotonic() < deadline_s:
+        while (found := await seats.first_survey()).silent and not _is_founded(found) and time.monotonic() < deadline_s:
             await asyncio.sleep(0.05)
         # One supervisor does it for all, or a second command would take the first one's work for a cut, and retire it.
         first = min(config.members.values(), key=lambda seat: seat.peer_url)
@@ -190,6 +195,11 @@ def _is_founded(found: Holdings) -> bool:
     return any(sum(other.charter == copy.charter for other in voters) > len(copy.seats) // 2 for copy in voters)
 
 
+def _after_election(found: Holdings) -> list[Copy]:
+    """Founders write the list of members in term 1, before any."""
+    return [copy for copy in found.copies if copy.position[0] > 1]
+
+
 def _is_new(found: Holdings) -> bool:
     """Whether the cluster has yet to get its first ledger. Raises if it may have had one."""
     if _is_founded(found):
@@ -197,7 +207,6 @@ def _is_new(found: Holdings) -> bool:
     if found.silent:
         advice = "start `ledger-member` there first, or if the cluster has had a ledger, run `exactmerge recover`"
         raise Unavailable(f"no word from {', '.join(found.silent)}; {advice}")
-    # Founders write the list of members in term 1, before any election.
-    for copy in (copy for copy in found.copies if copy.position[0] > 1):
+    for copy in _after_election(found):
         raise Refused(f"{copy.name} has data of a ledger; run `exactmerge recover` instead", "conflict")
     return True

@@ -75,6 +75,7 @@ async def read_facts(
             if await asyncio.to_thread(_is_unused, data):
                 return Snapshot(0, [])
             requests = await asyncio.to_thread(_unapplied, data)
+            failpoints.reach("while_member_paused")
             await asyncio.to_thread(_restore, data, scratch)
         async with aclosing(Calls(config)) as calls:
             url = await _start(config, calls, scratch)

@@ -68,8 +68,11 @@ class Member:
 
     async def standing(self) -> Standing:
         """Raises OSError if its log cannot be read. It must not pass for one that has lost its log."""
-        found, vouched = await asyncio.to_thread(self._memory.look)
-        charter, runs = await asyncio.to_thread(self._data.charter, found), bool(self._etcd)
+        changes = None
+        while changes != self._data.changes:  # The log and the charter must be those of one folder.
+            changes = self._data.changes
+            found, vouched = await asyncio.to_thread(self._memory.look)
+            charter, runs = await asyncio.to_thread(self._data.charter, found), bool(self._etcd)
         if not runs:
             is_current = charter and charter.id not in self.retired and not self._is_outgrown(charter)
             self.charter = charter if is_current else None
@@ -242,8 +245,10 @@ class Member:
                     await etcd.wait()
         finally:
             _signal(etcd, signal.SIGKILL)
-            await etcd.wait()
-            self._etcd = None
+            try:
+                await etcd.wait()
+            finally:
+                self._etcd = None
         await asyncio.to_thread(self._follow)
 
     def _follow(self) -> None:

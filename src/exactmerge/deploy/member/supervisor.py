@@ -133,11 +133,12 @@ class _Supervisor:
 
     async def _retire(self, ledger_ids: Set[str]) -> None:
         async with self._busy:
+            is_news = bool(ledger_ids - (self._member.retired - self._unmarked))
             self._member.retired |= ledger_ids  # first, so that a full disk does not keep a ledger alive
             self._unmarked |= ledger_ids
             own = await self._member.standing()
             held, charter = self._data.ledger_id(own.log), self._data.charter(own.log)
-            if held in ledger_ids or not own.running:  # One that does not run may be about to join it.
+            if held in ledger_ids or (is_news and not own.running):  # One that does not run may be about to join it.
                 await self._stop()
             for old in ledger_ids - self._data.retired().keys():
                 self._data.retire(old, charter.seats if charter and old == held else {})

@@ -46,6 +46,7 @@ class Upkeep:
         self._url = config.seat.client_url
         self._compare_at_s = 0.0
         self._was_out_of_step = False
+        self._verdict = Verdict.UNKNOWN
 
     async def until_damaged(self) -> None:
         """Returns only if this member's data is wrong, and the others can go on while it rejoins."""
@@ -62,7 +63,7 @@ class Upkeep:
                     await self._voters.remove_the_gone(voters, status.term, self._config.remove_after_s)
                 if not others or all(map(self._voters.seat_of, voters)):
                     with suppress(OSError):  # Data from before 0.7.0, whose seats the ledger has now confirmed
-                        await asyncio.to_thread(self._data.label, self._charter)
+                        self._data.label(self._charter)  # A thread could outlast this task, and the folder.
                 if others and (await self._is_out_of_step(others) or await self._is_outvoted(others)):
                     if len(await self._calls.live(others)) > len(voters) // 2:
                         return
@@ -118,6 +119,9 @@ class Upkeep:
             return False
         verdict = await self._compare(others, await self._revision(self._url), votes=True)
         self._compare_at_s = time.monotonic() + (COMPARE_S if verdict is Verdict.SOUND else COMPARE_AGAIN_S)
+        if verdict is Verdict.SOUND and self._verdict is not verdict:
+            log.info("its data agrees with the other members'")
+        self._verdict = verdict
         return verdict is Verdict.DAMAGED
 
     async def _compare(self, others: Sequence[Enrolled], revision: int, votes: bool) -> Verdict:
