@@ -1,7 +1,10 @@
 """Real clusters on loopback, for any test."""
 
+import asyncio
+import gc
 import os
 import tempfile
+import time
 from contextlib import ExitStack
 from itertools import islice
 from pathlib import Path
@@ -31,6 +34,12 @@ def pytest_collection_modifyitems(items):
     items[:] = [*dealt, *short]
 
 
+def pytest_collection_finish():
+    """A full garbage collection of what the tests have imported stalls a worker for half a second or more."""
+    gc.collect()
+    gc.freeze()
+
+
 def _stop(folder):
     if read_plan(folder):
         down(folder)
@@ -48,6 +57,24 @@ def own_state_folder(tmp_path_factory):
 def real_default(monkeypatch):
     """Models that the test creates refuse a push without proof of its start."""
     monkeypatch.delenv("EXACTMERGE_ALLOW_UNVERIFIED")
+
+
+@pytest.fixture
+async def steady_clock(monkeypatch):
+    """For tests whose parties share one event loop. Its clock counts the waits that it asks for, and no stall."""
+    loop, now_s = asyncio.get_running_loop(), time.monotonic()
+    select = loop._selector.select
+
+    def counted(timeout_s):
+        nonlocal now_s
+        began_s, events = time.monotonic(), select(timeout_s)
+        waited_s = time.monotonic() - began_s
+        now_s += waited_s if timeout_s is None else min(waited_s, timeout_s + 0.001)
+        return events
+
+    monkeypatch.setattr(loop._selector, "select", counted)
+    monkeypatch.setattr(loop, "time", lambda: now_s)
+    monkeypatch.setattr("exactmerge.server.host.now", loop.time)
 
 
 @pytest.fixture(scope="module")

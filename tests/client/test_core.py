@@ -27,6 +27,8 @@ FILE = random.Random(0).randbytes(24 << 20)
 TCP_REPAIR = 19  # A socket in this mode closes without a packet.
 RECEIPT = Receipt("m", "a", 1, "0", 1)
 
+pytestmark = pytest.mark.usefixtures("steady_clock")
+
 
 @pytest.fixture
 async def serve():

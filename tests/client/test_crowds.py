@@ -22,6 +22,8 @@ from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.store.waiting import Signal
 from tests.client.test_core import problem, serve  # noqa: F401
 
+pytestmark = pytest.mark.usefixtures("steady_clock")
+
 
 def test_the_pause_grows_with_the_crowd_and_goes_with_it():
     returns = Returns(RETURNS_PER_S)

@@ -38,6 +38,16 @@ def _ended(process: psutil.Process) -> bool:
         return True
 
 
+def is_stopped(process: psutil.Process) -> bool:
+    """Whether none of its threads runs any more."""
+    states = set()
+    with suppress(psutil.NoSuchProcess):
+        for thread in process.threads():
+            with suppress(psutil.NoSuchProcess):
+                states.add(psutil.Process(thread.id).status())
+    return states <= {psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE}
+
+
 class Program:
     """`options` are those of `subprocess.Popen`."""
 

@@ -10,6 +10,7 @@ import sys
 import time
 from contextlib import aclosing, suppress
 
+import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy import processes
@@ -24,6 +25,7 @@ from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
+from tests.drivers.programs import is_stopped
 
 # Runs the command, and dies at the step that its first argument names.
 CRASHING = """
@@ -34,6 +36,21 @@ step = sys.argv.pop(1)
 failpoints.hooks.append(lambda reached: reached == step and os._exit(9))
 main()
 """
+# Runs the command with an etcd that takes no stall of the machine for the loss of a leader.
+PATIENT = """
+from exactmerge.cli.main import main
+from exactmerge.deploy.member import running
+usual = running.member_environment
+running.member_environment = lambda *arguments: usual(*arguments) | {"ETCD_ELECTION_TIMEOUT": "50000"}
+main()
+"""
+
+
+def pause(*programs):
+    """A signal takes effect on each thread only once that thread runs."""
+    for program in programs:
+        program.suspend()
+    eventually(lambda: all(map(is_stopped, programs)))
 
 
 def read_log(data):
@@ -71,7 +88,8 @@ class Members:
     def __exit__(self, *_):
         self.cut_power(*range(len(self.names)))
         for log in sorted(self.folder.glob("logs/*")):
-            print(log, processes.last_lines(log, 30), sep="\n")
+            lines = [line for line in log.read_text(errors="replace").splitlines() if " variable" not in line]
+            print(log, *lines[-30:], sep="\n")
 
     def config_path(self, i):
         return self.folder / self.names[i] / "ledger.toml"
@@ -102,6 +120,18 @@ class Members:
         self.start(*which)
         found_first(self.config_path(0))
         self.wait(*which)
+
+    def found_steadily(self):
+        """Start a ledger of three, which keeps its leader until the test takes it away."""
+        self.start(1, 2, program=("-c", PATIENT))
+        self.start(0)
+        found_first(self.config_path(0))
+        self.wait(0, 1, 2)
+        eventually(lambda: self.etcdctl(0, "move-leader", f"{self.voters(1)['ledger1']:x}") or self.leader())
+        self.kill(0)
+        self.log(0).write_text("")
+        self.start(0, program=("-c", PATIENT))
+        self.wait(0)
 
     def give_settings(self, seats, *which, settings=""):
         plan = replace(self.plan, members={self.names[i]: self.plan.members[self.names[i]] for i in seats})
@@ -148,11 +178,16 @@ class Members:
             eventually(lambda i=i: self.serves(i))
 
     def leader(self):
-        for i in range(len(self.names)):
-            for reply in json.loads(self.etcdctl(i, "endpoint", "status", "-w=json") or "[]"):
-                if reply["Status"].get("leader") == reply["Status"]["header"]["member_id"]:
-                    return i
-        raise AssertionError("no member leads")
+        return eventually(lambda: list(filter(self._leads, range(len(self.names)))))[0]
+
+    def _leads(self, i):
+        replies = json.loads(self.etcdctl(i, "endpoint", "status", "-w=json") or "[]")
+        return any(reply["Status"].get("leader") == reply["Status"]["header"]["member_id"] for reply in replies)
+
+    def voters(self, i):
+        self.wait(i)  # etcd 3.4 lists them as far as this member has applied its log.
+        members = json.loads(eventually(lambda: self.etcdctl(i, "member", "list", "-w=json")))["members"]
+        return {member.get("name"): member["ID"] for member in members if not member.get("isLearner")}
 
     def ledger(self, *which):
         """A client that tries these members in this order."""
@@ -207,19 +242,16 @@ class Scene(Members):
         entries = json.loads(eventually(lambda: self.etcdctl(i, "get", "--prefix", "/exactmerge/k", "-w=json")))
         return sorted(entry["mod_revision"] for entry in entries.get("kvs", []))
 
-    def voters(self, i):
-        members = json.loads(eventually(lambda: self.etcdctl(i, "member", "list", "-w=json")))["members"]
-        return {member.get("name"): member["ID"] for member in members if not member.get("isLearner")}
-
     def said(self, i, text):
         return text in self.log(i).read_text()
 
     def copy_disk(self, i):
         """As a disk snapshot does: at one instant, while etcd runs."""
-        etcd = self.etcd(i)
-        etcd.suspend()
+        etcd, supervisor = eventually(lambda: self.etcd(i)), self.supervisor(i)
+        pause(supervisor, etcd)
         subprocess.run(["cp", "-a", "--sparse=always", self.data(i), self.folder / f"copy{i}"], check=True)
         etcd.resume()
+        supervisor.resume()
 
     def wipe(self, *which):
         self.kill(*which)
@@ -251,3 +283,6 @@ class Scene(Members):
             held = self.held_by(i)
             assert held == sorted(self.written.values()), f"member {i} holds {held} of {self.written}"
         assert sorted(self.voters(which[0])) == sorted(self.names[i] for i in which)
+
+
+steady = pytest.mark.parametrize("scene", [Scene.found_steadily], indirect=True, ids=["steady"])

@@ -16,17 +16,27 @@ from tests.ledger.members import Members
 @pytest.fixture(scope="module")
 def members(tmp_path_factory):
     with Members(tmp_path_factory.mktemp("etcd"), tls=True) as members:
+        members.found_steadily()
+        yield members
+
+
+@pytest.fixture
+def usual_members(tmp_path):
+    """The others grant no short lease."""
+    with Members(tmp_path, tls=True) as members:
         members.found()
         yield members
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
-async def clients(request, tmp_path):
-    """Three clients of one empty ledger."""
+async def clients(request, tmp_path, monkeypatch):
+    """Three clients of one empty ledger. Nothing fails here, so they wait out any stall of the machine."""
+    for limit in ("sqlite.CALL_DEADLINE_S", "etcd.CALL_DEADLINE_S", "etcd.PROBE_TRY_S"):
+        monkeypatch.setattr(f"exactmerge.server.ledger.{limit}", 60)
     if request.param == "sqlite":
         clients = [SqliteLedger(tmp_path / "new folder" / "ledger.db") for _ in range(3)]
     else:
-        members = request.getfixturevalue("members")
+        members = request.getfixturevalue("members" if request.param == "etcd" else "usual_members")
         clients = [members.ledger(i, (i + 1) % 3, (i + 2) % 3) for i in range(3)]
     await asyncio.gather(*[write(client, Delete("", prefix=True)) for client in clients])
     yield clients
@@ -90,20 +100,10 @@ async def test_writes_that_change_nothing_take_no_revision(ledger):
 
 
 async def test_one_of_many_racing_writers_wins(clients):
-    """A writer that gets no answer asks again, as a node does. Only such a one may have won without being told."""
-    unanswered = set()
-
-    async def claim(i):
-        while True:
-            try:
-                return await write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)])
-            except Unavailable:
-                unanswered.add(i)
-
-    outcomes = await asyncio.wait_for(asyncio.gather(*map(claim, range(150))), 60)
-    told = {i: revision for i, revision in enumerate(outcomes) if revision}
+    claims = (write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)]) for i in range(150))
+    told = {i: revision for i, revision in enumerate(await asyncio.gather(*claims)) if revision}
     [seat] = (await clients[0].snapshot()).entries
-    assert told == {int(seat.value): seat.revision} or (not told and int(seat.value) in unanswered)
+    assert told == {int(seat.value): seat.revision}
 
 
 async def test_concurrent_commits_each_get_a_revision_and_reach_a_live_watch_in_order(clients):
@@ -149,13 +149,13 @@ async def test_a_snapshot_of_many_pages_is_of_one_revision(clients, monkeypatch)
         return await write(clients[1], *[Put(f"k{i:03}", b"") for i in range(100)])
 
     async def keep_rewriting():
-        while True:
+        while not snapshots:
             await rewrite()
 
     await rewrite()
-    writer = asyncio.create_task(keep_rewriting())
+    snapshots, writer = [], asyncio.create_task(keep_rewriting())
     snapshots = [await clients[0].snapshot() for _ in range(5)]
-    writer.cancel()
+    await writer  # A write that was given up could land in the next test.
     for snapshot in snapshots:
         assert snapshot.entries == [Change(f"k{i:03}", b"", snapshot.revision) for i in range(100)]
 
@@ -201,6 +201,7 @@ async def test_compaction_ends_only_the_watches_that_need_what_it_forgot(ledger,
     assert (await ledger.snapshot()).entries == [Change("b", b"", put)]
 
 
+@pytest.mark.parametrize("clients", ["sqlite", "usual etcd"], indirect=True)
 async def test_a_lease_keeps_its_keys_only_while_it_is_renewed(clients):
     kept, dropped = await clients[0].grant(3), await clients[0].grant(2)
     revision = await write(clients[0], Put("kept", b"", kept), Put("dropped", b"", dropped), Put("freed", b"", dropped))

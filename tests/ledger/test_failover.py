@@ -9,25 +9,15 @@ import pytest
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
-from tests.ledger.members import Members
-
-
-@pytest.fixture(scope="module")
-def shared_members(tmp_path_factory):
-    with Members(tmp_path_factory.mktemp("etcd")) as members:
-        members.found()
-        yield members
+from tests.ledger.members import Members, pause
 
 
 @pytest.fixture
-def members(shared_members):
-    for i in range(3):
-        if etcd := shared_members.etcd(i):
-            etcd.resume()
-        else:
-            shared_members.start(i)
-    shared_members.wait(0, 1, 2)
-    return shared_members
+def members(tmp_path):
+    """Not shared, since a write that one test has given up could land in the next."""
+    with Members(tmp_path) as members:
+        members.found()
+        yield members
 
 
 class Relay:
@@ -78,11 +68,12 @@ async def test_calls_move_to_another_member_and_the_lease_lives(members, role, f
     async with aclosing(reading.watch(revision)) as watch:
         watching = asyncio.ensure_future(anext(watch))
         await reading.snapshot()
-        members.kill(first) if fault == "kill" else members.etcd(first).suspend()
+        members.kill(first) if fault == "kill" else pause(members.etcd(first))
         renewed, snapshot, _ = await asyncio.gather(renewing.renew(lease), reading.snapshot(), _try(writing, "during"))
         with pytest.raises(Unavailable):
             await asyncio.wait_for(watching, 10)
     assert renewed and snapshot.revision >= revision
+    writing._term = reading._term  # Or it would take the past election for one during its next call, if that is slow.
     assert await writing.commit(put("after"))
     for client in clients:
         await client.close()
@@ -123,8 +114,7 @@ async def test_a_watch_whose_connection_goes_silent_reconnects_and_misses_nothin
 async def test_a_member_without_a_quorum_ends_its_watch_and_answers_nothing(members):
     ledger = members.ledger(0)
     lease, revision = await ledger.grant(60), await ledger.commit(put("before"))
-    for i in (1, 2):
-        members.etcd(i).suspend()
+    pause(members.etcd(1), members.etcd(2))
     with pytest.raises(Unavailable):
         await asyncio.wait_for(anext(ledger.watch(revision)), 20)
     calls = ledger.commit(put("during")), ledger.snapshot(), ledger.renew(lease), ledger.grant(3)
@@ -136,6 +126,7 @@ async def test_a_member_without_a_quorum_ends_its_watch_and_answers_nothing(memb
 async def test_keys_of_other_users_of_etcd_are_left_alone(members):
     ledger = members.ledger(0)
     before = await ledger.snapshot()
-    assert members.etcdctl(0, "put", "/exactmerge", "other") and members.etcdctl(0, "put", "/exactmerge0", "other")
+    for key in ("/exactmerge", "/exactmerge0"):
+        assert members.etcdctl(0, "put", "--command-timeout=60s", key, "other")
     assert (await ledger.snapshot()).entries == before.entries
     await ledger.close()

@@ -14,7 +14,7 @@ from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.member.log import LogReader
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.ledger import Delete, Is, NotWritten, Put, Transaction
-from tests.ledger.members import CRASHING, Scene, eventually, files_in, read_log
+from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log, steady
 
 # Runs the command, and stays a learner.
 HELD = """
@@ -30,9 +30,9 @@ main()
 
 
 @pytest.fixture
-def scene(tmp_path):
+def scene(tmp_path, request):
     with Scene(tmp_path) as scene:
-        scene.found()
+        getattr(request, "param", Scene.found)(scene)
         scene.write()
         scene.check_whole()
         yield scene
@@ -103,6 +103,7 @@ def test_the_last_member_with_data_waits_for_an_operator(scene):
     assert old not in scene.ask(1, "survey").ledger_ids
 
 
+@steady
 @pytest.mark.parametrize("quiet_s", [0, 0.5])
 def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(scene, quiet_s):
     """In a quiet moment the database takes in the last write, while the log's mark of it is still in memory."""
@@ -117,6 +118,7 @@ def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(sc
         ledger = scene.ledger(leader)
         writers = asyncio.gather(*map(write, range(16)))
         await asyncio.sleep(1)
+        await asyncio.to_thread(eventually, lambda: len(acknowledged) > 16)
         if quiet_s:
             writers.cancel()
             await asyncio.sleep(quiet_s)
@@ -132,16 +134,20 @@ def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(sc
     assert len(acknowledged) > 16 and acknowledged.items() <= {(each.key, each.revision) for each in read.entries}
 
 
+@steady
 @pytest.mark.parametrize("torn", [False, True])
 def test_writes_that_neither_the_database_nor_the_commit_mark_has_are_read(scene, torn):
     """As a follower has them when the leader has just acknowledged them, and dies."""
     leader, last = scene.leader(), max(scene.written.values())
+    eventually(lambda: all(scene.said(i, "serving as voter") for i in range(3)))  # Each makes a write before that.
+
+    def logged():
+        return read_log(scene.data(leader) / "etcd")
 
     async def log_without_committing():
         ledger = scene.ledger(leader)
         lease = await ledger.grant(60)
-        for i in {0, 1, 2} - {leader}:
-            scene.etcd(i).suspend()
+        pause(*map(scene.etcd, {0, 1, 2} - {leader}))
         for transaction in (
             Transaction(
                 (Is("k0", scene.written["k0"]), NotWritten("k", last)), (Put("kept", b"1"), Delete("k1", True))
@@ -150,12 +156,13 @@ def test_writes_that_neither_the_database_nor_the_commit_mark_has_are_read(scene
             Transaction((), (Put("knocked back", b"", lease + 1),)),
             Transaction((Is("kept", last + 1),), (Put("kept too", b"", lease),)),
         ):
-            with suppress(TimeoutError):
-                await asyncio.wait_for(ledger.commit(transaction), 0.1)
+            end, writing = logged().position, asyncio.create_task(ledger.commit(transaction))
+            await asyncio.to_thread(eventually, lambda end=end: logged().position > end)
+            writing.cancel()
         await ledger.close()
 
     asyncio.run(log_without_committing())
-    eventually(lambda: (log := read_log(scene.data(leader) / "etcd")).position[1] == log.committed + 4, timeout_s=10)
+    eventually(lambda: (log := logged()).position[1] == log.committed + 4, timeout_s=10)
     scene.cut_power(0, 1, 2)
     if torn:  # The length and the first bytes of one more entry reached the disk.
         (reader := LogReader(scene.data(leader) / "etcd")).read()
@@ -195,7 +202,8 @@ def test_a_recovery_that_is_killed_at_each_step_is_taken_up_again(scene, monkeyp
     scene.kill(0)
     scene.wipe(1, 2)
     scene.start(1, 2)
-    for step, call in (("after_copy_started", "read"), ("after_ledger_retired", "retire")):
+    steps = {"while_member_paused": "read", "after_copy_started": "read", "after_ledger_retired": "retire"}
+    for step, call in steps.items():
         scene.start(0, program=("-c", CRASHING, step))
         scene.await_answers(0, 1, 2)
         [copy] = scene.ask(0, "survey").copies
@@ -229,7 +237,7 @@ def test_a_ledger_is_recovered_from_a_learner_that_was_sent_the_database(scene):
 
 def test_a_ledger_is_recovered_from_a_snapshot_that_etcdctl_made(scene):
     snapshot = scene.folder / "ledger.snapshot"
-    assert scene.etcdctl(0, "snapshot", "save", snapshot) is not None
+    assert scene.etcdctl(0, "snapshot", "save", "--command-timeout=60s", snapshot) is not None
     scene.wipe(0, 1, 2)
     subprocess.run(["etcdctl", "snapshot", "restore", snapshot, f"--data-dir={scene.data(0) / 'etcd'}"], check=True)
     scene.start(0, 1, 2)

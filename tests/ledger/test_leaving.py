@@ -14,6 +14,8 @@ from exactmerge.server.ledger import etcd
 
 WRITE = Transaction((), (Put("key", b""),))
 
+pytestmark = pytest.mark.usefixtures("steady_clock")
+
 
 class Member:
     """It answers reads from memory, whatever becomes of writes."""

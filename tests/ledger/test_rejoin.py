@@ -187,10 +187,17 @@ def test_writes_go_on_after_history_has_filled_the_quota(scene):
 
 
 def test_the_log_reader_agrees_with_etcd_also_across_files(scene):
+    def at_rest():
+        """An election or a repeated write may yet add to the log."""
+        log = read_log(scene.data(0) / "etcd")
+        for status in (
+            each["Status"] for each in json.loads(scene.etcdctl(0, "endpoint", "status", "-w=json") or "[]")
+        ):
+            told = status["header"]["member_id"], (status["raftTerm"], status["raftIndex"])
+            return (log.member_id, log.position) == told and log
+
     scene.write(count=70, size=1_000_000)
     scene.wait(0)
-    [status] = json.loads(scene.etcdctl(0, "endpoint", "status", "-w=json"))
-    log, status = read_log(scene.data(0) / "etcd"), status["Status"]
+    log = eventually(at_rest)
     assert len(list(scene.data(0).glob("etcd/member/wal/*.wal"))) > 1
-    assert (log.member_id, log.position) == (status["header"]["member_id"], (status["raftTerm"], status["raftIndex"]))
     assert log.voters == set(scene.voters(0).values())

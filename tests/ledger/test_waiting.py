@@ -12,13 +12,13 @@ from exactmerge.deploy.local_plan import member_text
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.seals import sealed
-from tests.ledger.members import Scene, eventually, files_in, read_log
+from tests.ledger.members import Scene, eventually, files_in, pause, read_log, steady
 
 
 @pytest.fixture
-def scene(tmp_path):
+def scene(tmp_path, request):
     with Scene(tmp_path) as scene:
-        scene.found()
+        getattr(request, "param", Scene.found)(scene)
         scene.write()
         yield scene
 
@@ -57,6 +57,7 @@ def test_a_rolled_back_member_does_not_choose_between_two_that_answer_it_but_not
     scene.roll_back(third)
     scene.start(lagging, third)
     eventually(lambda: scene.said(third, f"it may lack what {scene.names[leader]} holds") or scene.etcd(third))
+    eventually(lambda: scene.etcd(lagging))
     time.sleep(2.5)  # Longer than an election takes
     assert scene.etcd(lagging) and not scene.etcd(third)
     scene.etcd(leader).resume()
@@ -146,18 +147,26 @@ def fact_at(scene, i):
 
 
 def flip_fact(scene, i, digit="9"):
+    pause(scene.etcd(i))
     with (scene.data(i) / "etcd/member/snap/db").open("r+b") as database:
         for found in re.finditer(b'"examples":.00', database.read()):
             database.seek(found.end() - 3)
             database.write(digit.encode())
+    scene.etcd(i).resume()
     return fact_at(scene, i) == f'{{"examples":{digit}00}}'
 
 
+def await_comparisons(scene):
+    """Each member's next one is minutes away."""
+    eventually(lambda: all(scene.said(i, "its data agrees") for i in range(3)))
+
+
+@steady
 def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(scene):
     asyncio.run(write_fact(scene))
     scene.outrun_the_log()
     scene.check_whole()
-    time.sleep(1)  # for each member's first comparison
+    await_comparisons(scene)
     leader = scene.leader()
     sound, replaced = {0, 1, 2} - {leader}
     assert flip_fact(scene, leader)
@@ -166,10 +175,11 @@ def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(
     assert fact_at(scene, replaced) == fact_at(scene, sound) == '{"examples":100}'
 
 
+@steady
 def test_a_working_ledger_is_read_whole_whichever_member_is_damaged(scene):
     asyncio.run(write_fact(scene))
     scene.check_whole()
-    time.sleep(1)  # for each member's first comparison
+    await_comparisons(scene)
     for i in range(3):
         assert flip_fact(scene, i)
         for copy in scene.ask(0, "survey").copies:
@@ -296,7 +306,7 @@ def shut_down_in_turn(scene):
     async def write_alone():
         ledger = scene.ledger(leader)
         await ledger.commit(Transaction((), ()))
-        scene.etcd(second).suspend()
+        pause(scene.etcd(second))
         with suppress(Unavailable, TimeoutError):
             await asyncio.wait_for(ledger.commit(Transaction((), ())), 1)
         await ledger.close()

@@ -46,6 +46,7 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     admin, model = federation.admin, federation.model
     admin.set_policy(model, keep_versions=1, keep_uploads=0)
     federation.advance()
+    until(lambda: not admin.model_status(model).versions[-1].uploads_kept, "the round's uploads to expire")
     push(federation, "a")
     federation.site("b")
     back_up(admin, federation.folder / "early")

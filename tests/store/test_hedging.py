@@ -15,6 +15,8 @@ from exactmerge.server.store import transfers
 from exactmerge.server.store.peers import Peers
 from tests.rounds.toy import Toy
 
+pytestmark = pytest.mark.usefixtures("steady_clock")
+
 
 @pytest.fixture
 async def peers(monkeypatch):
