@@ -26,7 +26,7 @@ TABLE = [
     ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin"),
     ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
     (ADMINS, "GET /v1/status, GET /v1/nodes, GET /v1/pending/{node}/{ticket}"),
-    (ADMINS, "GET /v1/admins, GET /v1/log"),
+    (ADMINS, "GET /v1/admins, GET /v1/log, GET /v1/log.jsonl, GET M/sites/{site}/history"),
     (ADMINS, "GET M, GET M/sites, GET M/overview, GET M/metrics, GET M/metrics.csv"),
     (ADMINS, "GET R, GET R/report, GET R/sheet"),
     ({"approver", "owner"}, "POST R/close, POST R/drop, POST R/exclude, POST R/approve, POST R/rollback"),

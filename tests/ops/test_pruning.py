@@ -145,7 +145,7 @@ def test_what_a_cut_run_left_is_deleted_before_room_is_asked_for(start_cluster, 
 def test_no_prune_relies_on_a_snapshot_that_may_not_last(scene, tmp_path, monkeypatch, other_prune):
     """Another prune has condemned a blob of the new snapshot, and the cluster is lost before the run's next look."""
     add, look, listed = archive.Archive.add, archive.Archive.blobs, "condemned/other"
-    needed = {str(blob) for each in snapshots(tmp_path) for blob in archive.sizes_of(each.backup.models)}
+    needed = {str(blob) for each in snapshots(tmp_path) for blob in each.backup.sizes}
     (victim,) = Memory(scene.objects).list("blobs/").keys() - needed
 
     def add_condemned(self, backup):

@@ -1,31 +1,30 @@
-"""The admin log and the outcomes of requests stay bounded."""
+"""The outcomes of requests stay bounded."""
 
 from functools import partial
 
-from exactmerge.rounds import admin, intents, retention, rules
-from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.retention import AT_ONCE, CLOSING, LOG_LINES
+from exactmerge.rounds import intents, retention, rules
+from exactmerge.rounds.retention import AT_ONCE, CLOSING, OUTCOMES
 from tests.rounds.toy import Toy
 
 
-def test_the_log_is_cut_to_its_newest_lines_in_small_transactions():
+def test_outcomes_are_cut_to_the_newest_in_small_transactions():
     toy = Toy()
 
-    def log(details):
-        for detail in details:  # The clock runs backwards: only the ledger's order may count.
-            assert toy.commit(admin.logged(Transaction((), ()), -toy.revision, "test", str(detail)))
+    def decide(requests):
+        for _ in range(requests):  # Their names run backwards: only the ledger's order may count.
+            toy.put(f"outcome/m/pin/{10**6 - toy.revision}", {})
 
-    log(["old"] * (LOG_LINES - len(toy.view().log)))
-    assert retention.trim_log(toy.view()) is None
-    log(range(AT_ONCE + 5))
-    newest = [key for key in toy.keys if key.startswith("log/")][-LOG_LINES:]
-    others = {key for key in toy.keys if not key.startswith("log/")}
+    decide(OUTCOMES)
+    assert retention.trim_outcomes(toy.view()) is None
+    decide(AT_ONCE + 5)
+    newest = [key for key in toy.keys if key.startswith("outcome/")][-OUTCOMES:]
+    others = {key for key in toy.keys if not key.startswith("outcome/")}
     toy.keys = dict(sorted(toy.keys.items()))  # as a snapshot lists them
     for deleted in (AT_ONCE, 5):
-        trim = retention.trim_log(toy.view())
+        trim = retention.trim_outcomes(toy.view())
         assert len(trim.writes) == deleted
         assert toy.commit(trim)
-    assert retention.trim_log(toy.view()) is None
+    assert retention.trim_outcomes(toy.view()) is None
     assert set(toy.keys) == others | set(newest)
 
 

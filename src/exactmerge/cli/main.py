@@ -17,6 +17,8 @@ MODULES: tuple[str, ...] = (
     "recover",
     "admin",
     "people",
+    "log",
+    "leaving",
     "rounds",
     "roster",
     "status",

@@ -24,7 +24,6 @@ NODE_COMMANDS = {
 def register(commands: Commands) -> None:
     status = add_command(commands, "status", "show the nodes, and what each round waits for", _status, connects=True)
     status.add_argument("model", nargs="?", help="show only this model")
-    add_command(commands, "log", "show what admins have done", _log, connects=True)
     nodes = add_group(commands, "nodes", "drain or forget a node")
     for name, (_, help, _) in NODE_COMMANDS.items():
         parser = add_command(nodes, name, help, _change_node, connects=True)
@@ -165,11 +164,6 @@ def _status(args: argparse.Namespace) -> None:
     else:
         status = admin.status()
         show(args, status, cluster_text(status))
-
-
-def _log(args: argparse.Namespace) -> None:
-    actions = open_admin(args).log()
-    show(args, actions, table([(moment(action.time), action.action, action.detail) for action in actions]))
 
 
 def _change_node(args: argparse.Namespace) -> None:

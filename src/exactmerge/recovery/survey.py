@@ -1,5 +1,6 @@
 """What a recovery has found, and what follows from that. No I/O."""
 
+import math
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
@@ -207,10 +208,13 @@ def _lacking(view: View, other: View) -> Iterator[str]:
         else:
             yield from _lacking_of_model(own, theirs)
     known = set(map(identity, view.log.values()))
-    lines = [line for line in other.log.values() if identity(line) not in known]
+    first = next(iter(view.log.values()), None)
+    since = first.time if first and first.number > 1 else -math.inf  # Earlier lines have left its ledger.
+    lines = [line for line in other.log.values() if identity(line) not in known and line.time >= since]
+    unseen = min((line.number for line in other.log.values()), default=0) - 1 - view.trail.lines
     named = [line for line in lines if line.action not in UNNAMED][:MOST_ACTIONS]
     yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in named)
-    if others := len(lines) - len(named):
+    if others := len(lines) - len(named) + max(0, unseen) * bool(view.trail.lines):
         yield f"{others:,}{' more' * bool(named)} of the admin's actions"
 
 

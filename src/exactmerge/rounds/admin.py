@@ -10,7 +10,7 @@ from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import expiry, last_copies, obstacles, placement, room, rules, sampling, tokens
+from exactmerge.rounds import expiry, last_copies, obstacles, participation, placement, room, rules, sampling, tokens
 from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -61,7 +61,7 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
-    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry")
+    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry", "row", "volume")
     prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
     return [
         Delete(f"history/{model.name}"),
@@ -141,13 +141,15 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
         return None
     first_round = model.round.number + (not model.round.open)
     given = {"first_round": first_round, "expires_at": expiry.end_of_new(model, now)}
-    enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], **given))) for site in fresh)
+    # Its line in the log fails the write if another has given out a number meanwhile.
+    numbers = enumerate(fresh, participation.next_number(model.sites))
+    enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], number=n, **given))) for n, site in numbers)
     writes = (*enrolments, *expiry.first_terms(view, model))
     guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
     return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
 
 
-def _enrolment(view: View, name: str, site: str) -> Enrolment:
+def enrolment_of(view: View, name: str, site: str) -> Enrolment:
     enrolment = view.model(name).sites.get(site)
     if enrolment is None:
         raise Refused(f"model {name} has no site {quote(site)}", "not_found")
@@ -155,7 +157,7 @@ def _enrolment(view: View, name: str, site: str) -> Enrolment:
 
 
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
-    key, old = f"site/{name}/{site}", _enrolment(view, name, site)
+    key, old = f"site/{name}/{site}", enrolment_of(view, name, site)
     model_id, deletions = view.generation(view.model(name))
     expires_at = old.expires_at if token_hash == old.token_hash else expiry.end_of_new(view.model(name), now)
     facts = [Put(key, encode(replace(old, token_hash=token_hash, expires_at=expires_at)))]
@@ -184,14 +186,14 @@ def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transacti
     """Puts on record that a site has used its token, so that revoking it will not lower the default minimum."""
     if not obstacles.is_to_join(view.model(name), site):
         return None
-    joining = _set(view, f"site/{name}/{site}", encode(replace(_enrolment(view, name, site), unused=False)))
+    joining = _set(view, f"site/{name}/{site}", encode(replace(enrolment_of(view, name, site), unused=False)))
     if joining and (drawing := sampling.first_draw(view, view.model(name), open_for_s)):
         return Transaction((*joining.guards, *drawing.guards), (*joining.writes, *drawing.writes))
     return joining
 
 
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
-    changed = replace(_enrolment(view, name, site), max_examples=cap)
+    changed = replace(enrolment_of(view, name, site), max_examples=cap)
     return logged(
         _set(view, f"site/{name}/{site}", encode(changed)), now, "cap_site", f"{name}: {quote(site)} at {cap}"
     )

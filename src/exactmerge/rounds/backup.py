@@ -14,13 +14,13 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
 from exactmerge.formats.chain import identity
-from exactmerge.formats.documents import Document, encode
+from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, expiry, history, people, rules, tokens, trail
-from exactmerge.rounds.facts import BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version
+from exactmerge.rounds import admin, books, expiry, history, participation, people, rules, tokens, trail
+from exactmerge.rounds.facts import LOG_ID, BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version, Volume
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.lineage import Lineage, Position, forked
@@ -64,6 +64,7 @@ class SavedModel(Document, frozen=True):
     ended: frozenset[str] = frozenset()  # see tokens.py
     locked: bool = False
     expiry: dict[str, str] = msgspec.field(default_factory=dict)  # see expiry.py
+    books: dict[str, str] = {}  # noqa: RUF012 - their facts by key; msgspec copies the default
 
     @property
     def id(self) -> str:
@@ -92,6 +93,9 @@ class SavedModel(Document, frozen=True):
         listed = {(blob.round, blob.hash) for blob in self.blobs}
         needed = {(0, self.round.layout), *((number, version.blob) for number, version in self.versions.items())}
         named = self.round.model_id.isascii() and self.round.model_id.isalnum()
+        named &= all(key.startswith(books.tables_of(self.name)) for key in self.books)
+        for key in (key for key in self.books if key.startswith("volume/")):
+            decode(self.books[key].encode(), Volume, "a volume in the backup")
         if not (named and needed <= listed and {0, self.version} <= self.versions.keys()):
             raise Refused(f"the backup of model {self.name} is not complete")
 
@@ -99,12 +103,22 @@ class SavedModel(Document, frozen=True):
 class Backup(Document, frozen=True):
     time: float
     models: list[SavedModel]
-    log: list[Action]
+    log: list[Action]  # its last lines
     deleted: tuple[str, ...] = ()  # ids of the models that were deleted on purpose
     deleted_models: tuple[SavedModel, ...] = ()  # which the one snapshot of a release before 0.7.0 carried along
     lineage: Lineage = msgspec.field(default_factory=Lineage)  # of the ledger, from 0.7.0
     gaps: tuple[str, ...] = ()  # in words, the versions that could not be read
     admins: tuple[AdminStatus, ...] = ()
+    log_volumes: tuple[SavedBlob, ...] = ()  # with the lines before those
+
+    @property
+    def log_sizes(self) -> dict[BlobId, int]:
+        return {BlobId(LOG_ID, blob.round, blob.hash): blob.size for blob in self.log_volumes}
+
+    @property
+    def sizes(self) -> dict[BlobId, int]:
+        """Of all the blobs that it needs."""
+        return sizes_of(self.every_model) | self.log_sizes
 
     @property
     def every_model(self) -> list[SavedModel]:
@@ -147,6 +161,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         SavedBlob(blob.round, blob.hash, copies.kind, copies.size)
         for blob, copies in view.blobs.items()
         if blob in uploads
+        or (blob.model_id == model.round.model_id and copies.kind == "records")
         or (blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions)
     ]
     order = sorted(model.entries, key=lambda site: (view.revision_of(f"entry/{model.name}/{site}"), site))
@@ -169,14 +184,22 @@ def _saved(view: View, model: Model) -> SavedModel:
         ended=tokens.all_ended(view, model.round.model_id),
         locked=model.round.model_id in view.locked,
         expiry=expiry.saved(view, model),
+        books=books.saved(view, model.name),
     )
 
 
 def snapshot(view: View, now: float) -> Backup:
     models = [_saved(view, model) for _, model in sorted(view.models.items()) if model.version >= 0]
-    log = [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
+    log = sorted(view.log.values(), key=lambda line: line.number)
+    volumes = tuple(SavedBlob(each.round, each.hash, "records", each.size) for each in books.volumes(view, books.LOG))
     return Backup(
-        now, models, log, tuple(sorted(view.gone)), lineage=_lineage(view), admins=tuple(people.statuses(view))
+        now,
+        models,
+        log,
+        tuple(sorted(view.gone)),
+        lineage=_lineage(view),
+        admins=tuple(people.statuses(view)),
+        log_volumes=volumes,
     )
 
 
@@ -244,7 +267,7 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     lives_since = range(life.deletions + 1, view.deletions.get(saved.id, 0)) if life and knows_all else ()
     facts = [tokens.lock(saved.id)] if saved.locked or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
-    for site, enrolment in saved.sites.items():
+    for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
         if tokens.any_in(ended, [enrolment.token_hash or "", *(tokens.all_before(site, n) for n in lives_since)]):
             enrolment = replace(enrolment, token_hash=None)
         facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))
@@ -263,6 +286,7 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     yield from batches(_token_facts(view, saved))
     yield from batches(expiry.restored(name, saved.expiry))
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
+    yield from batches([Put(key, value.encode()) for key, value in saved.books.items()])
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
 

@@ -28,6 +28,8 @@ restored/MODEL                  the lives of the model that it was restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 expiry/MODEL/ITEM               the key that seals renewals of tokens, and each one's last; see expiry.py
 locked/MODELID                  no site's token works until the admin confirms them
+row/MODEL/BOOK/KEY              a record that has yet to move into a volume; see books.py
+volume/MODEL/BOOK/INDEX         Volume; the log's have an empty MODEL
 admin/NAME                      Person
 log/NUMBER                      Action; see trail.py
 trail                           Trail
@@ -50,7 +52,8 @@ from exactmerge.formats.manifest import Fixed, Piece, Result
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Measures, Refusal
 
-BlobKind = Literal["upload", "version"]
+BlobKind = Literal["upload", "version", "records"]
+LOG_ID = "log"  # in the place of a model's id, in the names of the log's blobs
 COPIES = 3
 MISSES = 3  # of the close, with no accepted upload between them, after which `status` names a site
 TAG_BYTES = 16
@@ -186,6 +189,9 @@ class Enrolment(Struct, frozen=True):
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
     expires_at: float = 0.0  # the token without a renewal, while the policy gives tokens a lifetime
+    number: int = 0  # from 1, and never another site's; it stands for the site in books. See participation.py
+    numbered_in: int = 0  # the round in which it got that, if a release before 0.7.0 enrolled it
+    erased: bool = False  # it is all that is left of an erased site, under a made-up name
 
 
 class Entry(Struct, frozen=True):
@@ -300,6 +306,15 @@ class Placed:
     blob: BlobId
     size: int
     holders: Mapping[str, int]
+
+
+class Volume(Struct, frozen=True):
+    round: int
+    hash: str
+    size: int
+    rows: int
+    first: str  # the least of their keys
+    last: str  # and the greatest
 
 
 class Person(Struct, frozen=True):

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.facts import Outcome
 from exactmerge.rounds.ledger import Guard, Is, NotWritten, Put, Transaction
-from exactmerge.rounds.retention import LOG_LINES
+from exactmerge.rounds.retention import OUTCOMES
 from exactmerge.rounds.view import View
 
 Decide = Callable[[View], Transaction | None]
@@ -67,7 +67,7 @@ def revision_required() -> Refused:
 def check_undoes_nothing(view: View, prefixes: tuple[str, ...]) -> None:
     """For a request of unknown age: no other that has an outcome under these prefixes may ever have been granted."""
     granted = (name for name, outcome in view.outcomes.items() if not outcome.refusal)
-    if len(view.outcomes) >= LOG_LINES or any(name.startswith(prefixes) for name in granted):
+    if len(view.outcomes) >= OUTCOMES or any(name.startswith(prefixes) for name in granted):
         raise revision_required()
 
 
@@ -84,7 +84,7 @@ def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
 def is_overtaken(view: View, intent: Intent) -> bool:
     """Whether a request about its subject may have been decided since."""
     later = [name for name in view.outcomes if view.revision_of(f"outcome/{name}") > intent.revision]
-    return intent.revision > view.revision or len(later) >= LOG_LINES or any(n.startswith(intent.prefix) for n in later)
+    return intent.revision > view.revision or len(later) >= OUTCOMES or any(n.startswith(intent.prefix) for n in later)
 
 
 def _nothing_since(view: View, intent: Intent) -> Guard:

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
 from exactmerge.rounds import retention
-from exactmerge.rounds.facts import BlobId, Copies
+from exactmerge.rounds.facts import LOG_ID, BlobId, Copies
 from exactmerge.rounds.obstacles import counted, listed
 from exactmerge.rounds.view import Model, View
 
@@ -15,6 +15,7 @@ def only_on(view: View, node: str) -> str | None:
     """In words, the versions and uploads of which no other member holds a copy."""
     alone = {blob: copies for blob, copies in view.blobs.items() if view.members.keys() & copies.holders == {node}}
     found = [words for _, model in sorted(view.models.items()) for words in _of_model(model, alone)]
+    found += ["a part of the log"] * any(blob.model_id == LOG_ID for blob in alone)
     more = [f"and {len(found) - MOST_NAMED:,} more"] if len(found) > MOST_NAMED else []
     return "; ".join(found[:MOST_NAMED] + more) or None
 
@@ -31,6 +32,8 @@ def _of_model(model: Model, blobs: Mapping[BlobId, Copies]) -> Iterator[str]:
             versions.add(blob.round)
         elif copies.kind == "upload" and not (is_set_aside or retention.uploads_expired(model, blob.round)):
             uploads[blob.round].append(blob)
+    if any(blob.model_id == model.round.model_id and copies.kind == "records" for blob, copies in blobs.items()):
+        yield f"records of {model.name}"
     for number in sorted(versions):
         yield f"parts of version {number} of {model.name}"
     for number, lone in sorted(uploads.items(), reverse=True):

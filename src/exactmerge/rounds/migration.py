@@ -11,11 +11,11 @@ from exactmerge.rounds import lineage, tokens
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.retention import LOG_LINES
 from exactmerge.rounds.saved_view import as_view
 from exactmerge.rounds.trail import CHAINED
 from exactmerge.rounds.view import Model, View
 
+LOG_LINES = 10_000  # that they kept
 GOING_BACK = ("restore", "accept_ledger")  # in their admin log
 
 

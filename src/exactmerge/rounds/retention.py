@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import placement
-from exactmerge.rounds.facts import BlobId, blob_prefix
+from exactmerge.rounds.facts import LOG_ID, BlobId, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.lineage import SAVED, STRETCHES, Position
 from exactmerge.rounds.view import Model, View
 
-LOG_LINES = 10_000
+OUTCOMES = 10_000  # of admins' requests, that the ledger keeps
 CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
 
@@ -76,13 +76,11 @@ def collect(view: View, name: str) -> Transaction | None:
     return Transaction(tuple(guards), tuple(writes))
 
 
-def trim_log(view: View) -> Transaction | None:
-    """And the outcomes of the admin's requests likewise."""
-    for table, names in (("log", view.log), ("outcome", view.outcomes)):
-        if len(names) > LOG_LINES:
-            oldest = sorted((f"{table}/{name}" for name in names), key=view.revision_of)[:-LOG_LINES]
-            return Transaction((), tuple(map(Delete, oldest[:AT_ONCE])))
-    return None
+def trim_outcomes(view: View) -> Transaction | None:
+    if len(view.outcomes) <= OUTCOMES:
+        return None
+    oldest = sorted((f"outcome/{name}" for name in view.outcomes), key=view.revision_of)[:-OUTCOMES]
+    return Transaction((), tuple(map(Delete, oldest[:AT_ONCE])))
 
 
 def _surplus_stretches(view: View) -> list[str]:
@@ -126,6 +124,8 @@ def forget_closes(view: View) -> Transaction | None:
 
 def is_settled(view: View, blob: BlobId) -> bool:
     """Whether the blob's round is over, so that no new write can name it. An unknown model may be about to begin."""
+    if blob.model_id == LOG_ID:
+        return blob.round < view.log_round
     return any(model.round.model_id == blob.model_id and blob.round <= model.version for model in view.models.values())
 
 
@@ -136,7 +136,7 @@ def is_under_way(view: View, blob: BlobId) -> bool:
 
 def is_orphan(view: View, blob: BlobId) -> bool:
     """Whether the blob belongs to no model: to a creation that was started over, or that is about to begin."""
-    return all(model.round.model_id != blob.model_id for model in view.models.values())
+    return blob.model_id != LOG_ID and all(model.round.model_id != blob.model_id for model in view.models.values())
 
 
 def set_holding(view: View, blobs: Iterable[BlobId], node: str, incarnation: int, holds: bool) -> Transaction | None:

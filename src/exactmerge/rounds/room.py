@@ -122,7 +122,7 @@ def spare_copies(view: View, node: str, files: Iterable[BlobId], need: Need) -> 
     may_stay_short = _may_stay_short(view, need)
     for blob in files:
         copies = view.blobs.get(blob)
-        if not copies or blob.round > (version := newest[blob.model_id]):
+        if not copies or blob.round > (version := newest.get(blob.model_id, -1)):
             continue
         if placement.is_spare(view, copies, node) and (may_stay_short or _has_another_place(view, copies, node)):
             is_version = copies.kind == "version"

@@ -19,6 +19,7 @@ from exactmerge.rounds import (
     exposure,
     obstacles,
     outliers,
+    participation,
     placement,
     refusals,
     report,
@@ -385,6 +386,8 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Delete(f"result/{name}/", prefix=True),
         Delete(f"held/{name}"),
     ]
+    if model.accepted:
+        writes.append(participation.row(model, version.published_at, receipts))
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
     if metrics.means or current.restores is not None:
         writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))

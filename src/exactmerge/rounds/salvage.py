@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.facts import LOG_ID, BlobId
 from exactmerge.rounds.snapshots import Snapshot, builds_on, tips
 
 
@@ -26,7 +26,11 @@ def _without(model: SavedModel, numbers: Collection[int], unreadable: Collection
         model,
         versions={number: version for number, version in model.versions.items() if number not in numbers},
         pins=[number for number in model.pins if number not in numbers],
-        blobs=[blob for blob in model.blobs if blob.round not in numbers and model.id_of(blob) not in unreadable],
+        blobs=[
+            blob
+            for blob in model.blobs
+            if (blob.round not in numbers or blob.kind == "records") and model.id_of(blob) not in unreadable
+        ],
         lost=[site for site, entry in model.uploads.items() if site in model.lost or entry.upload in uploads],
     )
 
@@ -37,6 +41,8 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
     for model in backup.models:
         numbers = {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
         gap = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
+        if any(blob.kind == "records" and model.id_of(blob) in unreadable for blob in model.blobs):
+            gaps.append(f"some records of model {model.name}")
         if numbers.isdisjoint({0, model.version, model.round.restores}):
             models.append(_without(model, numbers, unreadable))
             gaps += [gap] if numbers else []
@@ -44,4 +50,6 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
         own = [each for each in earlier if (was := each.backup.model(model.id)) and builds_on(model, was)]
         models += [was for each in tips(own)[-1:] if (was := each.backup.model(model.id))]
         gaps.append(f"{gap}, and all else that is new in that model")
-    return replace(backup, models=models, gaps=tuple(gaps))
+    volumes = tuple(blob for blob in backup.log_volumes if BlobId(LOG_ID, blob.round, blob.hash) not in unreadable)
+    gaps += ["a part of the log"] * (volumes != backup.log_volumes)
+    return replace(backup, log_volumes=volumes, models=models, gaps=tuple(gaps))

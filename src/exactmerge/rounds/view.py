@@ -33,6 +33,7 @@ from exactmerge.rounds.facts import (
     Trail,
     UsualNorm,
     Version,
+    Volume,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH, Lineage, Position
@@ -304,6 +305,8 @@ class View:
     locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
+    rows: dict[str, bytes] = field(default_factory=dict)  # of all books, the log too, by their whole keys
+    volumes: dict[str, Volume] = field(default_factory=dict)  # likewise
     trail: Trail = field(default_factory=Trail)
     admins: dict[str, Person] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
@@ -334,6 +337,11 @@ class View:
     @property
     def quorum(self) -> int:
         return self.copies // 2 + 1
+
+    @property
+    def log_round(self) -> int:
+        """Of the log's next volume."""
+        return 1 + max((each.round for key, each in self.volumes.items() if key.startswith("volume//")), default=0)
 
     def revision_of(self, key: str) -> int:
         return self.raw[key].revision if key in self.raw else 0
@@ -411,6 +419,10 @@ class View:
             self.stretches[change.key] = None
 
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
+        if table in ("log", "row") and value is None:
+            self.rows.pop(f"{table}/{rest}", None)
+        elif table in ("log", "row") and value:
+            self.rows[f"{table}/{rest}"] = value
         if table == "blob":
             owner, _, name = rest.split("/")
             _update(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), value, Copies)
@@ -432,6 +444,8 @@ class View:
             _update(self.outcomes, rest, value, Outcome)
         elif table == "log":
             _update(self.log, rest, value, Action)
+        elif table == "volume":
+            _update(self.volumes, f"{table}/{rest}", value, Volume)
         elif table == "trail":
             self.trail = msgspec.json.decode(value or b"{}", type=Trail)
         elif table == "admin":

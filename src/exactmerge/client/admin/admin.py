@@ -263,9 +263,6 @@ class Admin(Oversight):
             self._warn_of(model, "over_cap")
         return policy
 
-    def log(self) -> list[api.Action]:
-        return self._get(route("log"), list[api.Action])
-
     def add_site(self, model: str, name: str, max_examples: int | None = None) -> str:
         """Enrol a site and return its token, which cannot be shown again."""
         (token,) = self.add_sites(model, {name: max_examples}).values()

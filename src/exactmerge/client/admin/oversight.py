@@ -1,12 +1,23 @@
-"""The part of `Admin` that is about people: named admins, and the log of what they did."""
+"""The part of `Admin` that is about people: named admins, the log, and what is kept of a site."""
+
+import time
+from collections.abc import Iterator
 
 from exactmerge.client.admin.changing import change
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
+from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused, quote
-from exactmerge.formats.api import NewToken, Role
-from exactmerge.formats.names import admin_named_in, check_name, new_admin_token, token_hash
-from exactmerge.formats.people import ROLES, AdminStatus, NewAdmin
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action, NewToken, Role
+from exactmerge.formats.names import admin_named_in, check_name, check_site_name, new_admin_token, token_hash
+from exactmerge.formats.people import LOG_PAGE, ROLES, AdminStatus, NewAdmin, SiteHistory
+
+FOLLOW_S = 1.0
+
+
+def _site(model: str, site: str, *segments: str) -> str:
+    return route("models", check_name(model, "model"), "sites", check_site_name(site), *segments)
 
 
 class Oversight(Client):
@@ -39,3 +50,30 @@ class Oversight(Client):
 
     def revoke_admin(self, name: str) -> None:
         self.run(change(self.transport, "DELETE", route("admins", check_name(name, "admin"), "token"), object))
+
+    def log(self) -> list[Action]:
+        return list(self.log_lines())
+
+    def log_lines(self, after: int = 0, follow: bool = False) -> Iterator[Action]:
+        """The lines after the one with that number, a page at a time. With `follow`, it waits for more for ever."""
+        after, last = whole_number(after, "the number of a line", 0), None
+        while True:
+            page = self.run(self.transport.get(route("log", after=last.number - 1 if last else after), list[Action]))
+            if last and not (page and page[0].hash == last.hash):
+                raise ExactMergeError(
+                    f"line {last.number} of the log has changed, as after a restore or a recovery; read it afresh",
+                    "broken_log",
+                )
+            yield from page[bool(last) :]
+            last = page[-1] if page else None
+            if not (last and last.number and len(page) == LOG_PAGE):
+                if not follow:
+                    return
+                time.sleep(FOLLOW_S)
+
+    def verify_log(self, head: str | None = None) -> chain.Verified:
+        """Raises an error with the code `broken_log` unless all hashes hold, and a line has `head` as its hash."""
+        return chain.verify(self.log_lines(), head)
+
+    def site_history(self, model: str, site: str) -> SiteHistory:
+        return self.run(self.transport.get(_site(model, site, "history"), SiteHistory))

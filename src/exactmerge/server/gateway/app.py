@@ -27,6 +27,7 @@ from exactmerge.server.gateway import (
     dashboard,
     downloads,
     internal,
+    leaving,
     metrics,
     models,
     multipart,
@@ -34,6 +35,7 @@ from exactmerge.server.gateway import (
     openapi,
     people,
     proxied,
+    reading_log,
     recovering,
     reviewing,
     uploads,
@@ -52,7 +54,7 @@ ROUTES: list[Route] = [
     for route in part.routes
 ]
 ROUTES += [*reviewing.routes, *recovering.routes]
-ROUTES += people.routes
+ROUTES += [*people.routes, *leaving.routes, *reading_log.routes]
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64

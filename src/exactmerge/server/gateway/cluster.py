@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.formats.api import Action, ClusterStatus, Identity, Usage
+from exactmerge.formats.api import ClusterStatus, Identity, Usage
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status, zones
@@ -87,13 +87,6 @@ async def status_of_cluster(services: Services, with_models: bool) -> ClusterSta
 async def cluster_status(call: Call) -> ClusterStatus:
     """Nodes, ledger members, copies and models. It answers without a quorum too, and then says so in `problem`."""
     return await status_of_cluster(call.services, with_models=True)
-
-
-@routes.add("GET", "/v1/log", Access.ADMINS, answer=list[Action])
-async def admin_log(call: Call) -> list[Action]:
-    """The last 10,000 admin actions, oldest first."""
-    view = call.services.view
-    return [view.log[line] for line in sorted(view.log, key=lambda line: view.revision_of(f"log/{line}"))]
 
 
 @routes.add("PUT", "/v1/nodes/{node}/drain", Access.OWNER, query=ChangeQuery)

@@ -35,7 +35,7 @@ class Repair:
         self._suspects: set[BlobId] = set()  # of batches that failed. They go alone, so that one holds up no other.
         self._looked_at = -1  # a revision
 
-    def _shortfall(self, view: View, model: Model, blob: BlobId, can_be_copied: bool) -> Shortfall:
+    def _shortfall(self, view: View, model: Model | None, blob: BlobId, can_be_copied: bool) -> Shortfall:
         copies, reachable = view.blobs[blob], len(view.live_holders(blob))
         holder_is_down, lasting = reachable < len(copies.holders), placement.lasting_holders(view, copies)
         return Shortfall(
@@ -44,7 +44,7 @@ class Repair:
             holder_is_down,
             holder_just_left=holder_is_down and self._mirror.just_left(copies.holders, BLIP_S),
             is_draining=not view.draining.isdisjoint(copies.holders) or len(lasting) < reachable,
-            is_merging=blob.round == model.round.number and not (model.round.open or model.held),
+            is_merging=model is not None and blob.round == model.round.number and not (model.round.open or model.held),
             is_upload=copies.kind == "upload",
             can_be_copied=can_be_copied,
         )
@@ -55,8 +55,8 @@ class Repair:
         possible: dict[frozenset[str], bool] = {}
 
         def judge(blob: BlobId, copies: Copies) -> Shortfall | None:
-            model = models[blob.model_id]
-            is_expired = copies.kind == "upload" and retention.uploads_expired(model, blob.round)
+            model = models.get(blob.model_id)  # The log has none.
+            is_expired = model and copies.kind == "upload" and retention.uploads_expired(model, blob.round)
             if is_expired or placement.is_spread(view, placement.lasting_holders(view, copies)):
                 return None
             if (holders := frozenset(copies.holders)) not in possible:

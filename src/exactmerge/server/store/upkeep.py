@@ -12,6 +12,7 @@ from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server import host
+from exactmerge.server.store.binding import keep_bound
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.repair import Repair
 from exactmerge.server.store.shedding import SWEPT_BLOBS_PER_S, Shedding
@@ -49,6 +50,7 @@ class Upkeep:
             forever(self._purge, 1, "the removal of deleted models and litter"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
+            forever(partial(keep_bound, self._store), 2, "moving records out of the ledger"),
             forever(self._compact, 0, "compaction"),
         )
 
@@ -59,7 +61,7 @@ class Upkeep:
             return
         revision = view.revision
         rules: list[Callable[[View], Transaction | None]] = [
-            retention.trim_log,
+            retention.trim_outcomes,
             partial(retention.note_saved, node=self._node, position=self._store.memory.saved),
             retention.trim_lineage,
             retention.forget_closes,

@@ -150,21 +150,28 @@ class Writer:
         self._turns = Counter({key: self._turns[key] + 1})
         return blob.round + self._turns[key]
 
-    async def put(self, model_id: str, number: int, parts: Sequence[Buffer], header: Header | None = None) -> Placed:
-        """Make a blob of a version durable, from memory."""
+    async def put(
+        self,
+        model_id: str,
+        number: int,
+        parts: Sequence[Buffer],
+        header: Header | None = None,
+        kind: BlobKind = "version",
+    ) -> Placed:
+        """Make a blob durable, from memory."""
         self.check_quorum()
         header = header or await self._disk.run(lambda: Header.of(parts))
         blob, size, buffers = BlobId(model_id, number, header.name), header.total_size, [header.raw, *parts]
         chunks = functools.partial(_chunks, buffers)
         if self._node in self._mirror.view.draining:
-            return Placed(blob, size, await self.copy_out(blob, size, "version", chunks, here=False))
-        copying = spawn(self.copy_out(blob, size, "version", chunks))
+            return Placed(blob, size, await self.copy_out(blob, size, kind, chunks, here=False))
+        copying = spawn(self.copy_out(blob, size, kind, chunks))
         try:
             try:
-                await self._write_here(blob, size, buffers)
+                await self._write_here(blob, size, kind, buffers)
             except Unavailable:  # Peers may have the room that this disk lacks.
                 copying.cancel()
-                return Placed(blob, size, await self.copy_out(blob, size, "version", chunks, here=False))
+                return Placed(blob, size, await self.copy_out(blob, size, kind, chunks, here=False))
             return Placed(blob, size, {self._node: self._holdings.incarnation, **await copying})
         finally:
             copying.cancel()
@@ -190,8 +197,8 @@ class Writer:
         await self._check_can_hold(blobs[0], len(data), need)
         await self._disk.keep(packs, are_new=retention.is_under_way(self._mirror.view, blobs[0]))
 
-    async def _write_here(self, blob: BlobId, size: int, buffers: Sequence[Buffer]) -> None:
-        partial = await self.begin(blob, size, "version")
+    async def _write_here(self, blob: BlobId, size: int, kind: BlobKind, buffers: Sequence[Buffer]) -> None:
+        partial = await self.begin(blob, size, kind)
         try:
             await partial.extend(buffers)
             await partial.commit()

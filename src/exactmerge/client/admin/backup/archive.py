@@ -28,7 +28,7 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import pack
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds.backup import Backup, sizes_of, with_lives
+from exactmerge.rounds.backup import Backup, with_lives
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -115,7 +115,7 @@ class Blobs:
         return size in self._objects.get(blob, {}).values() and str(blob) not in self._damaged
 
     def has_all(self, backup: Backup) -> bool:
-        return all(self.has(*item) for item in sizes_of(backup.every_model).items())
+        return all(self.has(*item) for item in backup.sizes.items())
 
     @property
     def model_ids(self) -> set[str]:
@@ -126,7 +126,7 @@ class Blobs:
         return self.has(blob, size) and size in safe
 
     def will_keep_all(self, backup: Backup) -> bool:
-        return all(self.will_keep(*item) for item in sizes_of(backup.every_model).items())
+        return all(self.will_keep(*item) for item in backup.sizes.items())
 
     def put(self, blob: BlobId, data: Buffer) -> None:
         names = chain([str(blob)], (f"{blob}~{number}" for number in count(1)))
@@ -225,7 +225,7 @@ class Archive:
 
     def _unneeded(self) -> dict[str, int]:
         needed = set(map(_blob_in, _lines(self._store, UNFINISHED))) | {None}  # Other files are not ours to delete.
-        needed.update(*(sizes_of(each.backup.every_model) for each in self.read().only()))
+        needed.update(*(each.backup.sizes for each in self.read().only()))
         objects = self._store.list(BLOBS).items()
         return {name: size for name, size in objects if name.endswith(files.DRAFT) or _blob_in(name) not in needed}
 

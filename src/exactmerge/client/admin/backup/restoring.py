@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,8 +19,12 @@ from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, unless_landed
-from exactmerge.rounds import snapshots
-from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
+from exactmerge.formats.api import Action
+from exactmerge.formats.chain import identity
+from exactmerge.formats.documents import decode
+from exactmerge.formats.pack import Header
+from exactmerge.rounds import books, snapshots
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -86,6 +90,27 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     return replace(model, ended=model.ended.union(*others))
 
 
+def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:
+    for blob in source.log_sizes:
+        if (data := blobs.get(blob)) is None:  # The models matter more.
+            log.warning("the backup's blob %s is missing or damaged, so the restored log lacks its lines", blob)
+            continue
+        rows = books.rows_in(memoryview(data)[len(Header.parse(data, blob.hash).raw) :])
+        yield from (decode(bytes(value), Action, "a line of the log") for _, value in rows)
+    yield from source.log
+
+
+def _put_back_people(admin: Admin, archive: Archive, source: Backup) -> None:
+    transport, known = admin.transport, set(map(identity, admin.log_lines()))
+    for lines in batches([line for line in _lines(archive.blobs(), source) if identity(line) not in known]):
+        admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+    if source.admins:
+        admin.run(transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
+        valid = {each.name for each in source.admins if not each.revoked}
+        if ended := [each.name for each in admin.admins() if each.revoked and each.name in valid]:
+            log.warning("a backup holds no admin's token; `admin rotate` lets %s back in", listed(ended, 100))
+
+
 def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], source: Backup) -> int:
     """Returns the bytes that were sent."""
     transport, moved_bytes = admin.transport, 0
@@ -94,13 +119,9 @@ def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], sour
         return admin.run(change(transport, "POST", route("restore", "models"), list[SavedBlob], model))
 
     check_blobs(archive, sizes_of(models))
-    begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-    admin.run(transport.ask("POST", route("restore", "log"), object, source.log, WORK_S))
-    if source.admins:
-        admin.run(transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
-        valid = {each.name for each in source.admins if not each.revoked}
-        if ended := [each.name for each in admin.admins() if each.revoked and each.name in valid]:
-            log.warning("a backup holds no admin's token; `admin rotate` lets %s back in", listed(ended, 100))
+    if models:
+        begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
+    _put_back_people(admin, archive, source)
     restored: list[str] = []
     with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
         for model in models:
@@ -138,7 +159,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapsh
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
         cluster = facts_of(admin)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking else 0
+        moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking or not chosen else 0
     ids = {model.id for model in chosen}
     return replace(
         Summary.of(folder, taken, chosen),

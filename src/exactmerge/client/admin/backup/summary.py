@@ -26,7 +26,7 @@ class Summary(msgspec.Struct, frozen=True):
 
     @classmethod
     def of(cls, folder: Path, snapshot: Snapshot, models: Sequence[SavedModel]) -> "Summary":
-        sizes = sizes_of(models)
+        sizes = sizes_of(models) | snapshot.backup.log_sizes
         return cls(
             folder=folder,
             snapshot=snapshot.id,

@@ -20,7 +20,7 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_landed
 from exactmerge.rounds import salvage, snapshots
-from exactmerge.rounds.backup import Backup, sizes_of
+from exactmerge.rounds.backup import Backup
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -67,14 +67,14 @@ class _Run:
         archive, blobs = self._archive, self._archive.blobs()
         for model in backup.models:
             model.check()
-        offered = sizes_of(backup.models)
+        offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
         backup = replace(backup, models=[salvage.with_uploads(model, found) for model in backup.models])
         if unreadable := {blob for blob in offered if self._failures[blob] >= TRIES}:
             whole = [each for each in archive.read().snapshots if blobs.has_all(each.backup)]
             backup = salvage.all_but(backup, unreadable, whole)
-        sizes = sizes_of(backup.models)
+        sizes = backup.sizes
         archive.begin_run(sizes)
         wanted = {blob: size for blob, size in sorted(sizes.items()) if not blobs.will_keep(blob, size)}
         self._check_room(sum(wanted.values()))

@@ -13,7 +13,6 @@ from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import folder_at
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.errors import Refused
-from exactmerge.rounds.backup import sizes_of
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted, listed
 from exactmerge.rounds.snapshots import Snapshot, deleted, tips
@@ -40,7 +39,7 @@ def check_blobs(archive: Archive, sizes: Mapping[BlobId, int]) -> None:
 
     Admin.run(each_blob(sizes, check))
     left = archive.read().snapshots if bad else []
-    if harmed := {each.id: own for each in left if (own := bad.intersection(sizes_of(each.backup.every_model)))}:
+    if harmed := {each.id: own for each in left if (own := bad.intersection(each.backup.sizes))}:
         bad = set.union(*harmed.values())
         raise Refused(
             f"the backup has {counted(len(bad), 'missing or damaged blob')}, such as {archive}/{BLOBS}{min(bad)}, in "
@@ -57,7 +56,7 @@ def verify(source: str | Path, snapshot: str | None = None) -> Summary:
         models = [model for each in found for model in each.backup.every_model]
         for model in models:
             model.check()
-        check_blobs(archive, sizes := sizes_of(models))
+        check_blobs(archive, sizes := {blob: size for each in found for blob, size in each.backup.sizes.items()})
     last = (tips(found) or found)[-1]
     summary = Summary.of(folder, last, last.backup.models)
     return replace(summary, blobs=len(sizes), bytes=sum(sizes.values()), deleted=deleted(found))

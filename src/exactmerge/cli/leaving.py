@@ -1,0 +1,26 @@
+"""`exactmerge site history` and `site erase`."""
+
+import argparse
+
+from exactmerge.cli.admin import add_model_command
+from exactmerge.cli.common import Commands, add_group, open_admin, show, table
+from exactmerge.cli.status import moment
+
+
+def register(commands: Commands) -> None:
+    group = add_group(commands, "site", "")
+    history = add_model_command(group, "history", "list each version that a site has counted in", _history)
+    history.add_argument("site", help="the site's name")
+
+
+def _history(args: argparse.Namespace) -> None:
+    found = open_admin(args).site_history(args.model, args.site)
+    rows = [(each.version, moment(each.published_at), "undone by a rollback" * each.undone) for each in found.versions]
+    lines = [table([("version", "published", ""), *rows]) if rows else "It has counted in no version on record."]
+    if found.set_aside:
+        lines.append(f"Its upload was set aside in round {', '.join(map(str, found.set_aside))}.")
+    if found.incomplete_until:
+        lines.append(
+            f"Up to version {found.incomplete_until}, which is from before 0.7.0, only kept versions are on record."
+        )
+    show(args, found, "\n".join(lines))

@@ -1,0 +1,113 @@
+"""Records that are kept for good. A row is written to the ledger once, and later moves into a blob, its volume.
+
+A model's volumes are blobs of the round in which they were made. The log outlives every model, so its volumes count
+rounds of their own, one for each that is made. Either way, no write can name a blob whose round is over.
+See journal/books.md.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.pack import Buffer
+from exactmerge.limits import MIB
+from exactmerge.rounds.facts import LOG_ID, BlobId, Volume
+from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.view import View
+
+LOOSE_ROWS, LOOSE_BYTES = 200, MIB // 2  # of one book, above which the oldest leave the ledger
+AT_ONCE = 100  # rows in one transaction, to stay within etcd's limit
+VOLUME_BYTES = MIB  # up to which the last volume is written anew with more rows
+
+Row = tuple[str, msgspec.Raw]  # its key in the book, and its value
+
+
+class Title(NamedTuple):
+    model: str
+    name: str
+
+    @property
+    def rows(self) -> str:
+        return f"row/{self.model}/{self.name}/" if self.model else "log/"
+
+    @property
+    def volumes(self) -> str:
+        return f"volume/{self.model}/{self.name}/"
+
+
+LOG = Title("", "log")
+
+
+def row(model: str, name: str, key: str, value: object) -> Put:
+    """For a transaction that a deletion of the model would fail."""
+    return Put(Title(model, name).rows + key, encode(value))
+
+
+def titles(view: View) -> list[Title]:
+    return [LOG, *sorted({Title(*key.split("/")[1:3]) for key in view.rows if key.startswith("row/")})]
+
+
+def loose(view: View, title: Title) -> list[Row]:
+    """The rows that are still in the ledger, by key."""
+    prefix = title.rows
+    keys = sorted(key for key in view.rows if key.startswith(prefix))
+    return [(key.removeprefix(prefix), msgspec.Raw(view.rows[key])) for key in keys]
+
+
+def volumes(view: View, title: Title) -> list[Volume]:
+    """Oldest first. One that is written anew keeps its place, and its rows keep theirs."""
+    found, prefix = list[Volume](), title.volumes
+    while volume := view.volumes.get(f"{prefix}{len(found)}"):
+        found.append(volume)
+    return found
+
+
+def mark(view: View, title: Title) -> int:
+    """It changes whenever the book does."""
+    keys, prefixes = (*view.rows, *view.volumes), (title.rows, title.volumes)
+    return max((view.revision_of(key) for key in keys if key.startswith(prefixes)), default=0)
+
+
+def rows_in(data: Buffer) -> list[Row]:
+    return decode(data, list[Row], "a volume of records")
+
+
+def blob_of(view: View, title: Title, volume: Volume) -> BlobId:
+    return BlobId(view.model(title.model).round.model_id if title.model else LOG_ID, volume.round, volume.hash)
+
+
+def place(view: View, title: Title) -> tuple[str, int]:
+    """The id and the round under which a new volume is stored."""
+    return view.model(title.model).blob("")[:2] if title.model else (LOG_ID, view.log_round)
+
+
+def due(view: View, title: Title, through: str = "") -> list[Row]:
+    """The rows to move next, if they are too many or their keys are not past `through`. The newest always stays."""
+    rows = loose(view, title)[:-1]
+    is_full = len(rows) >= LOOSE_ROWS or sum(len(value) for _, value in rows) > LOOSE_BYTES
+    return [each for each in rows[:AT_ONCE] if is_full or each[0] <= through]
+
+
+def bind(view: View, title: Title, index: int, old: Volume | None, new: Volume, moved: Sequence[Row]) -> Transaction:
+    """Puts `new` in the place of `old`. The caller adds the write that names its holders."""
+    key, keys = f"{title.volumes}{index}", [title.rows + name for name, _ in moved]
+    if view.volumes.get(key) != old or place(view, title)[1] != new.round or not view.rows.keys() >= set(keys):
+        raise Unavailable("the records changed while they were being stored", "busy")
+    guards: list[Guard] = [NotWritten(title.volumes, view.revision), view.unchanged(f"model/{title.model}")]
+    writes: list[Write] = [Put(key, encode(new)), *map(Delete, keys)]
+    if old:
+        writes.append(Delete(blob_of(view, title, old).key("records")))
+    return Transaction(tuple(guards), tuple(writes))
+
+
+def saved(view: View, model: str) -> dict[str, str]:
+    """All the facts of a model's books, for a backup."""
+    keys, prefixes = sorted((*view.rows, *view.volumes)), tables_of(model)
+    return {key: (view.raw[key].value or b"").decode() for key in keys if key.startswith(prefixes)}
+
+
+def tables_of(model: str) -> tuple[str, str]:
+    return f"row/{model}/", f"volume/{model}/"

@@ -1,0 +1,86 @@
+"""Who counted in each version, for the model's life: a book with one bit for each site, by its number."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.people import SiteHistory, SiteVersion
+from exactmerge.rounds import books
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.ledger import NotWritten, Put, Transaction
+from exactmerge.rounds.view import Model, View
+
+BOOK = "counted"
+
+
+class Part(Struct, frozen=True, array_like=True):
+    version: int
+    published_at: float
+    counted: bytes  # the site with number 0 would be in the highest bit of the first byte
+    set_aside: bytes
+
+
+def next_number(sites: Mapping[str, Enrolment]) -> int:
+    return 1 + max((enrolment.number for enrolment in sites.values()), default=0)
+
+
+def numbered(sites: Mapping[str, Enrolment], round: int) -> Iterator[tuple[str, Enrolment]]:
+    """Those that a release before 0.7.0 has enrolled."""
+    for number, site in enumerate((site for site in sites if not sites[site].number), next_number(sites)):
+        yield site, replace(sites[site], number=number, numbered_in=round)
+
+
+def number_sites(view: View) -> Transaction | None:
+    """A node does it as it starts."""
+    for name, model in view.models.items():
+        sites = islice(numbered(model.sites, model.round.number), books.AT_ONCE * (model.version >= 0))
+        if writes := tuple(Put(f"site/{name}/{site}", encode(enrolment)) for site, enrolment in sites):
+            return Transaction((view.unchanged(f"model/{name}"), NotWritten(f"site/{name}/", view.revision)), writes)
+    return None
+
+
+def _bits(model: Model, receipts: Iterable[Receipt]) -> bytes:
+    numbers = [model.sites[receipt.site].number for receipt in receipts if receipt.site in model.sites]
+    return np.packbits(np.bincount(numbers)).tobytes() if numbers else b""
+
+
+def _has(bits: bytes, number: int) -> bool:
+    return number // 8 < len(bits) and bool(bits[number // 8] << number % 8 & 0x80)
+
+
+def part(model: Model, number: int, published_at: float, receipts: Receipts) -> Part:
+    return Part(number, published_at, _bits(model, receipts.counted), _bits(model, receipts.dropped))
+
+
+def row(model: Model, published_at: float, receipts: Receipts) -> Put:
+    """For the publish of the round under way."""
+    return books.row(
+        model.name, BOOK, f"{model.round.number:012}", part(model, model.round.number, published_at, receipts)
+    )
+
+
+def _undone(model: Model) -> set[int]:
+    """The versions that the newest is not built on, because of rollbacks."""
+    undone, reached = set[int](), model.version
+    for number, to in sorted(model.rollbacks.items(), reverse=True):
+        if number <= reached:
+            undone.update(range(to + 1, number))
+            reached = to
+    return undone
+
+
+def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]) -> SiteHistory:
+    undone, versions, set_aside = _undone(model), [], []
+    for each in parts:
+        if _has(each.counted, enrolment.number):
+            versions.append(SiteVersion(each.version, each.published_at, each.version in undone))
+        elif _has(each.set_aside, enrolment.number):
+            set_aside.append(each.version)
+    earlier = range(max(1, enrolment.first_round), enrolment.numbered_in)
+    unknown = max((number for number in earlier if number not in model.versions), default=0)
+    return SiteHistory(model.name, site, versions, set_aside, unknown)

@@ -1,0 +1,88 @@
+"""Reads books, and moves their rows from the ledger into volumes. See rounds/books.py."""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import encode
+from exactmerge.rounds import books, placement, rules
+from exactmerge.rounds.books import Row, Title
+from exactmerge.rounds.facts import Volume
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server.store.blobs import Store
+
+T = TypeVar("T")
+
+
+async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[Row]:
+    """Its blob goes once it is written anew, but the next has the same rows at its start."""
+    try:
+        (data,) = await store.reader.read(books.blob_of(store.mirror.view, title, volume), [0])
+    except Unavailable:
+        await store.mirror.sync()
+        if (now := store.mirror.view.volumes.get(f"{title.volumes}{index}")) is None or now == volume:
+            raise
+        return (await _read(store, title, index, now))[: volume.rows]
+    return books.rows_in(data)
+
+
+async def rows(store: Store, title: Title, kind: type[T], first: str = "", last: str = "~") -> AsyncIterator[T]:
+    """As of one revision, those whose keys lie between the two, both included. Rows that came in order stay so."""
+    volumes, loose = books.volumes(store.mirror.view, title), books.loose(store.mirror.view, title)
+    for index, volume in enumerate((*volumes, None)):
+        if volume is None or (first <= volume.last and volume.first <= last):
+            for key, value in await _read(store, title, index, volume) if volume else loose:
+                if first <= key <= last:
+                    yield msgspec.json.decode(value, type=kind)
+
+
+async def _write(
+    store: Store, title: Title, index: int, old: Volume | None, kept: list[Row], moved: Sequence[Row]
+) -> None:
+    keys = [key for key, _ in (*kept, *moved)]
+    placed = await store.writer.put(*books.place(store.mirror.view, title), [encode([*kept, *moved])], kind="records")
+    new = Volume(placed.blob.round, placed.blob.hash, placed.size, len(keys), min(keys), max(keys))
+
+    def decide(view: View) -> Transaction:
+        if books.blob_of(view, title, new) != placed.blob:
+            raise Unavailable("the model was deleted while its records were being stored")
+        binding, (guards, copies) = (
+            books.bind(view, title, index, old, new, moved),
+            rules.register(view, placed, "records"),
+        )
+        return Transaction((*binding.guards, *guards), (*binding.writes, copies))
+
+    await store.mirror.transact(decide, "bind")
+
+
+async def bind(store: Store, title: Title, through: str = "") -> None:
+    while moved := books.due(view := store.mirror.view, title, through):
+        volumes = books.volumes(view, title)
+        # A volume that is out of reach must not make the ledger grow.
+        if (
+            volumes
+            and (last := volumes[-1]).size < books.VOLUME_BYTES
+            and view.live_holders(books.blob_of(view, title, last))
+        ):
+            await _write(store, title, len(volumes) - 1, last, await _read(store, title, len(volumes) - 1, last), moved)
+        else:
+            await _write(store, title, len(volumes), None, [], moved)
+
+
+async def amend(store: Store, title: Title, through: str, change: Callable[[bytes], bytes]) -> None:
+    """Changes the value of every row up to that key, which must not be the newest."""
+    await bind(store, title, through)
+    for index in range(len(books.volumes(store.mirror.view, title))):
+        volume = store.mirror.view.volumes[f"{title.volumes}{index}"]
+        found = await _read(store, title, index, volume)
+        if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
+            await _write(store, title, index, volume, changed, ())
+
+
+async def keep_bound(store: Store) -> None:
+    if not store.mirror.problem and placement.rank_of(store.mirror.view, "books", store.node) == 0:
+        for title in books.titles(store.mirror.view):
+            await bind(store, title)

@@ -1,0 +1,43 @@
+"""The log and the sites' histories through many rounds, a lost node, a deletion and a restore."""
+
+import time
+
+from exactmerge.client.admin.backup import back_up, restore, snapshots
+from exactmerge.rounds import books
+from tests.faults.workload import Shape, Trainer
+from tests.simulation.runner import simulate
+from tests.simulation.test_found import SimulatedWorkload
+
+ROUNDS = 24
+
+
+def long_life(cluster):
+    books.LOOSE_ROWS, books.AT_ONCE, books.VOLUME_BYTES = 4, 3, 300  # The simulation has a process of its own.
+    nodes = cluster.add_nodes(4)
+    load = SimulatedWorkload(cluster, Shape(sites=2, layers=0, width=16, policy={"min_sites": 1}))
+    sites, admin = {name: Trainer(load, name, token) for name, token in load.create().items()}, cluster.admin()
+    head = admin.verify_log().head
+    for number in range(1, ROUNDS + 1):
+        site = [*sites.values()][number % 3 > 0]
+        site.pull()
+        site.train()
+        site.push()
+        admin.close_round("notes", number, wait=True)
+        if number == ROUNDS // 2:
+            time.sleep(10)
+            nodes[0].kill()
+    time.sleep(30)
+    before = [admin.site_history("notes", name) for name in sites]
+    (saved,) = snapshots(back_up(admin, cluster.folder / "backup").folder)
+    admin.delete_model("notes", admin.model_status("notes").id)
+    time.sleep(10)
+    restore(admin, cluster.folder / "backup")
+    assert [admin.site_history("notes", name) for name in sites] == before
+    assert admin.verify_log(head) and sum(line.action == "close" for line in admin.log()) == ROUNDS
+    loose = max(len(saved.backup.log), sum(key.startswith("row/") for key in saved.backup.models[0].books))
+    return [each.version for each in before[0].versions], loose, cluster.world.errors
+
+
+def test_records_leave_the_ledger_and_are_all_still_there():
+    versions, loose, errors = simulate(long_life)
+    assert versions == list(range(3, ROUNDS + 1, 3)) and loose <= 6 and not errors
