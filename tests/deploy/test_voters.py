@@ -1,6 +1,5 @@
-"""A leader says that it takes a member's vote, whatever becomes of its call to etcd."""
+"""When a leader takes the vote of a member that is unreachable."""
 
-import asyncio
 from unittest import mock
 
 import pytest
@@ -10,18 +9,37 @@ from exactmerge.deploy.member.rules import Enrolled
 from exactmerge.deploy.member.voters import Voters
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 
+SEATS = {name: Seat(f"{name}:1", f"{name}:2", f"{name}:3") for name in "abc"}
+MEMBERS = [Enrolled(number, [seat.peer_url]) for number, seat in enumerate(SEATS.values())]
 
-def test_a_removal_whose_answer_is_lost_is_logged(caplog):
-    """It may have landed, and then no later look finds the member."""
+
+def without_the_last(leaving):
+    """A removal gets no answer."""
 
     async def call(url, path, *_):
+        nonlocal leaving
         if path == "cluster/member/remove":
             raise CallFailed(url, "it does not answer")
-        return mock.Mock(kvs=[mock.Mock(value=b"[2]")])
+        leaving = b"[2]" if path == "kv/txn" else leaving
+        return mock.Mock(kvs=[mock.Mock(value=leaving, mod_revision=1)])
 
-    seats = {name: Seat(f"{name}:1", f"{name}:2", f"{name}:3") for name in "abc"}
-    members = [Enrolled(number, [seat.peer_url]) for number, seat in enumerate(seats.values())]
     calls = mock.Mock(call=call, live=mock.AsyncMock(return_value={0, 1}), survey=mock.AsyncMock(return_value={}))
+    calls.roll = mock.AsyncMock(return_value=MEMBERS)
+    return Voters(calls, Charter("1", SEATS), "a:1")
+
+
+async def test_a_removal_whose_answer_is_lost_is_logged(caplog):
+    """It may have landed, and then no later look finds the member."""
     with pytest.raises(CallFailed):
-        asyncio.run(Voters(calls, Charter("1", seats), "a:1").remove_the_gone(members, term=1, after_s=0))
+        await without_the_last(leaving=b"[2]").remove_the_gone(MEMBERS, after_s=0, leads=True)
     assert "the member at c:2 has lost its vote" in caplog.text
+
+
+async def test_an_election_does_not_begin_the_wait_anew(caplog):
+    voters = without_the_last(leaving=b"[]")
+    with mock.patch("exactmerge.deploy.member.voters.time", monotonic=iter([0, 299, 300, 301]).__next__):
+        for leads in (False, True, False):
+            await voters.remove_the_gone(MEMBERS, after_s=300, leads=leads)
+        with pytest.raises(CallFailed):
+            await voters.remove_the_gone(MEMBERS, after_s=300, leads=True)
+    assert "has lost its vote" in caplog.text

@@ -25,7 +25,7 @@ class Voters:
     def __init__(self, calls: Calls, charter: Charter, url: str) -> None:
         """`url` is that of a member with a quorum."""
         self._calls, self._seats, self._url = calls, charter.seats, url
-        self._unreachable_since_s: dict[tuple[int, int], float] = {}  # by term and member
+        self._unreachable_since_s: dict[int, float] = {}  # by member
 
     def seat_of(self, member: Enrolled) -> Seat | None:
         return next((seat for seat in self._seats.values() if [seat.peer_url] == member.peer_urls), None)
@@ -52,15 +52,21 @@ class Voters:
         roll = await self._calls.call(self._url, "cluster/member/add", learner, Roll)
         return {name if self.seat_of(each) == seat else f"{each.id:x}": each.peer_urls[0] for each in roll.members}
 
-    async def remove_the_gone(self, voters: Sequence[Enrolled], term: int, after_s: float) -> None:
-        """For the leader. Members that reboot wait for every voter, so one that stays unreachable must not be one."""
-        live, now_s, (leaving, _) = await self._calls.live(voters), time.monotonic(), await self._leaving()
+    async def remove_the_gone(self, voters: Sequence[Enrolled], after_s: float, leads: bool) -> None:
+        """Members that reboot wait for every voter, so one that stays unreachable must not be one.
+
+        The leader removes it. Every voter keeps the time, or each election would begin the wait anew.
+        """
+        live, now_s = await self._calls.live(voters), time.monotonic()
         absent = {voter.id: self.seat_of(voter) for voter in voters if voter.id not in live}
         heard = await self._calls.survey(filter(None, absent.values()))
-        silent = [(term, member) for member, seat in absent.items() if seat not in heard]
+        silent = [member for member, seat in absent.items() if seat not in heard]
         since_s = self._unreachable_since_s = {each: self._unreachable_since_s.get(each, now_s) for each in silent}
+        if not leads:
+            return
+        leaving, _ = await self._leaving()
         for voter in voters:
-            is_overdue = now_s - since_s.get((term, voter.id), now_s) >= after_s
+            is_overdue = now_s - since_s.get(voter.id, now_s) >= after_s
             is_gone = is_overdue or voter.id in leaving or self._is_unseated(voter)
             if is_gone and len(live - {voter.id}) > len(self._seats) // 2 and await self._name(voter):
                 # Its naming has decided that. The removal itself can land without an answer.
