@@ -151,6 +151,10 @@ def test_sites_see_another_cas_certificate_which_is_renewed_on_disk_and_opens_no
         site.close()
         assert site.latest().version == 1
 
+        bundle.add(dir, f"localhost:{take_ports(1)[0]},name=d", replaces="c")
+        assert load_config(dir / "hosts/d/node.toml").site_tls.key == key
+        until(lambda: rotation.rotate(dir).strays == ["c"], "a rotation to find the node that is not forgotten")
+
 
 def test_a_pass_waits_for_every_host_that_is_not_skipped(stopped, capsys):
     assert [rotation.rotate(stopped, ALL[1:]).pass_number for _ in range(2)] == [1, 1]

@@ -38,6 +38,7 @@ TABLE = [
     ({"owner"}, "POST M/sites, POST M/sites/{site}/token, DELETE M/sites/{site}/token, PUT M/sites/{site}/cap"),
     ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
     ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
+    ({"owner"}, "POST M/takeover"),
     ({"owner"}, "POST /v1/restore/log, POST /v1/restore/admins"),
 ]
 CALLERS = {

@@ -135,6 +135,8 @@ def _register_sites(commands: Commands) -> None:
     add("rotate", "print a new token for a site, and end its old one", _rotate)
     add("revoke", "end a site's token", _revoke)
     add_model_command(commands, "confirm", "unlock the sites after a restore, once their tokens are checked", _confirm)
+    take = add_model_command(commands, "take-over", "move another model's sites here, with their tokens", _take_over)
+    take.add_argument("--from", dest="source", required=True, metavar="MODEL", help="the model that has them now")
     cap = add("cap", "limit the weight that a site may claim", _cap)
     cap.add_argument("max_examples", type=_or_none(int), help="a number of examples, or none")
 
@@ -217,6 +219,14 @@ def _confirm(args: argparse.Namespace) -> None:
     )
 
 
+def _take_over(args: argparse.Namespace) -> None:
+    taken = open_admin(args).take_over_sites(args.model, args.source)
+    text = f"{args.model} has taken over {taken.moved:,} of the sites of {args.source}."
+    if taken.stayed:
+        text += f" These stay, since {args.model} has sites of their names: {', '.join(taken.stayed)}"
+    show(args, taken, text)
+
+
 def _cap(args: argparse.Namespace) -> None:
     over = open_admin(args).cap_site(args.model, args.site, args.max_examples)
     limit = "has no cap of its own" if args.max_examples is None else f"may claim up to {args.max_examples:,} examples"
@@ -230,6 +240,7 @@ def _list_sites(args: argparse.Namespace) -> None:
     for site in sites:
         last = (site.receipt.round, site.receipt.examples) if site.receipt else ("-", "-")
         state = "revoked" if site.revoked else "expired" if site.expired else "valid"
+        state = f"moved to {site.moved_to}" if site.moved_to else state
         rows.append(
             (site.name, state, moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
         )

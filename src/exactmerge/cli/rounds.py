@@ -147,7 +147,7 @@ def _refusals(args: argparse.Namespace) -> None:
 
     admin = open_admin(args)
     named = named_in(admin.transport.token)
-    if not (model := args.model or (named and named.model)):
+    if not (model := args.model or (named and admin.whoami().model)):
         raise Refused("name the model: exactmerge refusals MODEL")
     found = admin.refusals(model, args.site)
     rows = [(moment(item.time), item.site, f"round {item.round or '-'}", item.code, item.message) for item in found]

@@ -156,8 +156,8 @@ def _status(args: argparse.Namespace) -> None:
 
     admin = open_admin(args)
     if site := named_in(admin.transport.token):
-        latest = admin.latest(args.model or site.model)
-        show(args, latest, site_text(site.model, latest))
+        name = args.model or admin.whoami().model or site.model
+        show(args, latest := admin.latest(name), site_text(name, latest))
     elif args.model:
         model = admin.model_status(args.model)
         show(args, model, model_text(model))

@@ -116,6 +116,15 @@ class NewToken(Request, frozen=True):
     token_hash: Digest | None = None
 
 
+class TakeOver(Request, frozen=True):
+    source: str  # the model whose sites move
+
+
+class TakenOver(Struct, frozen=True):
+    moved: int  # by this request or an earlier one
+    stayed: list[str]  # sites that the new model has enrolled or revoked itself
+
+
 class SiteCap(Request, frozen=True):
     max_examples: Positive | None
 
@@ -135,6 +144,7 @@ class SiteStatus(Struct, frozen=True):
     drawn: bool = True  # False if the round under way asks only other sites to train
     expires_at: float | None = None  # its token, with the last renewal that the site was seen to have
     expired: bool = False  # by the node's clock
+    moved_to: str | None = None  # the model that has taken its token over
 
 
 class Latest(Struct, frozen=True):

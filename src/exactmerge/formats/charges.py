@@ -28,6 +28,7 @@ class Standing(Struct, frozen=True):
     most: int | None  # that it may claim if it has no cap
     charge: Charge | None  # its last
     earlier: dict[str, int] = {}  # the rounds that its other budgets have paid for, by their ids
+    paid_before: int | None = None  # private rounds, if its last push was to a model that this one took it over from
 
     def paid_by(self, budget: str) -> int:
         return self.charge.rounds if self.charge and self.charge.budget == budget else self.earlier.get(budget, 0)

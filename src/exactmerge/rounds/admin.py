@@ -156,11 +156,21 @@ def enrolment_of(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
+def _check_not_moved(view: View, site: str, enrolment: Enrolment) -> None:
+    """An admin who names the wrong model must not believe that the token has ended."""
+    for name, model in view.models.items() if enrolment.moved_to else ():
+        if site in model.sites and model.sites[site].moved and model.sites[site].token_hash:
+            raise Refused(f"model {name} has taken over the token of {quote(site)}; end it there first", "conflict")
+
+
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
     key, old = f"site/{name}/{site}", enrolment_of(view, name, site)
     model_id, deletions = view.generation(view.model(name))
-    expires_at = old.expires_at if token_hash == old.token_hash else expiry.end_of_new(view.model(name), now)
-    facts = [Put(key, encode(replace(old, token_hash=token_hash, expires_at=expires_at)))]
+    _check_not_moved(view, site, old)
+    new = replace(old, token_hash=token_hash, moved_to=None)
+    if token_hash != old.token_hash:
+        new = replace(new, expires_at=expiry.end_of_new(view.model(name), now), moved=None)
+    facts = [Put(key, encode(new))]
     seen = expiry.seen_key(name, old.token_hash or "")
     forgotten = [Delete(seen)] if seen in view.raw and old.token_hash != token_hash else []
     if old.token_hash and old.token_hash != token_hash:

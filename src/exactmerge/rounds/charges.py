@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.documents import encode
+from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.rounds import obstacles, refusals
+from exactmerge.rounds.facts import Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
@@ -17,7 +19,34 @@ EARLIER_KEPT = 64  # budgets of a site, beside the one that paid last
 
 def standing(model: Model, site: str) -> Standing:
     cap, known = obstacles.cap_of(model, site) or None, refusals.of(model, site)
-    return Standing(cap, None if cap else obstacles.most_uncapped(model, site), known.charge, dict(known.earlier))
+    most = None if cap else obstacles.most_uncapped(model, site)
+    return Standing(cap, most, known.charge, dict(known.earlier), _paid_before(model, site))
+
+
+def _paid_before(model: Model, site: str) -> int | None:
+    """It holds until the site pays or pushes at this model."""
+    enrolment, entry = model.sites[site], model.entries.get(site)
+    has_pushed = refusals.of(model, site).charge or (entry and entry.round >= enrolment.first_round)
+    return None if has_pushed else enrolment.paid_before
+
+
+def paid_on_last_records(model: Model, site: str) -> int | None:
+    """The private rounds behind the site's last upload or payment. None if it has made neither."""
+    entry, charge = model.entries.get(site), refusals.of(model, site).charge
+    if (before := _paid_before(model, site)) is not None or not (entry or charge):
+        return before
+    uploaded = int(entry.measures.metrics.get(PRIVATE_ROUNDS, 0)) if entry else 0
+    return max(uploaded, charge.rounds if charge and (entry is None or charge.round > entry.round) else 0)
+
+
+def taken_over(old: Model, new: Model, site: str) -> Refusals:
+    """The site's record at the new model, with what each budget has paid at either. The records are the same."""
+    paid: dict[str, int] = {}
+    for known in (refusals.of(new, site), refusals.of(old, site)):
+        last = [(known.charge.budget, known.charge.rounds)] if known.charge else []
+        for budget, rounds in (*known.earlier, *last):
+            paid[budget] = max(rounds, paid.pop(budget, 0))
+    return replace(refusals.of(new, site), charge=None, earlier=tuple(paid.items())[-EARLIER_KEPT:])
 
 
 def note(view: View, model: Model, site: str, charge: Charge) -> Transaction | None:

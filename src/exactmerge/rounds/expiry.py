@@ -18,6 +18,7 @@ from exactmerge.formats.api import Policy, SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
+from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Guard, Put, Transaction
 from exactmerge.rounds.tokens import DIGITS
 from exactmerge.rounds.view import Model, View
@@ -61,7 +62,7 @@ def new_terms(view: View, model: Model, policy: Policy, now: float) -> list[Put]
     if after is None or after == before:
         return []
     old = terms_of(view, model.name) or Terms(secrets.token_hex(32))
-    grace_until = now + after if before is None else min(old.grace_until, now + after)
+    grace_until = now + after if before is None and model.sites else min(old.grace_until, now + after)
     return [Put(_terms_key(model.name), encode(Terms(old.key, grace_until)))]
 
 
@@ -70,12 +71,17 @@ def end_of_new(model: Model, now: float) -> float:
     return now + model.policy.token_lifetime_s if model.policy.token_lifetime_s else 0.0
 
 
+def _key(terms: Terms, enrolment: Enrolment) -> str:
+    return (enrolment.moved and enrolment.moved.renewal_key) or terms.key
+
+
 def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) -> float | None:
     """Of the site's token with this renewal. None if it has no token, or one that does not expire."""
     enrolment = model.sites[site]
     if not (model.policy.token_lifetime_s and enrolment.token_hash and (terms := terms_of(view, model.name))):
         return None
-    renewed_until = renewal.expires_at if renewal and renewal.is_sealed(terms.key, enrolment.token_hash) else 0
+    key = _key(terms, enrolment)
+    renewed_until = renewal.expires_at if renewal and renewal.is_sealed(key, enrolment.token_hash) else 0
     return max(enrolment.expires_at, terms.grace_until, renewed_until)
 
 
@@ -107,7 +113,7 @@ def renewal_due(view: View, model: Model, site: str, end: float, now: float) -> 
     age = EARLIEST + (LATEST - EARLIEST) * int(hashed[:8], 16) / 16**8
     if end - now > (1 - age) * lifetime_s:
         return None
-    return Renewal.sealed(terms.key, hashed, int(now), int(now + lifetime_s))
+    return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(now), int(now + lifetime_s))
 
 
 def note_seen(view: View, seen: Mapping[SiteName, tuple[str, int]]) -> Transaction | None:

@@ -182,6 +182,14 @@ class Round(Struct, frozen=True):
         return number in self.discarded or number in (earlier.get(site), earlier.get(tag(site)))
 
 
+class Moved(Struct, frozen=True):
+    """Of a token that was taken over from another model; see takeover.py."""
+
+    made_for: str  # the model that it names
+    times: int
+    renewal_key: str | None  # that has sealed its renewals so far, and so goes on doing that
+
+
 class Enrolment(Struct, frozen=True):
     token_hash: str | None  # None once revoked
     max_examples: int | None = None
@@ -192,6 +200,9 @@ class Enrolment(Struct, frozen=True):
     number: int = 0  # from 1, and never another site's; it stands for the site in books. See participation.py
     numbered_in: int = 0  # the round in which it got that, if a release before 0.7.0 enrolled it
     erased: bool = False  # it is all that is left of an erased site, under a made-up name
+    moved: Moved | None = None
+    moved_to: str | None = None  # the model that has taken its token over
+    paid_before: int | None = None  # private rounds at the model that it came from; None if it never pushed there
 
 
 class Entry(Struct, frozen=True):

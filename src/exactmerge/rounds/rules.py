@@ -128,6 +128,8 @@ def check_offer(model: Model, offer: Offer) -> None:
     """Everything about an upload to the open round that its cover can show."""
     cover = offer.cover
     enrolment = model.sites[cover.site]
+    if enrolment.moved_to:
+        raise Refused(f"model {enrolment.moved_to} has taken this site over; pull from it and train again", "moved")
     if enrolment.token_hash != offer.token_hash:
         raise Refused("the token was revoked or replaced; ask the admin for a new one", "unauthorized")
     if cover.manifest != model.versions[model.version].manifest:

@@ -273,6 +273,7 @@ def site_statuses(model: Model) -> list[SiteStatus]:
             receipt=model.receipt(site),
             accepted_at=model.entries[site].accepted_at if site in model.entries else None,
             first_round=enrolment.first_round,
+            moved_to=enrolment.moved_to,
             drawn=sampling.is_drawn(model, site),
         )
         for site, enrolment in sorted(model.sites.items())

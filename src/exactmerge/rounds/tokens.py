@@ -13,6 +13,7 @@ from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import View
 
 DIGITS = 32  # of a digest
+TAKEN_OVER = "to-"
 
 
 def ended(model_id: str, token_hash: str) -> Put:
@@ -25,6 +26,11 @@ def all_before(site: str, deletions: int) -> str:
     A restore of an older snapshot takes a site's newest token away, and a revocation after that must end it too.
     """
     return digest(encode([site, deletions]))
+
+
+def taken_over(model_id: str, by_id: str) -> Put:
+    """Stands in the set for whichever tokens the other model goes on to end."""
+    return ended(model_id, TAKEN_OVER + by_id)
 
 
 def all_ended(view: View, model_id: str) -> frozenset[str]:

@@ -1,6 +1,7 @@
 """What `exactmerge train` does in each round."""
 
 import contextlib
+import gc
 import itertools
 import logging
 import math
@@ -14,7 +15,7 @@ from exactmerge.client import files
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.durable import exists
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
 from exactmerge.formats.documents import encode
@@ -49,7 +50,19 @@ def run_job(site: Site, options: Options, source: Source, held_out: Source | Non
     folder = site.workspace.folder
     busy = f"another `train` is running in {folder}; give each its own folder with --dir"
     with _alone(folder / ".train.lock", "this site", busy, create=True):
-        Job(site, options, source, held_out, report).run()
+        while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report).run()):
+            gc.collect()  # The old base must be gone before the new one is loaded.
+
+
+def _ran_to_its_end(site: Site, job: Callable[[], None]) -> bool:
+    """False if a new model has taken the site over. A push that was in doubt by then ends as `unknown`."""
+    try:
+        job()
+    except ExactMergeError as error:
+        if error.code not in ("moved", "unknown") or not own_group().lead("follow", lambda: patiently(site.follow)):
+            raise
+        return False
+    return True
 
 
 @contextlib.contextmanager

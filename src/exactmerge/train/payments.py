@@ -33,14 +33,16 @@ class Payments:
 
     def __init__(self, latest: Latest, standing: Standing, new_records: bool) -> None:
         self._other_receipt, self._other_charge = (latest.receipt, standing.charge) if new_records else (None, None)
+        self._new_records = new_records
 
     def has_pushed(self, latest: Latest, standing: Standing) -> bool:
-        return latest.receipt != self._other_receipt or standing.charge != self._other_charge
+        elsewhere = standing.paid_before is not None and not self._new_records
+        return elsewhere or latest.receipt != self._other_receipt or standing.charge != self._other_charge
 
     def rounds(self, latest: Latest, standing: Standing, budget: str = "") -> int:
         """That were paid for on this file's records. `budget` is the id of the one in use."""
         uploaded = 0 if latest.receipt == self._other_receipt else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
         if (charge := standing.charge) is None:
-            return uploaded
+            return max(uploaded, standing.paid_by(budget), 0 if self._new_records else standing.paid_before or 0)
         is_last = charge != self._other_charge and (latest.receipt is None or charge.round > latest.receipt.round)
         return max(uploaded, charge.rounds if is_last else 0, standing.paid_by(budget))

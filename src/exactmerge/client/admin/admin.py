@@ -290,6 +290,11 @@ class Admin(Oversight):
     def sites(self, model: str) -> list[api.SiteStatus]:
         return self._get(_model(model, "sites"), list[api.SiteStatus])
 
+    def take_over_sites(self, model: str, source: str) -> api.TakenOver:
+        """Move the sites of `source` to `model`, with their tokens, caps and privacy records. It is safe to repeat."""
+        request = api.TakeOver(source=check_name(source, "model"))
+        return self._change("POST", _model(model, "takeover"), api.TakenOver, request)
+
     def rotate_token(self, model: str, site: str) -> str:
         """Give a site a new token, which ends the old one. This also lets a revoked site back in."""
         site = check_site_name(site)

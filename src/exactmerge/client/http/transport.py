@@ -36,7 +36,7 @@ MENTION_AFTER_S = 5.0
 MOST_SKIPPED = 3  # of a balancer's turns, after a node that is full, behind or not ready
 MOST_ASKED = 6  # other nodes at once, when one is silent
 # Refusals that speak only of the present. They cannot tell whether an earlier attempt took effect, or still will.
-INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "not_found", "too_few_sites", "proxy"})
+INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "moved", "not_found", "too_few_sites", "proxy"})
 # A node gives these answers before it does anything. Not so `behind`: its view may lag behind its own write.
 WITHOUT_EFFECT = frozenset({"busy", "not_ready", "locked"})
 JSON = {"Content-Type": "application/json"}

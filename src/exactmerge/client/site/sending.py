@@ -106,7 +106,8 @@ class Sender:
             try:
                 yield
             except Refused as refusal:
-                if refusal.code != "unauthorized" or (self._workspace.history().seen or 0) <= stamp.version:
+                is_shut_out = refusal.code in ("unauthorized", "moved")
+                if not is_shut_out or (self._workspace.history().seen or 0) <= stamp.version:
                     raise
                 message = f"{refusal}. This adapter's round is over, and an earlier push of it may have counted"
                 raise ExactMergeError(message, "unknown") from None

@@ -80,12 +80,15 @@ class Site(Client):
         self.trust_code = trust_code  # of an embedder, which a library may run unasked
         self.base = base  # the site's own copy of the original checkpoint: a folder, or a name in the hub's cache
         self._heard = Heard()
+        self._moved_to: str | None = None  # the model that has taken the site over
+        self._has_begun = False  # From then on its caller may hold things of one model, so it follows no move unasked.
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
             self.transport.nodes.learn(list(self.workspace.history().nodes))
+            self._moved_to = self.workspace.moved_to(self.transport.credential.token)
 
     @property
     def model(self) -> str:
-        return self._named(0)
+        return self._moved_to or self._named(0)
 
     @property
     def name(self) -> str:
@@ -96,9 +99,30 @@ class Site(Client):
             raise Refused("this needs a site's token, as `exactmerge site add` prints it", "unauthorized")
         return self._names[part]
 
+    def follow(self) -> bool:
+        """Turn to the model that has taken this site over, and say whether there is one. Then pull and load afresh."""
+        model = self.whoami().model
+        if model is None or model == self.model:
+            return False
+        log.warning("model %s has taken this site over from %s", model, self.model)
+        with disk_errors(self.workspace.folder, "this site"):
+            self.workspace.note_move(self.transport.credential.token, model)
+        self._moved_to, self._heard = model, Heard()
+        return True
+
+    def _watch(self, ask: Callable[[Watcher], Latest]) -> Latest:
+        try:
+            latest = ask(self._watcher())
+        except Refused as refusal:
+            if self._has_begun or refusal.code not in ("moved", "forbidden") or not self.follow():
+                raise
+            latest = ask(self._watcher())
+        self._has_begun = True
+        return latest
+
     def latest(self) -> Latest:
         """The newest version, the state of the round after it, and this site's last receipt."""
-        return self._watcher().latest()
+        return self._watch(Watcher.latest)
 
     def settings(self) -> dict[str, Setting]:
         """What the admin has set for all sites, such as the learning rate."""
@@ -114,7 +138,7 @@ class Site(Client):
         With `turn`, the round after that version must also ask this site to train.
         It waits through outages of the cluster, and raises Unavailable after `timeout` seconds.
         """
-        return self._watcher().wait(after, timeout, has_turn if turn else None).version
+        return self._wait(after, timeout, has_turn if turn else None).version
 
     def pull(
         self,
@@ -160,7 +184,7 @@ class Site(Client):
             pulled, pushed = self.workspace.history().last_pulled, latest.receipt.round if latest.receipt else 0
             return has_turn(latest) or (saved is not None and pulled is not None and pushed <= pulled < latest.version)
 
-        return self._take(fold, rank, self._watcher().wait(None, timeout, is_wanted) if wait else self.latest())
+        return self._take(fold, rank, self._wait(None, timeout, is_wanted) if wait else self.latest())
 
     def fetch(
         self,
@@ -182,7 +206,7 @@ class Site(Client):
             self._update(version, latest.kept, Changes(version, earlier, each) if each else None)
             return version
 
-        return self._take(update, None, self._watcher().wait(None, timeout, has_turn) if wait else self.latest())
+        return self._take(update, None, self._wait(None, timeout, has_turn) if wait else self.latest())
 
     def push(
         self,
@@ -287,7 +311,13 @@ class Site(Client):
         """Made for each call. A cycle of references would keep a site's connections open after its last use."""
         return Watcher(self, self.workspace, self.model, self._heard)
 
+    def _wait(
+        self, after: int | None, timeout: float | str | None, is_wanted: Callable[[Latest], bool] | None
+    ) -> Latest:
+        return self._watch(lambda watcher: watcher.wait(after, timeout, is_wanted))
+
     def _sender(self) -> Sender:
+        self._has_begun = True
         return Sender(self, self.workspace, self.model, self.latest)
 
     def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:

@@ -29,6 +29,7 @@ from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import Document, encode
+from exactmerge.formats.names import token_hash
 
 log = logging.getLogger(__name__)
 
@@ -84,6 +85,19 @@ class Workspace:
                 log.warning("%s was used for another model or cluster; starting afresh", self.folder)
                 files.write_whole(self._private / f"history.{last.origin}.json", [encode(last)])
             files.write_whole(self._history_file(None), [encode(turned)])
+
+    def moved_to(self, token: str) -> str | None:
+        """The model that was last found to have taken the token over."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._move_file(token).read_text(errors="replace")
+        return None
+
+    def note_move(self, token: str, model: str) -> None:
+        self.create()
+        files.write_whole(self._move_file(token), [model.encode()])
+
+    def _move_file(self, token: str) -> Path:
+        return self._private / f"moved.{token_hash(token)[:32]}"
 
     def _history_file(self, origin: str | None) -> Path:
         if origin is None or self.history().origin in (origin, None):

@@ -2,9 +2,9 @@
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
-from exactmerge.formats.names import SiteName, admin_named_in, token_matches
+from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
 from exactmerge.formats.people import ROOT
-from exactmerge.rounds import admin, obstacles
+from exactmerge.rounds import admin, obstacles, takeover
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Access, Call, Route
@@ -28,6 +28,8 @@ def is_site_token(view: View, claimed: SiteName, token: str) -> bool:
 
 def check_site_token(view: View, claimed: SiteName, token: str) -> None:
     if not is_site_token(view, claimed, token):
+        if (named := named_in(token)) and is_site_token(view, holder := takeover.holder(view, named, token), token):
+            raise takeover.moved_to(holder.model)
         raise _unknown()
     model = view.models[claimed.model]
     if model.round.model_id in view.locked:
@@ -105,22 +107,29 @@ async def admit(call: Call, route: Route) -> None:
         if not any(token_matches(call.token, each) for each in accepted if each):
             raise _unknown()
         return
-    claimed = call.caller
-    if claimed is None:
+    if (named := call.caller) is None:
         return await _admit_admin(call, route)
     services.check_serving()
     if route.current:
         await services.mirror.sync()
+    claimed = named
 
     def check(view: View) -> None:
+        nonlocal claimed
+        call.caller = claimed = takeover.holder(view, named, call.token)
         check_site_token(view, claimed, call.token)
         check_expiry(call, claimed)
+        is_elsewhere = claimed.model != call.request.match_info.get("model", claimed.model)
+        if Access.SITE not in route.access:
+            return
+        if is_elsewhere and view.models[claimed.model].sites[claimed.site].moved:
+            raise takeover.moved_to(claimed.model)
+        if is_elsewhere:  # A view that is behind may lack a takeover.
+            raise Refused(f"the token is for model {claimed.model} only", "forbidden")
 
     await services.mirror.check(check)
     if Access.SITE not in route.access:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
-    if claimed.model != call.request.match_info.get("model", claimed.model):
-        raise Refused(f"the token is for model {claimed.model} only", "forbidden")
     await _note_use(call, claimed)
 
     def check_again() -> None:

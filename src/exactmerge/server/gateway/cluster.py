@@ -6,7 +6,6 @@ from contextlib import suppress
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import ClusterStatus, Identity, Usage
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.names import named_in
 from exactmerge.rounds import admin, status, zones
 from exactmerge.rounds.intents import shown_revision
 from exactmerge.server import host
@@ -47,7 +46,7 @@ async def ready(call: Call) -> str:
 @routes.add("GET", "/v1/me", Access.SITE | Access.ADMINS, answer=Identity)
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
-    if call.site and (name := named_in(call.token)):
+    if call.site and (name := call.caller):
         return Identity("site", *name, host.wall(), asks_for_proof=True, expires_at=renew(call))
     revision = shown_revision(call.services.view, call.revision)
     return Identity(

@@ -13,6 +13,7 @@ from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import named_in
 from exactmerge.formats.renewals import split_renewal
+from exactmerge.rounds import takeover
 from exactmerge.server.gateway import access, uploads
 from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.services import Services
@@ -45,6 +46,7 @@ class Door:
         if not (request and token and (caller := named_in(token[1].decode()))):
             return None
         secret, _ = split_renewal(token[1].decode())
+        caller = takeover.holder(view, caller, secret)
         if not access.is_site_token(view, caller, secret):
             return None
         model = view.models[caller.model]

@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, expiry, status
+from exactmerge.rounds import admin, expiry, status, takeover
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -110,6 +110,25 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
             await change(call, SITES, partial(enrol, batch), once=False)
             done += len(batch)
     return enrolled
+
+
+@routes.add("POST", MODEL + "/takeover", Access.OWNER, query=ChangeQuery, body=api.TakeOver, answer=api.TakenOver)
+async def take_over_sites(call: Call) -> api.TakenOver:
+    """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short."""
+    name, source = call.model.name, (await call.json(api.TakeOver)).source
+    old = call.services.view.model(source)
+    takeover.check(old, call.model)
+    sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
+
+    def move(batch: list[str], view: View) -> Transaction | None:
+        return takeover.move(view, source, name, batch, host.wall())
+
+    with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
+        for done in range(0, len(sites), takeover.AT_ONCE):
+            await change(call, SITES, partial(move, sites[done : done + takeover.AT_ONCE]), once=False)
+    left = call.services.view.model(source).sites
+    stayed = sorted(site for site, enrolment in left.items() if enrolment.token_hash)
+    return api.TakenOver(sum(enrolment.moved_to == name for enrolment in left.values()), stayed)
 
 
 @routes.add("GET", MODEL + "/sites", Access.ADMINS, answer=list[api.SiteStatus])

@@ -1,0 +1,94 @@
+"""A model takes over another's sites, whose tokens then work for it alone. See journal/taking-over-sites.md.
+
+A token still names the model that it was made for. The enrolment that has it now records that name, so it is found
+after that model is deleted, and in a restored backup.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import encode
+from exactmerge.formats.names import SiteName, token_matches
+from exactmerge.rounds import admin, charges, expiry, obstacles, participation, refusals, tokens
+from exactmerge.rounds.facts import Enrolment, Moved
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.view import Model, View
+
+AT_ONCE = 24  # sites in one transaction, to stay within etcd's limit
+
+
+def holder(view: View, claimed: SiteName, token: str) -> SiteName:
+    """Whom the token stands for now, if it was taken over. A restored model may still list it, with fewer moves."""
+    found, most = claimed, 0
+    for name, model in view.models.items():
+        enrolment = model.sites.get(claimed.site)
+        if not (enrolment and (moved := enrolment.moved) and moved.made_for == claimed.model):
+            continue
+        if moved.times > most and token_matches(token, enrolment.token_hash or ""):
+            found, most = SiteName(name, claimed.site), moved.times
+    return found
+
+
+def moved_to(name: str) -> Refused:
+    return Refused(
+        f"model {name} has taken this site over; start again with a pull, by exactmerge 0.7.0 or later", "moved"
+    )
+
+
+def check(old: Model, new: Model) -> None:
+    if old is new:
+        raise Refused(f"model {new.name} cannot take over its own sites")
+    for model in (old, new):
+        if model.round.model_id in model.locks:
+            raise Refused(f"the sites of {model.name} are locked; {tokens.how_to_unlock(model.name)}", "conflict")
+    if old.policy.token_lifetime_s and not new.policy.token_lifetime_s:
+        raise Refused(
+            f"the tokens of {old.name} expire, and at {new.name} they would work for ever; first run "
+            f"`exactmerge model policy {new.name} --token-lifetime TIME`",
+            "conflict",
+        )
+
+
+def can_move(old: Model, new: Model, site: str) -> bool:
+    """A site that the new model has enrolled or revoked itself stays as it is."""
+    there = new.sites.get(site)
+    return site in old.sites and bool(old.sites[site].token_hash) and (there is None or there.moved_to is not None)
+
+
+def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -> Transaction | None:
+    old, new = view.model(source), view.model(name)
+    check(old, new)
+    if not (moving := [site for site in sites if can_move(old, new, site)]):
+        return None
+    writes = expiry.first_terms(view, new)
+    # Its line in the log fails the write if another has given out a number meanwhile.
+    for number, site in enumerate(moving, participation.next_number(new.sites)):
+        was = old.sites[site]
+        writes.append(Put(f"site/{name}/{site}", encode(_arrived(view, old, new, site, number, now))))
+        writes.append(Put(f"site/{source}/{site}", encode(replace(was, token_hash=None, moved=None, moved_to=name))))
+        if (known := charges.taken_over(old, new, site)) != refusals.of(new, site):
+            writes.append(Put(refusals.key(new, site), encode(known)))
+        if seen_until := expiry.seen_until(view, source, was.token_hash or ""):
+            writes.append(Put(expiry.seen_key(name, was.token_hash or ""), encode(seen_until)))
+    relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
+    mark = tokens.taken_over(old.round.model_id, new.round.model_id)
+    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, mark))
+    return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
+
+
+def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: float) -> Enrolment:
+    was, terms = old.sites[site], expiry.terms_of(view, old.name)
+    earlier = was.moved or Moved(old.name, 0, None)
+    there = new.sites.get(site) or Enrolment(None, unused=True, number=number)
+    return replace(
+        was,
+        unused=there.unused,
+        number=there.number,
+        numbered_in=there.numbered_in,
+        first_round=new.round.number + (not new.round.open),
+        expires_at=expiry.end_of(view, old, site) or expiry.end_of_new(new, now),
+        moved=Moved(earlier.made_for, earlier.times + 1, earlier.renewal_key or (terms.key if terms else None)),
+        paid_before=charges.paid_on_last_records(old, site),
+    )

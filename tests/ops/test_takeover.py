@@ -1,0 +1,67 @@
+"""A new model takes over another's sites and tokens."""
+
+import pytest
+
+from exactmerge import Refused, Site
+from tests.client.federation import Federation
+from tests.ops.test_expiry import Programme
+
+
+def test_sites_follow_with_their_tokens_and_folders_through_a_deletion_and_back_again(cluster, tmp_path):
+    old, new, newer = (Federation(cluster, tmp_path, width) for width in (96, 128, 96))
+    admin, running = old.admin, old.site("a")
+    old.tokens |= admin.add_sites(old.model, ["revoked", "pilot", *map(str, range(60))])
+    admin.revoke_token(old.model, "revoked")
+    admin.cap_site(old.model, "a", 7)
+    new.site("pilot")
+    old.advance()
+    trained = old.train(running.pull(rank=4))
+
+    for _ in range(2):
+        taken = admin.take_over_sites(new.model, old.model)
+        assert (taken.moved, taken.stayed) == (62, ["pilot"])
+    listed = {site.name: site.max_examples for site in admin.sites(new.model)}
+    assert listed["a"] == 7 and "revoked" not in listed and old.site("pilot").latest().version == 1
+    for mistake in (running.latest, running.pull, lambda: old.site("a").push(trained, examples=1)):
+        with pytest.raises(Refused, match=f"{new.model} has taken this site over"):
+            mistake()
+    with pytest.raises(Refused, match="end it there"):
+        admin.revoke_token(old.model, "a")
+
+    admin.delete_model(old.model, admin.model_status(old.model).id)
+    trained = new.train(old.site("a").pull(rank=4, wait=True, timeout=120))
+    assert old.site("a").push(trained, examples=1).model == new.model
+    assert running.follow() and running.latest().receipt.round == 1 and not running.follow()
+    new.close()
+    counted = [site for site in listed if admin.site_history(new.model, site).versions]
+    assert counted == ["a"]
+    for source, target in ((new, newer), (newer, new)):
+        admin.take_over_sites(target.model, source.model)
+        assert old.site("a").latest().model_id == admin.model_status(target.model).id
+    admin.revoke_token(new.model, "a")
+    with pytest.raises(Refused, match="revoked"):
+        running.latest()
+
+
+def test_no_token_is_revived_by_a_takeover_or_by_a_restore_of_the_old_model(start_cluster, tmp_path):
+    old = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    new, admin = Federation(old.cluster, tmp_path), old.admin
+    active, leaked, _ = map(old.site, ["active", "leaked", "off"])
+    assert old.command("backup", "--out", tmp_path / "before") == 0
+    old.go_to(20)
+    assert active.latest() and leaked.latest()
+    old.go_to(40)
+    assert old.command("site", "take-over", new.model, "--from", old.model) == 3
+    admin.set_policy(new.model, token_lifetime="30d")
+    assert old.command("site", "take-over", new.model, "--from", old.model) == 0
+    admin.revoke_token(new.model, "leaked")
+    assert old.command("backup", "--out", tmp_path / "after") == 0
+
+    for model, backup in ((old.model, "before"), (new.model, "after")):
+        admin.delete_model(model, admin.model_status(model).id)
+        assert old.command("restore", "--from", tmp_path / backup, "--model", model) == 0
+    for day in (45, 65):
+        old.go_to(day)
+        site = Site(old.urls, old.tokens["active"], tmp_path / "active")
+        assert site.latest() and site.model == new.model
+    assert [old.me(old.tokens[name]).json["code"] for name in ("off", "leaked")] == ["unauthorized", "locked"]
