@@ -30,3 +30,4 @@ IDLE_S = 30.0  # A connection that makes no progress for this long is closed.
 PROGRESS_BYTES = 4096  # The least that counts as progress in a body.
 LONGEST_WAIT_S = 50.0  # Of one long poll; under the 60 s at which proxies usually give up.
 QUEUE_S = 20.0  # The longest that a request waits for room before it is told to try again.
+PLATEAU = 1000  # versions without an improvement that a policy may wait for

@@ -659,3 +659,20 @@ def test_each_role_sees_who_it_is_and_only_its_own_buttons(cluster, tmp_path, pa
     expect(page.locator("#log tr", has_text="discard").first).to_contain_text("the-approver")
     expect(page.locator("#log")).to_contain_text(MARKUP)
     picture(page, "people")
+
+
+def test_the_scores_show_which_sites_got_worse(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, ["a", "b", MARKUP], best="f1:max")
+    open_at(page, federation)
+    expect(page.locator("#worse")).to_be_hidden()
+    for version in range(3):
+        federation.advance(min(version, 1))
+        for site, gain in {"a": 0.2, "b": 0.1, MARKUP: -0.1}.items():
+            federation.site(site, folder="w").report(version, {"f1": 0.5 + version * gain, "loss": 3 - version}, 10)
+    expect(page.locator("#worse tbody tr").first).to_contain_text(f"{MARKUP}0.3-0.2 since v0")
+    expect(page.locator("#worse-title")).to_have_text("1 of 3 sites got worse")
+    expect(page.locator("#scores-title")).to_contain_text("version 2 is the best")
+    expect(page.locator("#plot-scores circle")).to_have_count(6)
+    picture(page, "scores")
+    page.get_by_label("Which score").select_option("loss")
+    expect(page.locator("#worse-title")).to_have_text("0 of 3 sites got worse")

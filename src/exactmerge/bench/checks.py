@@ -85,6 +85,10 @@ def _as_planned(record: RoundRecord, plan: Plan) -> Iterator[str]:
             yield "no node was lost; with --url, end one yourself or give --lose-node never"
         elif (record.lost_at or math.inf) > latest_at:
             yield "the round was too quick to lose its node in time"
+    if plan.scores and not plan.real:
+        yield from _listed(
+            "scores were refused", [site_name(run.site) for run in record.sites if not run.done("score")]
+        )
     if plan.node_gib:
         peaks = {node.name: node.usage.peak_memory_bytes / 2**30 for node in record.after.nodes if node.usage}
         over = [f"{node} ({gib:.1f})" for node, gib in peaks.items() if gib > plan.node_gib]

@@ -65,6 +65,7 @@ class Plan(Struct, frozen=True, kw_only=True):
     keep_versions: int = Policy().keep_versions
     cut: float = 0.0  # the share of the uploads whose connection is cut once
     repeated: float = 0.0  # and of those that are sent again after their receipt
+    scores: bool = False  # whether each synthetic site scores the version that it trained from
     lose_node: Moment | Literal["never", "turns"] = "never"
     node_cores: int = 0  # to which a node is held, or 0
     node_gib: float = 0.0

@@ -8,7 +8,7 @@ from exactmerge.bench.links import SiteLink
 from exactmerge.formats.api import ClusterStatus, VersionStatus
 from exactmerge.formats.manifest import Manifest, Receipt, Receipts
 
-CallKind = Literal["upload", "wait", "download"]
+CallKind = Literal["upload", "wait", "download", "score"]
 Outcome = Literal["done", "refused", "unknown"]
 
 

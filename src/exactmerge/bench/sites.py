@@ -9,10 +9,11 @@ from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
 from exactmerge.bench.uploads import Upload
-from exactmerge.client.http.download import download
+from exactmerge.client.http.download import download, together
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
-from exactmerge.client.http.versions import get_version, wait_for_version
+from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
+from exactmerge.client.site.scoring import new_score, send_score
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
@@ -57,6 +58,22 @@ class LoadSite:
 
     async def upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         """Takes an upload that was coded ahead, or the function that codes it."""
+        await together([self._upload(upload, coding), *([self._score()] if self._plan.scores else [])])
+
+    async def _score(self) -> None:
+        """With the calls of `Site.report`, at the moment when a Learner makes them."""
+        cover = self._cover
+
+        async def report() -> None:
+            await get_latest(self._transport, self._model)
+            await send_score(self._transport, self._model, cover.version, score)
+
+        await sleep_until(self.run.trained_at)
+        metrics = {"loss": 1 / (3 + self.run.site + cover.version), "exact_match": 1 - 1 / (7 + self.run.site)}
+        score = new_score(metrics, cover.examples, cover.manifest, public_records=False)
+        await recorded(self.run, "score", report)
+
+    async def _upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         run = self.run
         if isinstance(upload, Upload):
             run.coding_s = upload.cpu_s / (self._plan.site_cores or 1)

@@ -16,13 +16,14 @@ from exactmerge.cli.common import (
     show,
     spare_blas_threads,
     table,
+    which_version,
 )
 from exactmerge.cli.status import moment, policy_text
 from exactmerge.errors import Refused
 
 
-def _or_none(parse: Callable[[str], float]) -> Callable[[str], float | None]:
-    def value(text: str) -> float | None:
+def _or_none(parse: Callable[[str], object]) -> Callable[[str], object]:
+    def value(text: str) -> object:
         return None if text.lower() == "none" else parse(text)
 
     return value
@@ -39,6 +40,8 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "keep_versions": (int, "N", "how many versions stay, besides pinned ones (at first 8)"),
     "keep_uploads": (int, "N", "for how many published rounds uploads stay, for audits (at first 2)"),
     "token_lifetime": (_or_none(duration), "TIME", "how long a site's token lasts unrenewed, such as 30d, or none"),
+    "best": (_or_none(str), "METRIC", "keep the version that sites score best: loss, NAME:max, NAME:min or none"),
+    "plateau": (_or_none(int), "N", "end the programme once so many versions are no better than the best; or none"),
     "settings": (assignments, "NAME=VALUE,...", "what all sites are told, such as learning_rate=2e-4; or none"),
 }
 SWITCHES = {
@@ -54,7 +57,7 @@ def register(commands: Commands) -> None:
 
     export = add_model_command(commands, "export", "write a version as a Hugging Face folder", _export)
     export.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier export")
-    export.add_argument("--version", type=int, help="by default the newest")
+    export.add_argument("--version", type=which_version, help="a number, or best (by default the newest)")
     export.add_argument("--held", action="store_true", help="the version that waits for approval")
     export.add_argument(
         "--dtype", help="bfloat16, float16, float32 or float64 (by default the checkpoint's; float32 for --lora)"

@@ -77,6 +77,13 @@ def names(text: str) -> list[str]:
     return found
 
 
+def which_version(text: str) -> int | str:
+    """An argument such as 12, best or held."""
+    if not (text.isdecimal() or text in ("best", "held")):
+        raise argparse.ArgumentTypeError("give a version's number, best or held")
+    return int(text) if text.isdecimal() else text
+
+
 def assignments(text: str) -> dict[str, Any]:
     """An argument such as loss=1.3,steps=40, or a JSON object. A value that is not a number, true or false is text."""
 

@@ -20,6 +20,7 @@ MODULES: tuple[str, ...] = (
     "log",
     "leaving",
     "rounds",
+    "scores",
     "roster",
     "status",
     "audit",
@@ -29,6 +30,7 @@ MODULES: tuple[str, ...] = (
     "site",
     "run",
     "train",
+    "evaluate",
     "bench",
 )  # fmt: skip
 

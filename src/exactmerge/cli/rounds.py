@@ -28,6 +28,9 @@ def register(commands: Commands) -> None:
     drop = add_model_command(rounds, "drop", "let a round go on without uploads that are lost", _drop)
     for parser in (exclude, drop):
         parser.add_argument("sites", nargs="+", metavar="site")
+        parser.add_argument(
+            "--accept-exposure", action="store_true", help="even though a site has fetched the held version"
+        )
     approve = add_model_command(rounds, "approve", "publish the version that is held", _approve)
     approve.add_argument("--manifest", help="only if it is this merge, as `export` and `round report` name it")
     discard = add_model_command(rounds, "discard", "set all of a round's uploads aside, and open the next", _discard)
@@ -113,12 +116,12 @@ def _rollback(args: argparse.Namespace) -> None:
 
 
 def _exclude(args: argparse.Namespace) -> None:
-    open_admin(args).exclude(args.model, args.sites, args.round)
+    open_admin(args).exclude(args.model, args.sites, args.round, accept_exposure=args.accept_exposure)
     show(args, {"model": args.model, "excluded": args.sites}, f"Set aside the uploads of {', '.join(args.sites)}.")
 
 
 def _drop(args: argparse.Namespace) -> None:
-    open_admin(args).drop(args.model, args.sites, args.round)
+    open_admin(args).drop(args.model, args.sites, args.round, accept_exposure=args.accept_exposure)
     show(args, {"model": args.model, "dropped": args.sites}, f"The round goes on without {', '.join(args.sites)}.")
 
 

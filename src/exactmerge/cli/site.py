@@ -1,11 +1,12 @@
-"""A site's commands: `pull`, `push` and `wait`."""
+"""A site's commands: `pull`, `push`, `report` and `wait`."""
 
 import argparse
 
-from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show
+from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show, which_version
 from exactmerge.cli.status import not_drawn
 
 WORKSPACE_HELP = "the site's folder (default work)"
+PUBLIC_HELP = "the scored records need no privacy, so a site that trains privately may send the score"
 BASE_HELP = "your own copy of the original model, or its name in the hub's cache; what matches is not downloaded"
 
 
@@ -21,6 +22,7 @@ def register(commands: Commands) -> None:
     pull.add_argument("--wait", action="store_true", help="wait for a new version, and for this site's turn to train")
     pull.add_argument("--timeout", type=duration, metavar="TIME", help="give up waiting after this long")
     pull.add_argument("--carry", metavar="TRAINED", help="start from this adapter's work too, if it missed its round")
+    pull.add_argument("--version", type=which_version, help="a number, best or held: into FOLDER/scoring, not to train")
     pull.add_argument("--trust-code", action="store_true", help="take an embedder that comes with Python code")
     pull.add_argument("--base", metavar="FOLDER", help=BASE_HELP)
 
@@ -35,6 +37,15 @@ def register(commands: Commands) -> None:
         "--assume-start", action="store_true", help="send an adapter that has no proof of its start, or did not move"
     )
     push.add_argument("--exact", action="store_true", help="do not round, whatever the model's upload_tolerance")
+
+    report = add_command(
+        commands, "report", "send a version's score, which your own code measured", _report, connects=True
+    )
+    report.add_argument("version", type=int)
+    report.add_argument("--metrics", type=assignments, required=True, metavar="NAME=X,...", help="such as f1=0.81")
+    report.add_argument("--examples", type=int, required=True, help="how many were scored: its weight in the means")
+    report.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
+    report.add_argument("--public-records", action="store_true", help=PUBLIC_HELP)
 
     wait = add_command(commands, "wait", "wait for a new version", _wait, connects=True)
     wait.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help=WORKSPACE_HELP)
@@ -55,7 +66,14 @@ def _pull(args: argparse.Namespace) -> None:
     site = open_site(args, args.out)
     site.trust_code, site.base = args.trust_code, args.base
     start = site.pull(
-        args.rank, args.alpha, args.rslora, args.targets, wait=args.wait, timeout=args.timeout, carry=args.carry
+        args.rank,
+        args.alpha,
+        args.rslora,
+        args.targets,
+        wait=args.wait,
+        timeout=args.timeout,
+        carry=args.carry,
+        version=args.version,
     )
     result = {
         "model": site.model,
@@ -93,6 +111,13 @@ def _push(args: argparse.Namespace) -> None:
     rounded = f" Its update was rounded by {receipt.rounding_error:.1%}." if receipt.rounding_error else ""
     accepted = f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples."
     show(args, receipt, accepted + rounded + (" Its start is unverified." if receipt.unverified else ""))
+
+
+def _report(args: argparse.Namespace) -> None:
+    site = open_site(args, args.folder)
+    site.report(args.version, args.metrics, args.examples, public_records=args.public_records)
+    result = {"model": site.model, "version": args.version, "metrics": args.metrics, "examples": args.examples}
+    show(args, result, f"Sent this site's score of version {args.version} of {site.model}.")
 
 
 def _wait(args: argparse.Namespace) -> None:

@@ -70,11 +70,21 @@ def model_text(model: "ModelStatus") -> str:
         state = f"is closed with {model.accepted:,} uploads; {model.merged} of {model.matrices} matrices are merged"
     lines = [f"Model {model.name} is at version {model.version}. {policy_text(model.policy)}"]
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
-    if model.drawn:
+    if model.ended:
+        lines[1:] = [f"  Its programme has ended. `exactmerge model reopen {model.name}` lets it go on."]
+    elif model.drawn:
         named = f" Yet to upload: {_some(model.drawn_awaited)}" if model.drawn_awaited else ""
         lines.append(f"  It drew {model.drawn:,} of the sites.{named}")
     elif model.policy.sample:
         lines.append("  It asks every site to train.")
+    if model.policy.ended and not model.ended:
+        lines.append("  The programme ends with this round.")
+    if model.best is not None:
+        lines.append(f"  Version {model.best} is the best by {model.policy.best}.")
+        if model.policy.plateau and not model.policy.ended:
+            lines[-1] += f" Versions since then that are no better: {model.unimproved} of {model.policy.plateau}."
+    elif model.policy.best:
+        lines.append(f"  No version is the best yet, since no site has scored a kept one by {model.policy.best}.")
     if model.late:
         lines += [
             f"  Sites that keep missing the close ({len(model.late):,}): {_some(model.late)}",
@@ -139,6 +149,9 @@ def not_drawn(round: int) -> str:
 
 
 def site_text(model: str, latest: "Latest") -> str:
+    asked = "".join(f" The admin asks for a score of version {each.version}." for each in latest.asked)
+    if latest.ended:
+        return f"The programme of {model} has ended at version {latest.version}.{asked}"
     round = latest.version + 1
     state = "is closed" if not latest.open else f"is open until {moment(latest.deadline)}"
     state = "is open" if latest.open and latest.deadline is None else state
@@ -148,7 +161,7 @@ def site_text(model: str, latest: "Latest") -> str:
         ours = f"for round {latest.receipt.round} was set aside by an admin, and does not count"
     waiting = f"Round {round} {state}, and waits for {latest.waiting_for}."
     turn = "" if latest.drawn else f" {not_drawn(round)}"
-    return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}.{turn}"
+    return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}.{turn}{asked}"
 
 
 def _status(args: argparse.Namespace) -> None:

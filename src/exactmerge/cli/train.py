@@ -3,7 +3,6 @@
 import argparse
 import dataclasses
 import json
-import logging
 import math
 import os
 from collections.abc import Callable
@@ -12,18 +11,18 @@ from typing import Any
 
 from exactmerge.cli.common import Commands, add_command, names, open_site
 from exactmerge.cli.site import BASE_HELP
+from exactmerge.cli.with_torch import METRIC_HELP, needing_torch, telling_progress
 from exactmerge.errors import Refused
-
-EXTRAS = {"opacus": "privacy", "dp_accounting": "privacy", "bitsandbytes": "quantize"}
 
 
 def register(commands: Commands) -> None:
     parser = add_command(commands, "train", "train on a local file and push, round after round", run, connects=True)
-    add, count, amount = parser.add_argument, _above(0, int), _above(0, float)
+    add, count, amount = parser.add_argument, above(0, int), above(0, float)
     add("file", type=Path, help="UTF-8 text with a record on each line, or JSON Lines; it never leaves this machine")
     add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
     add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
-    add("--held-out", type=Path, metavar="FILE", help="records on which each version's loss is measured and sent")
+    add("--held-out", type=Path, metavar="FILE", help="records on which each version is scored")
+    add("--metric", dest="metrics", action="extend", type=names, metavar="NAME", help=METRIC_HELP)
     add("--dir", type=Path, default=Path("work"), help="this site's folder (default: work)")
     add("--base", metavar="FOLDER", help=BASE_HELP)
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
@@ -47,11 +46,11 @@ def register(commands: Commands) -> None:
 
 def add_settings(add: Callable[..., object]) -> None:
     """All but the rank."""
-    count, amount = _above(0, int), _above(0, float)
+    count, amount = above(0, int), above(0, float)
     add("--targets", type=names, help="train only these layers, such as q_proj,v_proj")
     add("--steps", type=count, help="the most steps in a round (default: one pass over the file)")
     add("--batch-size", type=count, help="records in a batch, over all processes (default: 8)")
-    add("--length", type=_above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
+    add("--length", type=above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
     add("--learning-rate", type=amount, help="for AdamW (default: 2e-4)")
     add("--completions-only", action=argparse.BooleanOptionalAction, help="put the loss on the answers only")
     add("--gradient-accumulation", type=count, metavar="N", help="batches in a step (default: 1)")
@@ -68,6 +67,8 @@ def run(args: argparse.Namespace) -> None:
     given = {name: value for name, value in vars(args).items() if value is not None}
     args.settings = {name: given[name] for name in Settings.__struct_fields__ if name in given}
     options = Options(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Options)})
+    if args.metrics and not args.held_out:
+        raise Refused("--metric needs the records to score: give --held-out FILE")
     source = Source(args.file, args.field, args.ignore)
     held_out = Source(args.held_out, args.field, args.ignore) if args.held_out else None
 
@@ -78,35 +79,18 @@ def run(args: argparse.Namespace) -> None:
         text = f"round {result['round']}: {', '.join([*parts, 'accepted' if result['accepted'] else 'not counted'])}"
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
 
-    with open_site(args, args.dir) as site:
+    with open_site(args, args.dir) as site, telling_progress():
         site.base = args.base
-        notes, log = logging.StreamHandler(), logging.getLogger("exactmerge.train")
-        notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
-        log.addHandler(notes)
-        log.setLevel(logging.INFO)
-        # Opacus gives the root logger a handler, which would print each line again, the client's too.
-        (ours := logging.getLogger("exactmerge")).propagate = False
-        try:
-            # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
-            for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
-                file.take(file.changed())
-            import transformers
-
+        # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
+        for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
+            file.take(file.changed())
+        with needing_torch():
             from exactmerge.train.job import run_job
 
-            transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
             run_job(site, options, source, held_out, report)
-        except ModuleNotFoundError as error:
-            extra = EXTRAS.get(error.name or "", "train")
-            raise Refused(
-                f"training needs {error.name}; in a checkout, run pip install '.[{extra}]' for exactmerge[{extra}]"
-            ) from error
-        finally:
-            log.removeHandler(notes)
-            ours.propagate = True
 
 
-def _above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:
+def above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:
     def number(text: str) -> float:
         if not bound < (value := kind(text)) < math.inf:
             raise argparse.ArgumentTypeError(f"must be above {bound}")

@@ -22,6 +22,7 @@ from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash
+from exactmerge.formats.text import as_cell
 from exactmerge.rounds.backup import Backup
 
 FILE_BYTES = 32 * limits.MIB
@@ -238,8 +239,7 @@ def _read_tokens(path: Path, model: str | None) -> list[tuple[str, str]]:
 
 def _write_tokens(path: Path, tokens: Iterable[tuple[str, str]]) -> None:
     text = io.StringIO()
-    # A spreadsheet would run a name that starts like a formula.
-    rows = [("'" * name.startswith(tuple("=+-@")) + name, token) for name, token in tokens]
+    rows = [(as_cell(name), token) for name, token in tokens]
     csv.writer(text).writerows([TOKEN_HEADER, *rows])
     files.write_whole(path, [text.getvalue().encode("utf-8-sig")], mode=0o600)
 

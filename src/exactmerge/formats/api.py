@@ -9,6 +9,7 @@ from exactmerge.errors import ExactMergeError
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Metrics, Obstacle, RoundMetrics, Settings
+from exactmerge.formats.scores import GoalText, ScoreRequest
 
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
@@ -79,6 +80,10 @@ class Policy(Struct, frozen=True):
     # since a site that is away that long needs a new token, and sites before 0.7.0 do not renew. Turn it on where
     # credentials must expire. See journal/expiring-tokens.md.
     token_lifetime_s: Annotated[float, Meta(ge=3600, le=1e9)] | None = None
+    best: GoalText | None = None  # the metric by whose scores the best version is chosen and kept, such as f1:max
+    # With `best`: the programme ends once so many scored versions in a row are no better than the best.
+    plateau: Annotated[int, Meta(ge=1, le=limits.PLATEAU)] | None = None
+    ended: bool = False  # No further round takes uploads. One that has some is finished first.
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -177,6 +182,10 @@ class Latest(Struct, frozen=True):
     restored_to: int | None = None  # the version that the last restore put the model back to, even if it is the newest
     sampled: bool = False  # this round or the next asks only some of the sites to train
     drawn: bool = True  # this round asks the calling site. Any other need not pull, though its upload would count.
+    ended: bool = False  # this version is the programme's last, so the round after it is not `open`
+    best: int | None = None  # the best version so far, by the model's policy
+    asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
+    why_private: str = ""  # in words, if the calling site may send no score of its own records
 
 
 class UploadState(Struct, frozen=True):
@@ -222,8 +231,9 @@ class Closed(Struct, frozen=True):
         return self
 
 
-class Drop(Request, frozen=True):
+class Drop(Request, frozen=True, omit_defaults=True):
     sites: Annotated[list[str], Meta(min_length=1, max_length=limits.SITES_PER_REQUEST)]
+    accept_exposure: bool = False  # of these sites' updates, to sites that have fetched the held version
 
 
 MANIFEST_START = r"^[0-9a-f]{12,64}\Z"
@@ -279,6 +289,9 @@ class ModelStatus(Struct, frozen=True):
     drawn: int | None = None  # how many sites the round asks to train, unless it asks them all
     drawn_awaited: tuple[str, ...] = ()  # those of them that can still upload
     late: tuple[str, ...] = ()  # sites that have missed the close three times since their last accepted upload
+    ended: bool = False  # `version` is the programme's last
+    best: int | None = None  # the best version so far, by the policy
+    unimproved: int = 0  # scored versions since then, which count towards the policy's `plateau`
 
 
 class Usage(Struct, frozen=True):

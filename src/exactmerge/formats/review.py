@@ -14,6 +14,7 @@ IDLE_SHARE = "idle_share"  # the metric for the share of the time since its last
 # The metric that marks an upload as private, and by which the cluster remembers for a site whose budget file is lost.
 PRIVATE_ROUNDS = "private_rounds"
 OF_START = "eval_loss"  # the metric that a site measures on the version that it pulled, before it trains
+OF_START_PREFIX = "eval_"  # of every such metric
 METRICS_A_PUSH = 16
 SETTINGS = 32
 
@@ -103,7 +104,7 @@ class Refusal(Struct, frozen=True):
 
 def mean_text(of: RoundMetrics, name: str) -> str:
     """A mean, with what a reader must know not to take it for the whole round's, or for the round's own version's."""
-    notes = [f"of version {of.round - 1}"] * (name == OF_START)
+    notes = [f"of version {of.round - 1}"] * name.startswith(OF_START_PREFIX)
     notes += [f"{of.senders[name]:,} of {of.sites:,} sites"] if name in of.senders else []
     return f"{of.means[name]:.4g}" + (f" ({', '.join(notes)})" if notes else "")
 
@@ -112,11 +113,12 @@ def metrics_csv(rounds: Sequence[RoundMetrics]) -> str:
     """A row for each round. No name needs quoting, and none can begin a spreadsheet's formula."""
     fixed, names = ("round", "sites", "examples"), sorted({name for item in rounds for name in item.means})
     partial = sorted({name for item in rounds for name in item.senders})
+    of_start = [name for name in names if name.startswith(OF_START_PREFIX)]
     headings = [*fixed, *(f"mean {name}" if name in fixed else name for name in names)]
-    headings += [f"sites with {name}" for name in partial] + [f"version that {OF_START} scores"] * (OF_START in names)
+    headings += [f"sites with {name}" for name in partial] + [f"version that {name} scores" for name in of_start]
     rows: list[Sequence[object]] = [headings]
     for item in rounds:
         means = (item.means.get(name, "") for name in names)
         senders = (item.senders.get(name, item.sites * (name in item.means)) for name in partial)
-        rows.append((item.round, item.sites, item.examples, *means, *senders, *[item.round - 1] * (OF_START in names)))
+        rows.append((item.round, item.sites, item.examples, *means, *senders, *[item.round - 1] * len(of_start)))
     return "".join(",".join(map(str, row)) + "\n" for row in rows)

@@ -11,7 +11,18 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import expiry, last_copies, obstacles, participation, placement, room, rules, sampling, tokens
-from exactmerge.rounds.facts import MOST_TAGS, Cluster, Enrolment, Member, Placed, Recorded, Round, blob_prefix, tag
+from exactmerge.rounds.facts import (
+    MOST_TAGS,
+    Cluster,
+    Enrolment,
+    Exposure,
+    Member,
+    Placed,
+    Recorded,
+    Round,
+    blob_prefix,
+    tag,
+)
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
 
@@ -41,6 +52,10 @@ def check_policy(policy: Policy) -> None:
     if policy.close_at and policy.min_sites and policy.close_at < policy.min_sites:
         raise Refused(f"close_at ({policy.close_at}) must be at least min_sites ({policy.min_sites})")
     sampling.check_policy(policy)
+    if policy.plateau and not policy.best:
+        raise Refused("a plateau is judged by the best version, so give --best too, such as --best loss")
+    if policy.best and ":" not in policy.best and policy.best not in ("loss", "exact_match"):
+        raise Refused(f"say which way is better: --best {policy.best}:max or --best {policy.best}:min")
 
 
 def is_created(view: View, name: str, model_id: str) -> bool:
@@ -67,6 +82,8 @@ def leftovers(model: Model) -> list[Write]:
         Delete(f"history/{model.name}"),
         Delete(f"held/{model.name}"),
         Delete(f"restored/{model.name}"),
+        Delete(f"asked/{model.name}"),
+        Delete(f"ranking/{model.name}"),
         *(Delete(prefix, prefix=True) for prefix in prefixes),
     ]
 
@@ -123,7 +140,17 @@ def set_policy(view: View, name: str, changes: Mapping[str, object], now: float)
     detail = ", ".join(f"{key}={value}" for key, value in asdict(policy).items() if value != getattr(old, key))
     if setting := _set(view, f"policy/{name}", encode(policy)):
         setting = Transaction(setting.guards, (*setting.writes, *expiry.new_terms(view, view.model(name), policy, now)))
+    if setting and old.ended and not policy.ended:
+        reopening = _reopen(view, view.model(name), now)
+        setting = Transaction((*setting.guards, *reopening.guards), (*setting.writes, *reopening.writes))
     return logged(setting, now, "set_policy", f"{name}: {detail}")
+
+
+def _reopen(view: View, model: Model, now: float) -> Transaction:
+    """After an end, the plateau is counted afresh, and the open round gets its whole time."""
+    writes = [Put(f"ranking/{model.name}", encode(replace(model.ranking, stale=(), counts_after=model.version)))]
+    writes += [Put(f"model/{model.name}", encode(replace(model.round, opened_at=now)))] if model.has_ended else []
+    return Transaction((view.unchanged(f"ranking/{model.name}"), view.unchanged(f"model/{model.name}")), tuple(writes))
 
 
 def new_sites(model: Model, sites: Mapping[str, Enrolment]) -> list[str]:
@@ -232,6 +259,27 @@ def _without(model: Model, sites: Sequence[str]) -> Round:
     return replace(model.round, dropped=dropped)
 
 
+def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool, *relied_on: Guard) -> Transaction:
+    """Two merges that differ by a site give its update to whoever has both."""
+    changed = _without(model, sites)
+    if model.asked.shown == changed.number:
+        if not accepts:
+            raise Refused(
+                f"a site has fetched the held version {changed.number}. Merging again without "
+                f"{obstacles.listed(sites)} would show it what is left out. Discard the round, or accept that with "
+                "the command's --accept-exposure (accept_exposure)",
+                "exposed_update",
+            )
+        told = Exposure(changed.number, "some fetched a merge with this site's upload before that was set aside")
+        changed = replace(changed, exposed=changed.exposed | dict.fromkeys(sites if len(sites) <= 2 else (), told))
+    return _redirect(view, model, changed, view.unchanged(f"asked/{model.name}"), *relied_on)
+
+
+def _goes_on_without(model: Model, sites: Sequence[str]) -> str:
+    despite = ", though a site has fetched its held version" if model.asked.shown == model.round.number else ""
+    return f"{model.name}: round {model.round.number} goes on without {_names(sites)}{despite}"
+
+
 def _forgotten(model: Model, number: int, what: str) -> ExactMergeError:
     """For a request about a round that is over, of which an earlier attempt may have taken effect."""
     return ExactMergeError(
@@ -260,7 +308,13 @@ def _check_left_out(model: Model, number: int, sites: Sequence[str], receipts: R
 
 
 def exclude(
-    view: View, name: str, number: int, sites: Sequence[str], now: float, receipts: Receipts | None = None
+    view: View,
+    name: str,
+    number: int,
+    sites: Sequence[str],
+    now: float,
+    receipts: Receipts | None = None,
+    accepts_exposure: bool = False,
 ) -> Transaction | None:
     """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
     model = view.model(name)
@@ -274,8 +328,8 @@ def exclude(
     fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site)]
     if not fresh:
         return None
-    transaction = _redirect(view, model, _without(model, fresh))
-    return logged(transaction, now, "exclude", f"{name}: round {number} goes on without {_names(fresh)}")
+    transaction = _merge_without(view, model, fresh, accepts_exposure)
+    return logged(transaction, now, "exclude", _goes_on_without(model, fresh))
 
 
 def approve(
@@ -310,7 +364,13 @@ def approve(
 
 
 def drop(
-    view: View, name: str, number: int, sites: Sequence[str], now: float, receipts: Receipts | None = None
+    view: View,
+    name: str,
+    number: int,
+    sites: Sequence[str],
+    now: float,
+    receipts: Receipts | None = None,
+    accepts_exposure: bool = False,
 ) -> Transaction | None:
     """Let a closed round go on without uploads that are lost."""
     model = view.model(name)
@@ -327,8 +387,8 @@ def drop(
     if not fresh:
         return None
     unsent = NotWritten(blob_prefix(model.round.model_id, number, "upload"), view.revision)
-    transaction = _redirect(view, model, _without(model, fresh), unsent)
-    return logged(transaction, now, "drop_uploads", f"{name}: round {number} goes on without {_names(fresh)}")
+    transaction = _merge_without(view, model, fresh, accepts_exposure, unsent)
+    return logged(transaction, now, "drop_uploads", _goes_on_without(model, fresh))
 
 
 def restored_by(model: Model, number: int) -> int | None:

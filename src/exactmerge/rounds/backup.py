@@ -20,7 +20,20 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, books, expiry, history, participation, people, rules, tokens, trail
-from exactmerge.rounds.facts import LOG_ID, BlobId, BlobKind, Cluster, Enrolment, Entry, Placed, Round, Version, Volume
+from exactmerge.rounds.facts import (
+    LOG_ID,
+    Asked,
+    BlobId,
+    BlobKind,
+    Cluster,
+    Enrolment,
+    Entry,
+    Placed,
+    Ranking,
+    Round,
+    Version,
+    Volume,
+)
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.lineage import Lineage, Position, forked
@@ -65,6 +78,8 @@ class SavedModel(Document, frozen=True):
     locked: bool = False
     expiry: dict[str, str] = msgspec.field(default_factory=dict)  # see expiry.py
     books: dict[str, str] = {}  # noqa: RUF012 - their facts by key; msgspec copies the default
+    asked: Asked = Asked()
+    ranking: Ranking = Ranking()
 
     @property
     def id(self) -> str:
@@ -165,6 +180,8 @@ def _saved(view: View, model: Model) -> SavedModel:
         or (blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions)
     ]
     order = sorted(model.entries, key=lambda site: (view.revision_of(f"entry/{model.name}/{site}"), site))
+    # A site that was asked to score the held version may fetch it after the backup.
+    may_be_shown = any(ask.version == model.round.number for ask in model.asked.requests.values())
     return SavedModel(
         format=SavedModel.NEWEST,
         name=model.name,
@@ -185,6 +202,8 @@ def _saved(view: View, model: Model) -> SavedModel:
         locked=model.round.model_id in view.locked,
         expiry=expiry.saved(view, model),
         books=books.saved(view, model.name),
+        asked=replace(model.asked, shown=model.round.number) if may_be_shown else model.asked,
+        ranking=model.ranking,
     )
 
 
@@ -283,6 +302,7 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
+    yield [Put(f"asked/{name}", encode(saved.asked)), Put(f"ranking/{name}", encode(saved.ranking))]
     yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
     yield from batches(_token_facts(view, saved))
     yield from batches(expiry.restored(name, saved.expiry))

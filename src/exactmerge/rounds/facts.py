@@ -19,6 +19,8 @@ refusal/MODEL/SITE              Refusals
 result/MODEL/NUMBER             Recorded, until its round is published
 held/MODEL                      Version; merged, and waiting for approval
 means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any or repeat old weights
+asked/MODEL                     Asked
+ranking/MODEL                   Ranking
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies
@@ -269,6 +271,30 @@ class Version(Struct, frozen=True):
     members: str = ""  # the fingerprint of the sites that counted, if any did and the release noted it
     private: str = ""  # likewise, of those among them that trained privately, from 0.6.0
     start: int | None = None  # the first version with the weights that it was trained from or restores, from 0.6.0
+
+
+class Ask(Struct, frozen=True):
+    version: int
+    at: float
+    sites: frozenset[int] | None  # their numbers; None for all
+
+
+class Asked(Struct, frozen=True):
+    """The admin's requests for scores; see scores/asking.py."""
+
+    requests: dict[str, Ask] = {}  # by manifest
+    shown: int = 0  # the last round of which some site has fetched a held version
+
+
+class Ranking(Struct, frozen=True):
+    """See scores/ranking.py."""
+
+    by: str | None = None  # the policy's `best` at the time
+    newest: int = 0  # version at the time
+    best: int | None = None
+    spared: int | None = None  # the best of the older versions, which late scores may yet prefer
+    stale: tuple[int, ...] = ()  # the scored versions since the best
+    counts_after: int = 0  # the version at which an admin last reopened the programme
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

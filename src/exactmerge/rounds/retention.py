@@ -13,6 +13,7 @@ from exactmerge.rounds.lineage import SAVED, STRETCHES, Position
 from exactmerge.rounds.view import Model, View
 
 OUTCOMES = 10_000  # of admins' requests, that the ledger keeps
+UNRANKED = 32  # versions that may wait for a ranking, which must not fill the disks if scores cannot be read
 CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
 
@@ -28,9 +29,11 @@ def uploads_expired(model: Model, number: int) -> bool:
 
 def _expired_versions(model: Model, lag: int) -> list[int]:
     needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
-    # An upload is coded against the head of the version before its round.
-    kept = max(model.policy.keep_versions, model.policy.keep_uploads + 1)
-    return [v for v in model.versions if v + lag <= model.version - kept and v not in needed]
+    newest = model.version
+    if model.policy.best:  # A version that has not been ranked may be the best.
+        needed |= {model.ranking.best, model.ranking.spared}
+        newest = max(model.ranking.newest * (model.ranking.by == model.policy.best), newest - UNRANKED)
+    return [v for v in model.versions if v + lag <= newest - model.versions_kept and v not in needed]
 
 
 def with_expired(view: View) -> list[str]:
@@ -68,7 +71,11 @@ def collect(view: View, name: str) -> Transaction | None:
     versions, uploads = expired(lag=any(placement.can_be_copied(view, copies) for copies in short))
     if not (versions or uploads) or any(holders < view.quorum for holders in newest.values()):
         return None
-    guards: list[Guard] = [view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}")]
+    guards: list[Guard] = [
+        view.unchanged(f"model/{name}"),
+        view.unchanged(f"policy/{name}"),
+        view.unchanged(f"ranking/{name}"),
+    ]
     writes: list[Write] = [Delete(blob_prefix(model_id, number, "upload"), prefix=True) for number in uploads[:AT_ONCE]]
     for version in versions[:AT_ONCE]:
         guards.append(Is(f"pin/{name}/{version}", 0))

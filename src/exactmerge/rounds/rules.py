@@ -40,6 +40,7 @@ from exactmerge.rounds.facts import (
     tag,
 )
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.scores import filing
 from exactmerge.rounds.view import Model, View
 
 FEW_UPLOADS = 100
@@ -120,6 +121,10 @@ def earlier_receipt(model: Model, site: str, number: int, name: str) -> Receipt 
             f"round {number} is closed, so this upload does not count; pull version {max(number, model.version)} "
             "or later and train from there",
             "round_closed",
+        )
+    if model.has_ended:
+        raise Refused(
+            f"the programme has ended at version {model.version}, so this upload does not count", "round_closed"
         )
     return None
 
@@ -387,6 +392,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Put(f"version/{name}/{current.number}", encode(exposure.noted(model, version))),
         Delete(f"result/{name}/", prefix=True),
         Delete(f"held/{name}"),
+        *filing.at_publish(model, version),
     ]
     if model.accepted:
         writes.append(participation.row(model, version.published_at, receipts))

@@ -114,6 +114,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
             f"a copy of version {model.version}: start the nodes that hold it or, if their disks are lost, delete the "
             f"model and run `exactmerge restore --model {model.name}`"
         )
+    if model.has_ended:
+        return f"nothing, since the programme has ended. `exactmerge model reopen {model.name}` lets it go on"
     if lost:
         return (
             f"{counted(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
@@ -194,6 +196,8 @@ def _triggers(model: Model, now: float) -> str:
 
 def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     """What the round waits for, with no site's name or claim, and whether it is stalled."""
+    if model.has_ended:
+        return "nothing, since the programme has ended", False
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
         least = obstacles.min_sites(model)
         by_hand = (
@@ -228,7 +232,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
             published_at=version.published_at,
             error=version.error,
             download_bytes=version.download_bytes,
-            pinned=number in model.pins,
+            pinned=number in model.pins or number == model.best,
             uploads_kept=number in with_uploads,
             restores=version.restores,
             rounding_error=version.rounding_error,
@@ -261,6 +265,9 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         drawn=len(model.drawn) if model.drawn else None,
         drawn_awaited=tuple(sorted(sampling.awaited(model))),
         late=tuple(sorted(model.roll.late)),
+        ended=model.has_ended,
+        best=model.best,
+        unimproved=0 if model.best is None else len(model.ranking.stale),
     )
 
 

@@ -16,6 +16,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Obstacle, RoundMetrics
 from exactmerge.rounds.facts import (
     COPIES,
+    Asked,
     BlobId,
     Cluster,
     Copies,
@@ -27,6 +28,7 @@ from exactmerge.rounds.facts import (
     Outcome,
     Person,
     Presence,
+    Ranking,
     Recorded,
     Refusals,
     Round,
@@ -45,6 +47,9 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 WEIGHTS_DIGITS = 16
+MODEL_TABLES = frozenset(
+    ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means", "asked", "ranking")
+)
 _NO_ROUND = Round("", "", 0, 0, False, 0.0)
 
 
@@ -76,6 +81,8 @@ class Model:
     held: Version | None = None
     refusals: dict[str, Refusals] = field(default_factory=dict)
     means: dict[int, RoundMetrics] = field(default_factory=dict)
+    asked: Asked = field(default_factory=Asked)
+    ranking: Ranking = field(default_factory=Ranking)
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
     trainings: dict[str, set[str]] = field(default_factory=dict)  # the sites whose entries name each
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
@@ -156,7 +163,21 @@ class Model:
 
     @property
     def deadline(self) -> float | None:
-        return self.round.opened_at + self.round_s if self.round_s and self.round.open else None
+        return self.round.opened_at + self.round_s if self.round_s and self.round.open and not self.has_ended else None
+
+    @property
+    def has_ended(self) -> bool:
+        """An accepted upload must count, so its round is finished first."""
+        return self.policy.ended and self.round.open and not self.accepted
+
+    @property
+    def best(self) -> int | None:
+        return self.ranking.best if self.ranking.by == self.policy.best and self.ranking.best in self.versions else None
+
+    @property
+    def versions_kept(self) -> int:
+        """An upload is coded against the head of the version before its round."""
+        return max(self.policy.keep_versions, self.policy.keep_uploads + 1)
 
     @property
     def metrics(self) -> list[RoundMetrics]:
@@ -202,7 +223,7 @@ class Model:
         return self.versions[number]
 
     def stored(self, number: int) -> Version:
-        """A version that is kept or held. Only the admin may be shown the second kind."""
+        """A version that is kept or held. A site is shown the second kind only on request."""
         return self.held if self.held and number == self.round.number else self.kept(number)
 
     def inputs_of(self, uploads: Sequence[Receipt]) -> str:
@@ -269,6 +290,10 @@ class Model:
             _update(self.means, int(item), value, RoundMetrics)
         elif table == "held":
             self.held = None if value is None else msgspec.json.decode(value, type=Version)
+        elif table == "asked":
+            self.asked = msgspec.json.decode(value or b"{}", type=Asked)
+        elif table == "ranking":
+            self.ranking = msgspec.json.decode(value or b"{}", type=Ranking)
         elif table == "pin":
             _mark(self.pins, int(item), value)
         elif table == "policy" and value:
@@ -458,7 +483,7 @@ class View:
             _update(self.deletions, rest, value, int)
         elif table == "model" and value is None:
             self.models.pop(rest, None)  # Work that still holds the object finds it whole, and fails at its write.
-        elif table in ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means"):
+        elif table in MODEL_TABLES:
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
                 self.models[name] = Model(name, locks=self.locked)

@@ -7,13 +7,14 @@ import logging
 import math
 import os
 import warnings
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.client import files
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
+from exactmerge.client.site.workspace import BUDGET_FILE
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
@@ -25,8 +26,10 @@ from exactmerge.train import payments, steps
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
 from exactmerge.train.loading import language_loader
+from exactmerge.train.metrics import measure, named
 from exactmerge.train.options import Options, check_privacy, follow
 from exactmerge.train.patience import patiently
+from exactmerge.train.records import Record
 from exactmerge.train.round import Round
 from exactmerge.train.source import Source
 from exactmerge.train.tokens import Piece
@@ -37,7 +40,6 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-BUDGET_FILE = "privacy.json"
 # Of the time for training, what a private round's steps are planned to take. The rest is for the download, and for
 # records that are longer or more than expected. See journal/training-privacy.md.
 PLANNED_SHARE = 0.6
@@ -95,6 +97,7 @@ class Job:
         if not self._group.leads:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
+        self._metrics = named(name for name in options.metrics or () if name != "loss")  # beside the held-out loss
         latest, standing = self._latest(), self._standing()
         self._payments = payments.Payments(latest, standing, options.new_records)
         self._rounds_charged = self._payments.rounds(latest, standing)
@@ -113,6 +116,7 @@ class Job:
             send_losses=options.epsilon is None,
             exact=options.exact,
         )
+        self._learner.scorer.may_file = options.epsilon is None
         if options.gradient_checkpointing:
             with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
@@ -142,6 +146,8 @@ class Job:
         if rounds and not any(round.counted for round in rounds[:-1]):
             with contextlib.suppress(Unavailable):
                 rounds[-1].heed(self._group.lead("latest", self._site.latest))
+        if self._learner.has_ended:
+            return
         if rounds and not any(round.counted for round in rounds):
             raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
         if rounds or (latest := self._latest()).sampled:  # A site whose turn never came has not failed.
@@ -183,7 +189,12 @@ class Job:
             if self._held_out:
                 pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
                 learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
+                self._score_on(self._held_out.records)
         learner.carrier.recipe = digest(encode([self._records_digest, settings]))
+
+    def _score_on(self, records: Sequence[Record]) -> None:
+        scorer, tokenizer, chosen = self._learner.scorer, self._learner.tokenizer, self._metrics
+        scorer.evaluate, scorer.examples = lambda model: measure(model, tokenizer, records, chosen), len(records)
 
     def _train(self, round: Round) -> None:
         settings, steps_ahead = self._settings, 0

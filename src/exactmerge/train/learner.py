@@ -12,7 +12,8 @@ class Learner(Member[Round]):
 
     `rank`, `alpha`, `rslora`, `targets`, `dropout` and `fresh` may be changed between rounds. With `fresh`, the whole
     merged model is frozen and each round trains a new adapter. `load` makes the model from a folder, if the default
-    `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss. With
+    `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss.
+    `evaluate` is a function from the model to its metrics. Both are filed as the score of each version. With
     `exact`, uploads are never rounded, whatever the model's `upload_tolerance`.
     """
 
@@ -28,6 +29,7 @@ class Learner(Member[Round]):
         overlap: bool = False,
     ) -> Generator[Round, None, None]:
         """Each open round that has no upload from this site yet: `count` of them, or those up to round `until`.
+        When the programme ends, so do the rounds, once the last version is scored.
 
         `adjust` is given the admin's settings before each round, in time to change the adapter's shape. With `overlap`
         a round begins as soon as the last is pushed, and takes its version between two steps.

@@ -29,6 +29,12 @@ def without_code(kind: Any, folder: Path, **options: Any) -> Any:
         ) from None
 
 
+def load_tokenizer(folder: Path) -> Any:
+    if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in folder.iterdir()):
+        raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
+    return without_code(transformers.AutoTokenizer, folder)
+
+
 def default_loader(layout: Layout) -> Load:
     name = layout.model_class or BY_TASK.get(layout.task_type or "", "AutoModel")
     kind = getattr(transformers, name, None)

@@ -11,7 +11,7 @@ from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
 import torch
 from msgspec.structs import replace
-from transformers import AutoProcessor, AutoTokenizer
+from transformers import AutoProcessor
 
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
@@ -24,7 +24,6 @@ from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.review import OF_START
 from exactmerge.train import frozen, incoming, steps
 from exactmerge.train.carrier import Carrier
 from exactmerge.train.deadline import Deadline, Uplink
@@ -32,11 +31,12 @@ from exactmerge.train.group import own_group
 from exactmerge.train.idle import IdleClock
 from exactmerge.train.incoming import Arrived, Prepared
 from exactmerge.train.live import LiveModel, Lora
-from exactmerge.train.loading import Load, default_loader, without_code
+from exactmerge.train.loading import Load, default_loader, load_tokenizer, without_code
 from exactmerge.train.metrics import evaluating
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
 from exactmerge.train.saving import SavedBase, save_with_base
+from exactmerge.train.scorer import Evaluate, Measured, Scorer
 from exactmerge.train.trip import Trip
 from exactmerge.train.weights import unthreaded
 from exactmerge.verify.switch import switch_on
@@ -81,7 +81,10 @@ class Member(Generic[R]):
         held_out: str | Path | Callable[[Any], float] | None = None,
         send_losses: bool = True,
         exact: bool = False,
+        evaluate: Evaluate | None = None,
     ) -> None:
+        if not (evaluate is None or callable(evaluate)):
+            raise Refused("`evaluate` takes a function from the model to its metrics; a file goes in `held_out`")
         switch_on()
         self.site, self.group, self.uplink = site, own_group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
@@ -100,7 +103,10 @@ class Member(Generic[R]):
         self.carrier = Carrier(site, self.live, self.group)
         self._setup = frozen.Setup(self.live.model, self._files)
         self.held_out = held_out if callable(held_out) else None
+        self.scorer = Scorer(site, evaluate)
+        self.has_ended = False  # whether the last loop of rounds stopped because the programme has ended
         if records:
+            self.scorer.examples = len(records)
             if self.layout.task_type != "CAUSAL_LM":
                 raise Refused("a held-out file serves causal language models only; give a function of the model")
             pieces = steps.tokenize(records, self.tokenizer, steps.longest(self.live.model, HELD_OUT_LENGTH))
@@ -134,9 +140,7 @@ class Member(Generic[R]):
 
     @functools.cached_property
     def tokenizer(self) -> Any:
-        if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in self._files.iterdir()):
-            raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
-        tokenizer = without_code(AutoTokenizer, self._files)
+        tokenizer = load_tokenizer(self._files)
         self._setup.watch(tokenizer)
         return tokenizer
 
@@ -212,12 +216,17 @@ class Member(Generic[R]):
     def declare_start(self) -> None:
         self.verifier.declare(self.live.start(self._stamp, self.site.workspace.folder, self.site.name))
 
-    def evaluate(self) -> dict[str, float]:
-        """The metrics of the version that has just been loaded."""
-        if not self.held_out:
-            return {}
+    @property
+    def scores_versions(self) -> bool:
+        return bool(self.held_out or self.scorer.evaluate)
+
+    def measure(self) -> tuple[Measured | None, float | None]:
+        """The score and the held-out loss of the version that has just been loaded."""
+        if not self.scores_versions:
+            return None, None
         with self.clock.counting(idle=False), evaluating(self.live.model):
-            return {OF_START: float(self.held_out(self.live.model))}
+            loss = float(self.held_out(self.live.model)) if self.held_out else None
+            return self.scorer.measure(self.live.model, self._stamp, loss), loss
 
     def note_round(self, round: R) -> R:
         if not self._round:

@@ -147,6 +147,13 @@ def _from_file(path: Path, name: str) -> Metric:
 
 
 def score(model: Any, tokenizer: Any, records: Sequence[Record], chosen: Mapping[str, Metric]) -> dict[str, float]:
+    found = measure(model, tokenizer, records, chosen)
+    if odd := [name for name, value in found.items() if not math.isfinite(value)]:
+        raise Refused(f"the metric {quote(odd[0])} is {found[odd[0]]}, and a score must be finite", "not_finite")
+    return checked_metrics(found)
+
+
+def measure(model: Any, tokenizer: Any, records: Sequence[Record], chosen: Mapping[str, Metric]) -> dict[str, float]:
     found: dict[str, float] = {}
     for name, metric in chosen.items():
         with evaluating(model):
@@ -154,18 +161,17 @@ def score(model: Any, tokenizer: Any, records: Sequence[Record], chosen: Mapping
         if twice := figures.keys() & found.keys():
             raise Refused(f"two metrics give a figure named {quote(min(twice))}")
         found |= figures
-    return checked_metrics(found)
+    return found
 
 
 def figures_of(value: Any, name: str) -> dict[str, float]:
     """What a metric has returned. A single number goes by the metric's name."""
     try:
-        figures = {key: float(each) for key, each in (value.items() if isinstance(value, Mapping) else [(name, value)])}
+        return {key: float(each) for key, each in (value.items() if isinstance(value, Mapping) else [(name, value)])}
     except (TypeError, ValueError):
-        raise Refused(f"{name} must return a number or a dict of numbers, not this {type(value).__name__}") from None
-    if odd := [key for key, each in figures.items() if not math.isfinite(each)]:
-        raise Refused(f"the metric {quote(odd[0])} is {figures[odd[0]]}, and a score must be finite", "not_finite")
-    return figures
+        raise Refused(
+            f"the function for {name} must return a number or a dict of numbers, not this {type(value).__name__}"
+        ) from None
 
 
 @contextlib.contextmanager

@@ -1,7 +1,8 @@
 """The options of `exactmerge train`, some of which the admin may set for all sites."""
 
+import contextlib
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -41,6 +42,7 @@ class Options:
     delta: float | None
     budget: Path | None
     new_records: bool
+    metrics: Sequence[str] | None = None  # of the held-out records
 
     def __post_init__(self) -> None:
         if (self.epsilon or self.delta or self.budget) and not (self.epsilon and self.delta and self.rounds):
@@ -58,6 +60,16 @@ def check_privacy(own: float | None, admins: Mapping[str, Any]) -> None:
         )
     if isinstance(asked, int | float) and own > asked:
         log.warning("the admin's settings ask for an epsilon of %g, and this site's is larger, at %g", asked, own)
+
+
+def for_scoring(own: Mapping[str, Any], admins: Mapping[str, Any]) -> dict[str, Any]:
+    """The admin's settings that decide what a loss covers, so that `evaluate` and `train` measure the same."""
+    usable = {}
+    for name, value in admins.items():
+        if plain(name) in ("length", "completions_only"):
+            with contextlib.suppress(Refused):
+                usable[plain(name)] = getattr(one_setting(name, value), plain(name))
+    return {**usable, **own}
 
 
 def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout, loaded: Collection[int]) -> Settings:

@@ -15,7 +15,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
-from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH
+from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
 from exactmerge.train import frozen, moments
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
@@ -24,6 +24,7 @@ from exactmerge.train.group import Group
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.losses import LossMeter
 from exactmerge.train.member import Arrival, Member
+from exactmerge.train.scorer import Measured
 from exactmerge.train.trip import Trip
 from exactmerge.train.unsent import Claim
 from exactmerge.train.upload import Answer, Timing, Upload, Uploader, last_pushed
@@ -68,6 +69,7 @@ class Round:
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
         self._carried: Carried | None = None
         self._carries = False
+        self._score: Measured | None = None
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
         self._sent: str | None = None
@@ -88,6 +90,11 @@ class Round:
         """Whether the round has an upload from this site. This waits as `receipt` does."""
         self._await_answer()
         return self._answer.counted
+
+    @property
+    def score(self) -> dict[str, float]:
+        """Of the version that this round starts from, by the Learner's `evaluate` and `held_out`."""
+        return dict(self._score.metrics) if self._score else {}
 
     @property
     def is_ahead(self) -> bool:
@@ -161,6 +168,7 @@ class Round:
         if (trained := self._check_trained()) == self._sent:
             return self.receipt
         is_private = self._is_private(metrics)
+        learner.scorer.may_file = learner.send_losses and not is_private
         if self._awaited:
             self._take_version(self._awaited)
             trained, called_at = frozen.fingerprint(learner.live.trained()), time.monotonic()
@@ -197,7 +205,8 @@ class Round:
         """The model has just been set to this round's version."""
         self._stamp, self._deadline, self._upload_bytes = self._learner.start, deadline, upload_bytes
         self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
-        self.metrics |= self._learner.evaluate()
+        self._score, loss = self._learner.measure()
+        self.metrics |= {} if loss is None else {OF_START: loss}
 
     def take_work(self, fate: Fate | None) -> None:
         """Add what no round has of the site's earlier steps. This round's own may then be carried in turn."""
@@ -241,6 +250,7 @@ class Round:
 
     def end(self) -> None:
         self._over = True
+        self._learner.scorer.may_file &= not self._losses.private
         self._losses.remove()
         if self._carries and not (self._sent or self.is_put_off):  # Or a restart would send what the site held back.
             self._carry_nothing()
@@ -328,7 +338,10 @@ class Round:
 
         def deliver() -> Answer:
             uploader = Uploader(learner.site, learner.live, learner.carrier, learner.uplink)
-            self.after_upload(answer := uploader.deliver(upload, self.before_upload))
+            filing = learner.scorer.file(None if upload.is_second else self._score)
+            answer = uploader.deliver(upload, self.before_upload)
+            filing.result()
+            self.after_upload(answer)
             return answer
 
         self._answer = through.lead("push", deliver)

@@ -12,7 +12,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.timing import SPARE_S
 from exactmerge.client.units import time_text
-from exactmerge.errors import Unavailable
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.review import asked_epsilon
 from exactmerge.train import incoming
@@ -78,7 +78,7 @@ class Schedule:
         """On the trip's thread. None if the next round cannot go on as it has begun."""
         learner = self._learner
         latest = trip.lead("rounds", functools.partial(self._next_open, last, in_turn=False))
-        if latest is None or latest.sampled or latest.settings != last.settings:
+        if latest is None or latest.ended or latest.sampled or latest.settings != last.settings:
             return None
         last.heed(latest)
         prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
@@ -99,6 +99,10 @@ class Schedule:
         while latest := self._group.lead("rounds", functools.partial(self._next_open, last)):
             if last:
                 last.heed(latest)
+            learner.has_ended = latest.ended
+            if latest.ended:
+                self._score_last(latest)
+                break
             self._adjust(dict(latest.settings))
             stamp = learner.load()
             latest, push_s = learner.timing()
@@ -115,6 +119,20 @@ class Schedule:
                 continue
             return self._open(stamp, latest, deadline)
         return None
+
+    def _score_last(self, latest: Latest) -> None:
+        learner = self._learner
+        if not learner.scores_versions:
+            return
+        self._adjust(dict(latest.settings))
+        learner.load()
+        score, _ = learner.measure()
+
+        def file() -> None:
+            if not learner.scorer.file(score).result():
+                raise Unavailable("the cluster has not taken the last version's score")
+
+        self._group.lead("rounds", lambda: patiently(file))
 
     def _open(self, stamp: Stamp, latest: Latest, deadline: Deadline) -> Round:
         learner = self._learner
@@ -149,6 +167,8 @@ class Schedule:
         while True:
             latest = patiently(self._site.latest)
             incoming.check_model(latest.model_id, self._learner.held.stamp)
+            if latest.ended:
+                return latest
             if not latest.open or latest.version + 1 != left_out:
                 left_out = 0  # If that round is ever open again, a restore has made it so.
             # The cluster knows what this site has pushed, so a restart needs no record of its own.
@@ -162,8 +182,11 @@ class Schedule:
                 continue
             if last_round != awaited:
                 log.info("waiting for version %d", awaited := last_round)
-            with contextlib.suppress(Unavailable):  # A restore may take the site's upload out of the round.
+            try:  # A restore may take the site's upload out of the round.
                 self._site.wait(after=last_round - 1, timeout=LOOK_AGAIN_S)
+            except ExactMergeError as error:
+                if not (isinstance(error, Unavailable) or error.code == "ended"):
+                    raise
 
     def _sit_out(self, latest: Latest) -> None:
         """Until the round is published, or draws this site after all."""
@@ -171,7 +194,7 @@ class Schedule:
         log.info("round %d drew other sites; waiting for this site's turn", version + 1)
 
         def is_news(now: Latest) -> bool:
-            return now.drawn or now.manifest != latest.manifest
+            return now.drawn or now.ended or now.manifest != latest.manifest
 
         with contextlib.suppress(Unavailable):
             site.run(wait_for_version(site.transport, site.model, version, is_news=is_news))

@@ -18,14 +18,16 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.client.admin.changing import change, enrol_all
 from exactmerge.client.admin.oversight import Oversight
+from exactmerge.client.admin.scores import Scores
 from exactmerge.client.http.transport import route
-from exactmerge.client.http.versions import POLL_S, get_latest, get_origin, get_version
+from exactmerge.client.http.versions import POLL_S, best_version, get_latest, get_origin, get_version
 from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
+from exactmerge.formats.scores import BEST, HELD
 
 log = logging.getLogger(__name__)
 
@@ -79,7 +81,7 @@ def _model(model: str, *segments: object, **query: object) -> str:
     return route("models", check_name(model, "model"), *segments, **query)
 
 
-class Admin(Oversight):
+class Admin(Oversight, Scores):
     """Takes an admin's token. A call that its role may not make is refused with the code `forbidden`."""
 
     @functools.cached_property
@@ -354,15 +356,22 @@ class Admin(Oversight):
     def _restores(self, model: str, version: int) -> int | None:
         return self.run(get_version(self.transport, model, version)).manifest.restores
 
-    def drop(self, model: str, sites: Sequence[str], round: int | None = None) -> None:
+    def drop(
+        self, model: str, sites: Sequence[str], round: int | None = None, *, accept_exposure: bool = False
+    ) -> None:
         """Let a round go on without these sites, whose accepted uploads are lost."""
-        self._set_aside("drop", model, sites, round)
+        self._set_aside("drop", model, sites, round, accept_exposure)
 
-    def exclude(self, model: str, sites: Sequence[str], round: int | None = None) -> None:
-        """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
-        self._set_aside("exclude", model, sites, round)
+    def exclude(
+        self, model: str, sites: Sequence[str], round: int | None = None, *, accept_exposure: bool = False
+    ) -> None:
+        """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them.
 
-    def _set_aside(self, action: str, model: str, sites: Sequence[str], round: int | None) -> None:
+        Once a site has fetched the held version, that would show it their updates, and so takes `accept_exposure`.
+        """
+        self._set_aside("exclude", model, sites, round, accept_exposure)
+
+    def _set_aside(self, action: str, model: str, sites: Sequence[str], round: int | None, accepts: bool) -> None:
         names = [check_site_name(site) for site in ([sites] if isinstance(sites, str) else sites)]
 
         def was_done(last: int) -> bool:
@@ -370,7 +379,11 @@ class Admin(Oversight):
             return action == "exclude" and excluded >= set(names)
 
         with self._round((action, frozenset(names)), model, round, was_done) as number:
-            self._do("POST", _model(model, "rounds", number, action), _request(api.Drop, {"sites": names}))
+            self._do(
+                "POST",
+                _model(model, "rounds", number, action),
+                _request(api.Drop, {"sites": names, "accept_exposure": accepts}),
+            )
             self._warn_of(model, "exposed_update", "dominant_site")
 
     def approve(self, model: str, round: int | None = None, manifest: str | None = None) -> api.Closed:
@@ -426,7 +439,7 @@ class Admin(Oversight):
         self,
         model: str,
         out: str | Path,
-        version: int | None = None,
+        version: int | str | None = None,
         dtype: object = None,
         *,
         adapter: bool = False,
@@ -436,7 +449,7 @@ class Admin(Oversight):
         """Write a version, by default the newest, as a Hugging Face folder; with `adapter`, as base/ and adapter/.
 
         With `lora`, write only a PEFT adapter for the original base: the best of that rank.
-        The version that waits for approval is named by its number, or by `held`; its merge is waited for.
+        `version` may be "best". A held one is named by its number, or by `held`; its merge is waited for.
         `out` must be new, empty, or an earlier export that nobody has changed.
         """
         from exactmerge.checkpoints.model_card import CARD
@@ -467,9 +480,13 @@ class Admin(Oversight):
                 (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer), encoding="utf-8")
         return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
 
-    def _to_export(self, model: str, version: int | None, held: bool) -> tuple[int, str | None]:
+    def _to_export(self, model: str, version: int | str | None, held: bool) -> tuple[int, str | None]:
         """The version's number, and its manifest where that is known."""
         latest = self.latest(model)
+        if version == HELD:
+            version, held = None, True
+        elif version == BEST:
+            version = best_version(latest)
         number = latest.version + held if version is None else whole_number(version, "the version", 0)
         if number in latest.kept and not held:
             return number, latest.manifest if number == latest.version else None

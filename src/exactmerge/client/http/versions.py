@@ -9,10 +9,12 @@ from dataclasses import dataclass, field
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.transport import Transport, parse, past_caches, route
-from exactmerge.errors import Damaged, ExactMergeError
+from exactmerge.client.units import whole_number
+from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
+from exactmerge.formats.scores import BEST, HELD, Which
 
 # A paused node looks like one with no news until the poll should have ended, so this bounds what such a node costs.
 POLL_S = 8.0
@@ -68,6 +70,19 @@ def _heeded(transport: Transport, latest: Latest) -> Latest:
 async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
     """The newest version, which is never below `seen`."""
     return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
+
+
+def which_version(version: object) -> Which:
+    return version if version in (HELD, BEST) else whole_number(version, "the version, unless it is best or held,", 0)
+
+
+def best_version(latest: Latest) -> int:
+    if latest.best is None:
+        raise Refused(
+            "the model has no best version yet: that takes `model policy --best METRIC`, and scores by that metric",
+            "not_found",
+        )
+    return latest.best
 
 
 async def is_called_down(transport: Transport, model: str, url: str) -> bool:

@@ -55,6 +55,8 @@ def news_in(latest: Latest) -> set[str]:
         news.add(f"an admin has set aside this site's upload for round {latest.receipt.round}, so it does not count")
     if latest.exposed:
         news.add(latest.exposed)
+    if latest.ended:
+        news.add(f"the programme has ended at version {latest.version}")
     if latest.stalled:
         news.add(f"round {latest.version + 1} is waiting for {latest.waiting_for}")
     return news

@@ -15,7 +15,8 @@ from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
-from exactmerge.client.http.versions import get_latest
+from exactmerge.client.http.versions import get_latest, get_version, which_version
+from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.fates import Fate, Work, decide
@@ -27,14 +28,16 @@ from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
-from exactmerge.client.site.workspace import PRIVATE, Workspace
+from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
+from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
+from exactmerge.formats.scores import Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
 from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
@@ -56,6 +59,7 @@ class Start:
     settings: dict[str, Setting] = field(default_factory=dict, compare=False)  # the admin's, as the pull began
     carried: Fate | None = None  # of the folder that the pull was given to carry
     drawn: bool = field(default=True, compare=False)  # False if the round asks only other sites to train
+    for_scoring: bool = False  # Then nothing can be pushed from it.
 
 
 class Site(Client):
@@ -137,6 +141,7 @@ class Site(Client):
 
         With `turn`, the round after that version must also ask this site to train.
         It waits through outages of the cluster, and raises Unavailable after `timeout` seconds.
+        Once the programme has ended, it raises Refused with the code `ended`.
         """
         return self._wait(after, timeout, has_turn if turn else None).version
 
@@ -150,15 +155,21 @@ class Site(Client):
         wait: bool = False,
         timeout: float | str | None = None,
         carry: str | Path | None = None,
+        version: int | str | None = None,
     ) -> Start:
         """Make `base` and `adapter` in the workspace hold the newest version, ready to train at this rank.
 
         `carry` is a folder that was trained from an earlier pull. If it missed its round, its work goes into `adapter`.
         `wait` waits for a new version and, unless there is such work, for a round that asks this site to train.
+        `version` is a number, "best" or "held". It goes into the workspace's `scoring` folder, and takes no push.
         """
         rank = whole_number(rank, "the rank", 0)
         scaling = Scaling(alpha, bool(rslora))
         scaling.check(rank)
+        if version is not None:
+            if wait or carry is not None:
+                raise Refused("a version that is pulled to be scored takes neither --wait nor --carry")
+            return self._pull_to_score(which_version(version), rank, targets, scaling)
         saved = None if carry is None else checked_folder(carry)
 
         def fold(version: Unfolded, latest: Latest) -> Start:
@@ -225,6 +236,10 @@ class Site(Client):
         """
         examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
         folder = Path(adapter).expanduser()
+        if start.for_scoring if start else self.workspace.is_for_scoring():
+            raise Refused(
+                "this start was pulled with --version, only to be scored; to train, pull without it", "wrong_start"
+            )
         stamp = start.stamp if start else self.workspace.stamp()
         if stamp is None:
             raise Refused(
@@ -282,6 +297,33 @@ class Site(Client):
         check_shapes(records, version.layout)
         verdict = judge_factors(records, stamp, self.workspace.folder)
         return sender.send(cover, records, verdict, version, stamp, metrics, exact)
+
+    def report(
+        self,
+        version: int,
+        metrics: Mapping[str, float],
+        examples: int,
+        *,
+        manifest: str | None = None,
+        public_records: bool = False,
+    ) -> None:
+        """Tell the admin how good a version is on so many of this site's records. A later value replaces an earlier.
+
+        `manifest` is by default the one that this folder pulled. A site that trains privately needs `public_records`.
+        """
+        number = whole_number(version, "the version", 0)
+        with disk_errors(self.workspace.folder, "this score"):
+            manifest = manifest or scoring.pulled_manifest(self.workspace, number)
+        score = scoring.new_score(metrics, examples, manifest, public_records)
+        if not public_records:
+            self.check_may_score(self.run(get_latest(self.transport, self.model)))
+        self.run(scoring.send_score(self.transport, self.model, number, score))
+
+    def check_may_score(self, latest: Latest) -> None:
+        """Refuses if a figure about this site's records must not leave it without noise."""
+        with disk_errors(self.workspace.folder, "the privacy budget"):
+            has_budget = exists(budget := self.workspace.folder / BUDGET_FILE)
+        check_not_private(f"{budget} shows that this site trains privately" if has_budget else latest.why_private)
 
     def fate(self, work: Work, onto: Stamp) -> Fate:
         """What of `work` may be carried onto the start `onto`. If this raises Unavailable, keep it and ask again."""
@@ -349,9 +391,7 @@ class Site(Client):
             while True:
                 try:
                     version = self._load(latest.version, latest.manifest)
-                    if not self.trust_code:
-                        consent = "give --trust-code, or trust_code=True to the Site"
-                        refuse_unasked_code(version.layout, map(version.file, naming_steps(version.layout)), consent)
+                    self._check_code(version)
                     result = use(version, latest)
                 except Refused as refusal:
                     # A version can expire during a slow pull. What has arrived still serves the next try.
@@ -362,8 +402,45 @@ class Site(Client):
                     self.workspace.note_pull(version.published.manifest.origin, latest.version, rank, not latest.drawn)
                     return result
 
-    def _update(self, version: Unfolded, kept: Sequence[int], output: Output | None) -> int:
-        pull = Pull(self.transport, self.workspace.pieces, version.origin, version.published, output)
+    def _pull_to_score(self, which: Which, rank: int, targets: Sequence[str] | None, scaling: Scaling) -> Start:
+        """It leaves no trace in the folder's history, so the site's training neither waits for it nor goes back."""
+        latest, place = self.run(get_latest(self.transport, self.model)), self.workspace.scoring
+        number, manifest = scoring.find(latest, which)
+        manifest = manifest or self.run(get_version(self.transport, self.model, number)).digest
+        with disk_errors(place.folder, "this pull"):
+            self.workspace.create()
+            place.create()
+            with place.pulling():
+                scoring.share_base(self.workspace, place)
+                version = Unfolded.load(self, place.pieces, self.model, number, manifest)
+                self._check_code(version)
+                warn_of_new_code(version.layout, place.base)
+                with place.new_start(stamp := version.stamp(rank, targets), for_scoring=True) as folder:
+                    folding = Folding(
+                        folder, place.base, version.layout, stamp, scaling, place.untouched_base(stamp.model_id)
+                    )
+                    downloaded_bytes = self._update(version, [*latest.kept, number], folding, place)
+                    folding.finish()
+                scoring.share_base(place, self.workspace)
+        return Start(
+            number,
+            place.base,
+            place.adapter if rank else None,
+            stamp,
+            downloaded_bytes,
+            latest.settings,
+            for_scoring=True,
+        )
+
+    def _check_code(self, version: Unfolded) -> None:
+        if not self.trust_code:
+            consent = "give --trust-code, or trust_code=True to the Site"
+            refuse_unasked_code(version.layout, map(version.file, naming_steps(version.layout)), consent)
+
+    def _update(
+        self, version: Unfolded, kept: Sequence[int], output: Output | None, place: Workspace | None = None
+    ) -> int:
+        pull = Pull(self.transport, (place or self.workspace).pieces, version.origin, version.published, output)
         self.run(pull.run(kept, self.progress_bar, self.base))
         pull.tidy()
         return pull.downloaded_bytes

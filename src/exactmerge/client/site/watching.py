@@ -143,7 +143,12 @@ class Watcher:
             has_changed = (answer.manifest, answer.drawn) != (latest.manifest, latest.drawn)
             return has_changed or self._heard.teller.has_news(answer)
 
-        while latest.version <= after or (is_wanted and not is_wanted(latest)):
+        while latest.version <= after or (is_wanted and (latest.ended or not is_wanted(latest))):
+            if latest.ended:
+                raise Refused(
+                    f"the programme has ended; `pull --version {latest.version}` fetches its last version",
+                    "ended",
+                )
             if latest.version > after:
                 log.info("round %d goes on without this site; waiting for its turn", latest.version + 1)
             if latest.resend:  # The cluster answers at once for as long as it misses the upload.

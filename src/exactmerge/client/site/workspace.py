@@ -4,12 +4,14 @@
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
     .exactmerge/pieces, uploads, proofs, pushes.json, history.json
     .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
+    scoring/                                  a workspace of its own, for the versions that are only scored
     set-aside/NAME/                           files that the user put under base or adapter
 
 A start's weights never change, so a trainer that has mapped its files keeps what it loaded.
 """
 
 import contextlib
+import functools
 import logging
 import os
 import secrets
@@ -34,6 +36,7 @@ from exactmerge.formats.names import token_hash
 log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
+BUDGET_FILE = "privacy.json"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
 
@@ -41,6 +44,7 @@ UNUSED = ".unused"  # ends the name of a start that no user can have reached
 class StartRecord(Document, frozen=True):
     stamp: Stamp
     files: Listing
+    for_scoring: bool = False
 
 
 class Workspace:
@@ -52,6 +56,10 @@ class Workspace:
         self.pieces = Pieces(self._private / "pieces")
         self.outbox = Outbox(self._private / "uploads")
         self.pushes = Pushes(self._private / "pushes.json")
+
+    @functools.cached_property
+    def scoring(self) -> "Workspace":
+        return Workspace(self.folder / "scoring")
 
     def create(self) -> None:
         for folder in (self._starts, self.pieces.folder, self.outbox.folder):
@@ -115,6 +123,12 @@ class Workspace:
         """Of what `base` and `adapter` now hold."""
         return record.stamp if (record := self._record()) else None
 
+    def is_for_scoring(self) -> bool:
+        return bool((record := self._record()) and record.for_scoring)
+
+    def pulled_ns(self) -> int:
+        return (self._current / RECORD).stat().st_mtime_ns if self._record() else 0
+
     def untouched_base(self, model_id: str) -> list[Path]:
         """The files of `base` that are as a pull of this model left them."""
         if not (record := self._record()) or record.stamp.model_id != model_id:
@@ -136,7 +150,7 @@ class Workspace:
             yield
 
     @contextlib.contextmanager
-    def new_start(self, stamp: Stamp) -> Iterator[Path]:
+    def new_start(self, stamp: Stamp, for_scoring: bool = False) -> Iterator[Path]:
         """A folder to fill. If that succeeds it becomes `base` and `adapter`. The caller holds `pulling`."""
         if (taken := self._taken()) and self.stamp() is None:
             raise Refused(f"{taken[0]} was not made by a pull and would be lost; move it, or pull into another folder")
@@ -146,7 +160,9 @@ class Workspace:
         try:
             with files.syncing(draft):
                 yield draft
-                (draft / RECORD).write_bytes(encode(StartRecord(stamp=stamp, files=files.listing(draft))))
+                (draft / RECORD).write_bytes(
+                    encode(StartRecord(stamp=stamp, files=files.listing(draft), for_scoring=for_scoring))
+                )
             self._check_shared(draft)
             start = draft.with_suffix("")
             draft.rename(start)

@@ -42,6 +42,7 @@ from exactmerge.server.gateway import (
 )
 from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.crowding import CROWD, Crowd
+from exactmerge.server.gateway.scores.routes import routes as score_routes
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.mirror import ACTOR
 from exactmerge.server.store.waiting import spawn
@@ -55,6 +56,7 @@ ROUTES: list[Route] = [
 ]
 ROUTES += [*reviewing.routes, *recovering.routes]
 ROUTES += [*people.routes, *leaving.routes, *reading_log.routes]
+ROUTES += score_routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64

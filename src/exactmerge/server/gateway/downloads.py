@@ -15,6 +15,7 @@ from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
 from exactmerge.rounds import exposure, placement, rules, sampling, status
+from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
@@ -63,8 +64,13 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         copies = services.view.upload_copies(call.model.blob(call.model.entries[call.site].upload))
         return not mirror.just_left(copies.holders, RESEND_AFTER_S)
 
+    had_ended, requests = call.model.has_ended, call.model.asked
+
     def has_news() -> bool:
-        return asked.after is None or call.model.version > asked.after or resend() or services.stopping
+        model = call.model
+        if model.has_ended != had_ended or (model.asked is not requests and asking.open_requests(model, call.site)):
+            return True
+        return asked.after is None or model.version > asked.after or resend() or services.stopping
 
     await Poll(call, asked.wait, has_news).wait(syncs_begun)
     await mirror.sync_since(syncs_begun)
@@ -84,7 +90,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
     answer = Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
-        open=model.round.open,
+        open=model.round.open and not model.has_ended,
         deadline=model.deadline,
         now=max(host.wall(), model.round.opened_at + mirror.seen_open_s(model.name)),  # This clock may be slow.
         round_s=model.policy.round_every_s,
@@ -108,6 +114,10 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         restored_to=model.round.forks[-1][0] if model.round.forks else None,
         sampled=sampling.takes_turns(model),
         drawn=call.site is None or sampling.is_drawn(model, call.site),
+        ended=model.has_ended,
+        best=model.best,
+        asked=asking.open_requests(model, call.site),
+        why_private=filing.why_private(model, call.site) if call.site else "",
     )
     if call.response is None:
         return answer
@@ -217,13 +227,14 @@ async def origin(call: Call) -> web.StreamResponse:
 async def version_file(call: Call) -> web.StreamResponse:
     """An immutable file of a version: manifest, head, head_patch, base, grid, patch or (version 0) fixed.
 
-    The admin may also read residual and receipts, and the files of a held version. One Range and the ETag are honoured.
+    The admin may also read residual and receipts. A held version is for the admin, and for the sites that were asked
+    by name to score it. One Range and the ETag are honoured.
     """
     number, file, catalog = call.number("version"), call.path("file"), call.services.catalog
     asked = call.query(FileQuery)
 
     def find_manifest(_: object = None) -> str:
-        found = (call.model.kept if call.site else call.model.stored)(number).manifest
+        found = (filing.shown_to(call.model, call.site, number) if call.site else call.model.stored(number)).manifest
         if asked.model not in (None, call.model.round.model_id):
             raise Refused(f"this cluster's model {call.model.name} has another id", "not_found")
         if asked.id not in (None, found):
@@ -234,6 +245,10 @@ async def version_file(call: Call) -> web.StreamResponse:
     await call.services.mirror.check(find_manifest)
     if number not in call.model.versions:  # A held merge may have been withdrawn, and another published in its place.
         await call.services.mirror.sync()
+        if (site := call.site) and call.model.asked.shown != number:
+            await call.services.mirror.transact(
+                lambda view: asking.show(view, call.model.name, site, number, host.wall()), "show"
+            )
     model, manifest = call.model, find_manifest()
     if call.site and file in ("residual", "receipts"):
         raise Refused(f"only the admin may read a version's {file}", "forbidden")

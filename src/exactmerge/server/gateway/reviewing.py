@@ -105,8 +105,10 @@ def _may_have_landed(call: Call, number: int, revision: int | None) -> bool:
     return intents.is_overtaken(view, intents.Intent(name, ROUND, revision, ""))
 
 
-async def _sites(call: Call) -> list[str]:
-    return [check_site_name(site) for site in (await call.json(api.Drop)).sites]
+async def _sites(call: Call) -> tuple[list[str], bool]:
+    """And whether the admin accepts that their updates may show."""
+    asked = await call.json(api.Drop)
+    return list(map(check_site_name, asked.sites)), asked.accept_exposure
 
 
 async def _receipts(call: Call, number: int) -> Receipts | None:
@@ -117,19 +119,19 @@ async def _receipts(call: Call, number: int) -> Receipts | None:
 @routes.add("POST", A_ROUND + "/drop", Access.DECIDERS, query=ChangeQuery, body=api.Drop)
 async def drop_uploads(call: Call) -> None:
     """Let a closed round go on without accepted uploads of which no copy can be reached."""
-    name, number, sites = call.model.name, call.number("round"), await _sites(call)
+    name, number, (sites, accepts) = call.model.name, call.number("round"), await _sites(call)
     receipts = await _receipts(call, number)
-    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall(), receipts), sites)
+    await change(call, ROUND, lambda view: admin.drop(view, name, number, sites, host.wall(), receipts, accepts), sites)
 
 
 @routes.add("POST", A_ROUND + "/exclude", Access.DECIDERS, query=ExpectingQuery, body=api.Drop)
 async def exclude_uploads(call: Call) -> None:
     """Set these sites' uploads aside for good, at any time before the publish. The round is merged without them."""
-    name, number, sites = call.model.name, call.number("round"), await _sites(call)
+    name, number, (sites, accepts) = call.model.name, call.number("round"), await _sites(call)
     receipts = await _receipts(call, number)
 
     def decide(view: View) -> Transaction | None:
-        return admin.exclude(view, name, number, sites, host.wall(), receipts)
+        return admin.exclude(view, name, number, sites, host.wall(), receipts, accepts)
 
     expected = call.query(ExpectingQuery).expected
     await change(call, ROUND, as_expected(name, number, expected, decide, sites), sites, "exclude")

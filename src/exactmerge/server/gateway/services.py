@@ -20,6 +20,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.reporter import Reporter
+from exactmerge.server.gateway.scores.desk import Desk
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Credentials, Threads
@@ -64,6 +65,10 @@ class Services:
     @cached_property
     def company(self) -> Company:
         return Company(self.store.writer, self.admission)
+
+    @cached_property
+    def desk(self) -> Desk:
+        return Desk(self.store.mirror)
 
     @property
     def mirror(self) -> Mirror:

@@ -25,6 +25,7 @@ from exactmerge.server.gateway.crowding import Crowd
 from exactmerge.server.gateway.dashboard import keep_history
 from exactmerge.server.gateway.door import Door
 from exactmerge.server.gateway.reporter import Reporter
+from exactmerge.server.gateway.scores.ranker import Ranker
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
 from exactmerge.server.host import Host
@@ -217,6 +218,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                         tasks.create_task(forever(partial(learn_age, store, name), 0, "learning the round's age")),
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),
+                        tasks.create_task(forever(Ranker(services, name).step, 0, "ranking the versions")),
                     ]
                 elif model.version > versions.get(name, 0) and not store.health.is_degraded():
                     newest = model.versions[model.version]

@@ -28,7 +28,7 @@ from exactmerge.server.store.waiting import Signal, spawn
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
 CONFIRM_EVERY_S = 1.0
 ATTEMPTS, SHARED_ATTEMPTS = 20, 3  # After those that are shared, a write goes alone, and no other can fail it.
-MILESTONES = {"model", "policy", "held"}
+MILESTONES = {"model", "policy", "held", "asked"}
 # A wake-up costs more than a dozen changes. So in a rush of uploads the watch is left to gather some, unless it is
 # behind or a caller waits for it.
 RUSH_TABLES, RUSH_CHANGES = {"entry", "blob", "training", "beat", "alive", STRETCH}, 256

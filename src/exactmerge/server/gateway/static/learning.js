@@ -5,14 +5,14 @@ import { lines } from "./plot.js";
 
 const MOST_SERIES = 4;
 const LOSSES = "all losses"; // No metric has a space in its name.
-const OF_START = "eval_loss"; // A site measures it on the version that it pulled, so it tells nothing of the round's own.
+const isOfStart = (name) => name.startsWith("eval_"); // A site measures it on the version that it pulled, so it tells nothing of the round's own.
 
-export const titled = (name, round) => (name === OF_START ? `${name} of version ${round - 1}` : name);
+export const titled = (name, round) => (isOfStart(name) ? `${name} of version ${round - 1}` : name);
 
 function point(name, { round, sites, means, senders, pending }) {
-  const few = own(senders, name), about = name === OF_START ? titled(name, round) : `${name}, round ${round}`;
+  const few = own(senders, name), about = isOfStart(name) ? titled(name, round) : `${name}, round ${round}`;
   const title = `${about}${pending ? " so far" : ""}${few ? `, from ${count(few)} of ${count(sites)} sites` : ""}`;
-  return { round: name === OF_START ? round - 1 : round, value: own(means, name), pending, few, title };
+  return { round: isOfStart(name) ? round - 1 : round, value: own(means, name), pending, few, title };
 }
 
 // A step across a rollback would pass for progress.

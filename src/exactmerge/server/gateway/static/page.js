@@ -8,6 +8,7 @@ import { loadOwn, showOwn } from "./own.js";
 import { loadPeople, showPeople } from "./people.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
+import { showScores } from "./scores.js";
 import { forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
 
 const REFRESH_MS = 2000, LATE_MS = 5000, LONGEST_REST_MS = 8000;
@@ -40,6 +41,7 @@ function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
   showNodes(cluster);
   const rounds = model && roundsShown(state, show);
   if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
+  if (model) showScores(state, show);
   allowActions(state, doubt);
 }
 

@@ -80,15 +80,15 @@ function unbroken(points, marks) {
 
 // Each series has a label and points. A point has a round and a value, and may have a title. It is `pending` until its
 // round is published, and `few` if not all sites sent it. Each of the `marks` has a round and a label, and breaks the lines.
-export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet", marks = [] } = {}) {
+export function lines(id, series, format, { fromZero = true, empty = "Nothing measured yet", marks = [], axis = "round" } = {}) {
   const all = series.flatMap(({ points }) => points);
   if (!all.length) return blank(id, empty);
-  const frame = canvas(id, `${series.map(({ label }) => label).join(" and ")} by round`);
+  const frame = canvas(id, `${series.map(({ label }) => label).join(" and ")} by ${axis}`);
   const across = byRound([...all, ...marks].map(({ round }) => round), frame.width / 60);
   const values = [...all.map(({ value }) => value), ...(fromZero ? [0] : [])], [low, high] = extent(values);
   const up = (low > 0 && high > 30 * low ? logarithmic : linear)(values, frame.height / 50); // One spike must not flatten the rest.
   const { x, y } = grid(frame, across, up, { x: String, y: format });
-  frame.svg.append(text(LEFT - 14, frame.height - BOTTOM + 16, "end", "round"));
+  frame.svg.append(text(LEFT - 14, frame.height - BOTTOM + 16, "end", axis));
   const path = (points) => points.map(({ round, value }) => `${x(round)},${y(value)}`).join(" ");
   for (const { round, label } of marks) {
     const upright = shape("line", { x1: x(round), x2: x(round), y1: TOP, y2: frame.height - BOTTOM });

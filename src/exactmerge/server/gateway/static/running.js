@@ -7,7 +7,7 @@ import { excluding } from "./sites.js";
 const STATES = { open: "is open", merging: "is being merged", blocked: "cannot be published as it stands", held: "is merged, and held for your approval" };
 
 export function showRound({ model, overview, current }) {
-  fill("round", `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
+  fill("round", model.ended ? `The programme has ended at version ${model.version}` : `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
   // An open round that is merely short of uploads needs no decision.
   const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
   const [step] = model.waiting_for.split(overview.hindrances.length ? `. ${overview.hindrances[0]}` : undefined);

@@ -1,0 +1,41 @@
+"""What the commands that load a model share."""
+
+import contextlib
+import logging
+from collections.abc import Iterator
+
+from exactmerge.errors import Refused
+
+EXTRAS = {"opacus": "privacy", "dp_accounting": "privacy", "bitsandbytes": "quantize"}
+METRIC_HELP = "loss (the default), exact_match, or your own as FILE.py:FUNCTION; may be repeated"
+
+
+@contextlib.contextmanager
+def needing_torch() -> Iterator[None]:
+    try:
+        import transformers
+
+        transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
+        yield
+    except ModuleNotFoundError as error:
+        extra = EXTRAS.get(error.name or "", "train")
+        raise Refused(
+            f"this command needs {error.name}; in a checkout, run pip install '.[{extra}]' for exactmerge[{extra}]"
+        ) from error
+
+
+@contextlib.contextmanager
+def telling_progress() -> Iterator[None]:
+    notes, ours = logging.StreamHandler(), logging.getLogger("exactmerge")
+    notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
+    logs = [log for log in map(ours.getChild, ("train", "client")) if not log.handlers]
+    for log in logs:
+        log.addHandler(notes)
+    ours.getChild("train").setLevel(logging.INFO)
+    ours.propagate = False  # Opacus gives the root logger a handler, which would print each line again.
+    try:
+        yield
+    finally:
+        for log in logs:
+            log.removeHandler(notes)
+        ours.propagate = True

@@ -1,0 +1,64 @@
+"""Which scores are taken, and the write that adds a batch of them to the model's book."""
+
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.documents import encode
+from exactmerge.formats.pack import digest
+from exactmerge.formats.review import EPSILON, asked_epsilon
+from exactmerge.rounds import books, refusals
+from exactmerge.rounds.facts import Generation, Version
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.scores.sheets import Batch, Line, Subject
+from exactmerge.rounds.view import Model, View
+
+BOOK = "scores"
+
+
+def first_key(version: int) -> str:
+    return f"{version:016}/"
+
+
+def _row(model: Model, batch: Batch) -> Put:
+    return books.row(model.name, BOOK, first_key(batch.subject.version) + digest(encode(batch))[:16], batch)
+
+
+def why_private(model: Model, site: str) -> str:
+    """In words, if the site's figures must not reach the cluster without noise."""
+    entry, charge = model.entries.get(site), refusals.of(model, site).charge
+    if (asked := asked_epsilon(model.policy.settings)) is not None:
+        return f"the admin's settings ask for an epsilon of {quote(asked)}"
+    if (entry and EPSILON in entry.measures.metrics) or (charge and charge.round > (entry.round if entry else 0)):
+        return "this site trains privately"
+    return ""
+
+
+def shown_to(model: Model, site: str, number: int) -> Version:
+    """A version that is kept, or the held one if the admin has asked this site to score that very merge."""
+    if model.held and number == model.round.number and site in model.sites:
+        asked = model.asked.requests.get(model.held.manifest)
+        if asked and model.sites[site].number in (asked.sites or ()):
+            return model.held
+    return model.kept(number)
+
+
+def manifest_for(model: Model, site: str, number: int, named: str | None) -> str:
+    manifest = shown_to(model, site, number).manifest
+    if named is None and number not in model.versions:
+        raise Refused(f"version {number} is held and may be merged again, so a score must name its manifest")
+    if named not in (None, manifest):
+        raise Refused(f"this cluster's version {number} is another merge than the one that was scored", "conflict")
+    return manifest
+
+
+def file(view: View, name: str, generation: Generation, subject: Subject, lines: list[Line]) -> Transaction | None:
+    model = view.model(name)
+    if view.generation(model) != generation:
+        raise Refused(f"model {name} was deleted during this request", "not_found")
+    row = _row(model, Batch(subject, lines))
+    return None if row.key in view.raw else Transaction((view.not_deleted(generation.model_id),), (row,))
+
+
+def at_publish(model: Model, version: Version) -> list[Put]:
+    """The scores outlive the version, so the book itself must say which of the held merges was published."""
+    if version.manifest not in model.asked.requests and model.asked.shown != model.round.number:
+        return []
+    return [_row(model, Batch(Subject(model.round.number, version.manifest, True, ()), []))]

@@ -1,0 +1,92 @@
+"""Scores as they are stored, in batches that are only ever added, and as they count.
+
+No write looks for an earlier score. A reader keeps the latest value of each site, manifest and metric, so a repeat
+counts once in whatever order the batches are read.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+from exactmerge.formats.scores import Score, State
+from exactmerge.rounds.view import Model
+
+
+class Line(Struct, frozen=True, array_like=True, gc=False):
+    site: int  # its number, so that erasing a site leaves no name here
+    measured_at: float
+    examples: int
+    values: tuple[float, ...]
+
+
+class Subject(Struct, frozen=True, array_like=True):
+    """What the scores of one batch share."""
+
+    version: int
+    manifest: str
+    is_published: bool  # as the scores came
+    metrics: tuple[str, ...]
+
+
+class Batch(Struct, frozen=True, array_like=True):
+    subject: Subject
+    lines: list[Line]
+
+
+class Value(Struct, frozen=True, order=True, gc=False):
+    measured_at: float
+    value: float
+    examples: int
+
+
+Column = dict[str, Value]  # by site
+
+
+@dataclass
+class Sheet:
+    """The scores of one manifest."""
+
+    version: int
+    manifest: str
+    state: State
+    columns: dict[str, Column] = field(default_factory=dict)  # by metric
+
+    def add(self, batch: Batch, names: Mapping[int, str]) -> None:
+        lines = [(names[line.site], line) for line in batch.lines if line.site in names]
+        for place, metric in enumerate(batch.subject.metrics if lines else ()):
+            column = self.columns.setdefault(metric, {})
+            for site, line in lines:
+                value = Value(line.measured_at, line.values[place], line.examples)
+                if site not in column or column[site] < value:
+                    column[site] = value
+
+    def scores(self) -> Iterator[Score]:
+        rows = defaultdict[tuple[str, int], dict[str, Value]](dict)
+        for metric, column in sorted(self.columns.items()):
+            for site, value in column.items():
+                rows[site, value.examples][metric] = value
+        for (site, examples), row in sorted(rows.items()):
+            metrics = {metric: each.value for metric, each in row.items()}
+            yield Score(site, self.version, metrics, examples, self.manifest, self.state, max(row.values()).measured_at)
+
+
+def mean(values: Collection[Value]) -> float:
+    return math.fsum(each.value * each.examples for each in values) / sum(each.examples for each in values)
+
+
+def sheets_of(model: Model, batches: Iterable[Batch], site: str | None = None) -> list[Sheet]:
+    """By version. With `site`, they have only its scores."""
+    names = {each.number: name for name, each in model.sites.items() if site in (None, name) and not each.erased}
+    sheets: dict[tuple[int, str], Sheet] = {}
+    for batch in batches:
+        key = batch.subject.version, batch.subject.manifest
+        if key not in sheets:
+            is_held = model.held is not None and model.held.manifest == batch.subject.manifest
+            sheets[key] = Sheet(*key, "held" if is_held else "withdrawn")
+        sheets[key].add(batch, names)
+        if batch.subject.is_published:
+            sheets[key].state = "published"
+    return [sheets[key] for key in sorted(sheets) if sheets[key].columns]

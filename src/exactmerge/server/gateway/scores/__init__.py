@@ -1,0 +1,1 @@
+"""Takes the sites' scores, serves them, and ranks the versions by them."""

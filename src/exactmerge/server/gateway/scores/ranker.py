@@ -1,0 +1,39 @@
+"""Keeps a model's ranking up to date with its scores. Any node may, and the first in turn does."""
+
+import asyncio
+
+from exactmerge.rounds import books, placement
+from exactmerge.rounds.scores import ranking
+from exactmerge.rounds.scores.filing import BOOK
+from exactmerge.server import host
+from exactmerge.server.gateway.scores.reading import read_sheets
+from exactmerge.server.gateway.services import Services
+
+LOOK_S = 0.25
+RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
+
+
+class Ranker:
+    def __init__(self, services: Services, name: str) -> None:
+        self._services, self._name = services, name
+        self._ranked: object = None
+
+    async def step(self) -> None:
+        services, name = self._services, self._name
+        view = services.view
+        model = view.model(name)
+        if model.policy.best is None or placement.rank_of(view, f"ranking/{name}", services.store.node):
+            await services.mirror.signals(name).milestone.wait(None)
+            return
+        newest, values = model.version, 0
+        state = (
+            newest,
+            view.revision_of(f"policy/{name}"),
+            len(model.versions),
+            books.mark(view, books.Title(name, BOOK)),
+        )
+        if state != self._ranked:
+            sheets = await read_sheets(services, model, model.versions)
+            await services.mirror.transact(lambda view: ranking.rank(view, name, newest, sheets, host.wall()), "rank")
+            self._ranked, values = state, sum(len(column) for sheet in sheets for column in sheet.columns.values())
+        await asyncio.sleep(LOOK_S + values / RANKED_VALUES_PER_S)

@@ -1,0 +1,22 @@
+"""Reads the scores of some versions from a model's book."""
+
+from collections.abc import Iterable
+from itertools import groupby
+
+from exactmerge.rounds import books
+from exactmerge.rounds.scores.filing import BOOK, first_key
+from exactmerge.rounds.scores.sheets import Batch, Sheet, sheets_of
+from exactmerge.rounds.view import Model
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store import binding
+
+
+async def read_sheets(
+    services: Services, model: Model, versions: Iterable[int], site: str | None = None
+) -> list[Sheet]:
+    batches: list[Batch] = []
+    for _, run in groupby(enumerate(sorted(set(versions))), lambda pair: pair[1] - pair[0]):
+        numbers = [number for _, number in run]
+        keys = {"first": first_key(numbers[0]), "last": first_key(numbers[-1] + 1)}
+        batches += [row async for row in binding.rows(services.store, books.Title(model.name, BOOK), Batch, **keys)]
+    return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site))

@@ -1,0 +1,147 @@
+"""The routes by which sites score versions, and the admin asks for scores and reads them."""
+
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.names import check_site_name
+from exactmerge.formats.scores import (
+    CSV_HEADINGS,
+    GoalText,
+    NewRequest,
+    NewScore,
+    ScorePage,
+    ScoreReport,
+    ScoreRequest,
+    check_not_private,
+    scores_csv,
+)
+from exactmerge.rounds.scores import asking, filing
+from exactmerge.rounds.scores.report import report
+from exactmerge.rounds.scores.sheets import Line, Subject
+from exactmerge.rounds.view import Model
+from exactmerge.server import host
+from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
+from exactmerge.server.gateway.changing import ChangeQuery, change
+from exactmerge.server.gateway.scores.reading import read_sheets
+
+REQUESTS = "requests/"
+ROWS_AT_ONCE = 65_000  # that one answer is made from, if every site scored each version
+FEWEST_VERSIONS, MOST_VERSIONS = 4, 500
+
+routes = Routes()
+
+
+class RangeQuery(Struct):
+    first: Number = 0  # version
+    last: Number | None = None
+    site: str | None = None
+
+
+class ReportQuery(Struct):
+    metric: GoalText | None = None  # NAME, NAME:min or NAME:max
+    versions: Annotated[str, Meta(pattern=r"^[0-9]{1,15}(,[0-9]{1,15})*\Z")] | None = None  # with commas between
+    recent: Number = 8  # Without `versions`: so many of the newest, version 0, the best, and any that were asked for
+    against: Number | None = None  # the version that each site is compared with; by default its first of these
+    sites: Number | None = None  # the most that are listed
+
+
+def _versions_at_once(model: Model) -> int:
+    return max(FEWEST_VERSIONS, min(MOST_VERSIONS, ROWS_AT_ONCE // max(1, len(model.sites))))
+
+
+async def _manifest(call: Call, number: int, named: str | None) -> str:
+    """Of a version that has expired, only the earlier scores tell."""
+    if number <= call.model.version and number not in call.model.versions:
+        for sheet in await read_sheets(call.services, call.model, [number]):
+            if sheet.state == "published" and named in (None, sheet.manifest):
+                return sheet.manifest
+    await call.services.mirror.check(lambda _: filing.manifest_for(call.model, call.site or "", number, named))
+    return filing.manifest_for(call.model, call.site or "", number, named)
+
+
+@routes.add("PUT", MODEL + "/versions/{version}/score", Access.SITE, body=NewScore, current=False)
+async def file_score(call: Call) -> None:
+    """Say how good a version is on this site's records. Repeating it is safe, and no round is touched."""
+    site, number, score = call.site or "", call.number("version"), await call.json(NewScore)
+    call.services.check_serving()
+    manifest = await _manifest(call, number, score.manifest)
+    model, now = call.model, host.wall()
+    if not score.public_records:
+        check_not_private(filing.why_private(model, site))
+    metrics = tuple(sorted(score.metrics))
+    subject = Subject(number, manifest, number <= model.version, metrics)
+    values = tuple(score.metrics[name] for name in metrics)
+    line = Line(model.sites[site].number, round(min(now, score.measured_at or now), 4), score.examples, values)
+    await call.services.desk.file(model, subject, line)
+
+
+async def _page(call: Call, first: int) -> ScorePage:
+    asked, model = call.query(RangeQuery), call.model
+    site = None if asked.site is None else check_site_name(asked.site)
+    if site is not None and site not in model.sites:
+        raise Refused(f"model {model.name} has no site {quote(site)}", "not_found")
+    end = 1 + (model.round.number if asked.last is None else min(asked.last, model.round.number))
+    stop = min(end, first + _versions_at_once(model))
+    sheets = await read_sheets(call.services, model, range(first, stop), site)
+    scores = await call.services.reporter.read(lambda _: [score for sheet in sheets for score in sheet.scores()])
+    return ScorePage(scores, stop if stop < end else None)
+
+
+@routes.add("GET", MODEL + "/scores", Access.ADMINS, query=RangeQuery, answer=ScorePage)
+async def list_scores(call: Call) -> ScorePage:
+    """Each site's scores of the versions from `first` to `last`, a page at a time."""
+    return await _page(call, call.query(RangeQuery).first)
+
+
+@routes.add("GET", MODEL + "/scores.csv", Access.ADMINS, query=RangeQuery, answer="text/csv")
+async def scores_as_csv(call: Call) -> web.StreamResponse:
+    """The same scores in one file, with a line for each value."""
+    page = await _page(call, call.query(RangeQuery).first)
+    response = await call.start(None, Content_Type="text/csv; charset=utf-8")
+    await call.write(CSV_HEADINGS.encode())
+    while True:
+        await call.write((await call.services.threads.run(scores_csv, page.scores)).encode())
+        if page.next is None:
+            return response
+        page = await _page(call, page.next)
+
+
+@routes.add("GET", MODEL + "/scores/report", Access.ADMINS, query=ReportQuery, answer=ScoreReport)
+async def score_report(call: Call) -> ScoreReport:
+    """One metric by site and version, with the sites that got worse first, and each version's means."""
+    asked, model = call.query(ReportQuery), call.model
+    most, newest = _versions_at_once(model), model.version + bool(model.held)
+    if asked.versions:
+        numbers = set(map(int, asked.versions.split(",")))
+        if len(numbers) > most:
+            raise Refused(f"a report on {len(model.sites):,} sites covers at most {most} versions", "too_large")
+    else:
+        recent = range(max(0, newest + 1 - min(most, asked.recent)), newest + 1)
+        numbers = {0, model.best or 0, *recent, *(each.version for each in asking.open_requests(model, None))}
+    sheets = await read_sheets(
+        call.services, model, numbers | {min(numbers) if asked.against is None else asked.against}
+    )
+    return await call.services.reporter.read_model(
+        model, lambda _, still: report(still, sheets, asked.metric, asked.against, asked.sites)
+    )
+
+
+@routes.add(
+    "POST", MODEL + "/scores/requests", Access.DECIDERS, query=ChangeQuery, body=NewRequest, answer=list[ScoreRequest]
+)
+async def request_scores(call: Call) -> tuple[ScoreRequest, ...]:
+    """Ask sites to score these versions. Named sites may then fetch a held one. Lists the open requests."""
+    name, asked = call.model.name, await call.json(NewRequest)
+    sites = asked.sites and list(map(check_site_name, asked.sites))
+    await change(call, REQUESTS, lambda view: asking.request(view, name, asked.versions, sites, host.wall()), asked)
+    return asking.open_requests(call.model, None)
+
+
+@routes.add("DELETE", MODEL + "/scores/requests", Access.DECIDERS, query=ChangeQuery)
+async def cancel_requests(call: Call) -> None:
+    """Withdraw every request for scores."""
+    name = call.model.name
+    await change(call, REQUESTS, lambda view: asking.cancel(view, name, host.wall()))

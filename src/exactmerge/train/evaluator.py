@@ -1,0 +1,108 @@
+"""What `exactmerge evaluate` does. Each version is loaded as it would be exported, and freed once it is scored."""
+
+import gc
+import logging
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import torch
+
+from exactmerge.client import files
+from exactmerge.client.http.versions import wait_for_version
+from exactmerge.client.site.site import Site
+from exactmerge.errors import Refused
+from exactmerge.formats.api import Latest
+from exactmerge.formats.documents import Document, encode
+from exactmerge.formats.pack import digest
+from exactmerge.formats.scores import ScoreRequest
+from exactmerge.train import metrics
+from exactmerge.train.loading import Load, load_tokenizer
+from exactmerge.train.options import for_scoring
+from exactmerge.train.patience import patiently
+from exactmerge.train.source import Source
+
+log = logging.getLogger(__name__)
+
+
+class Recipe(NamedTuple):
+    metrics: Sequence[str]
+    settings: Mapping[str, Any]  # those that the site gave itself
+    sends: bool
+    public_records: bool
+
+
+class Answered(Document, frozen=True):
+    requests: frozenset[ScoreRequest] = frozenset()
+
+
+def _wanted(latest: Latest) -> list[ScoreRequest]:
+    """A held version comes first, since every site waits for the admin's decision."""
+    newest = ScoreRequest(latest.version, latest.manifest, 0.0)
+    return sorted((*latest.asked, newest), key=lambda each: each.version, reverse=True)
+
+
+class Evaluator:
+    def __init__(
+        self, site: Site, source: Source, recipe: Recipe, load: Load, report: Callable[[dict[str, Any]], None]
+    ) -> None:
+        self._site, self._source, self._recipe, self._load, self._report = site, source, recipe, load, report
+        metrics.named(recipe.metrics)  # A wrong name is refused before any download.
+        name = digest(ascii((source.path.absolute(), recipe)).encode())[:16]
+        self._answered = site.workspace.scoring.folder / f".answered-{name}.json"
+
+    def once(self, version: int | str | None) -> None:
+        latest = self._site.latest()
+        self._score(latest.version if version is None else version, latest, lambda action: action())
+
+    def follow(self) -> None:
+        """A restart repeats nothing that was sent."""
+        site, done = self._site, (files.read_document(self._answered, Answered) or Answered()).requests
+        while True:
+            latest = patiently(site.latest)
+            wanted = _wanted(latest)
+            if request := next((each for each in wanted if each not in done), None):
+                self._answer(request, latest)
+                done = frozenset(each for each in wanted if each in done or each.manifest == request.manifest)
+                self._answered.parent.mkdir(exist_ok=True)
+                files.write_whole(self._answered, [encode(Answered(requests=done))], durable=False)
+            elif latest.ended:
+                return
+            else:
+                self._wait(latest)
+
+    def _answer(self, request: ScoreRequest, latest: Latest) -> None:
+        try:
+            self._score(request.version, latest, patiently)
+        except Refused as refusal:  # The version may have gone meanwhile, or diverged.
+            if refusal.code not in ("not_found", "conflict", "not_finite"):
+                raise
+            log.warning("version %d gets no score: %s", request.version, refusal)
+
+    def _wait(self, latest: Latest) -> None:
+        def is_news(now: Latest) -> bool:
+            return now.ended or _wanted(now) != _wanted(latest)
+
+        site = self._site
+        log.info("waiting for version %d, or for a request", latest.version + 1)
+        patiently(lambda: site.run(wait_for_version(site.transport, site.model, latest.version, is_news=is_news)))
+
+    def _score(self, version: int | str, latest: Latest, call: Callable[[Callable[[], Any]], Any]) -> None:
+        site, source, recipe = self._site, self._source, self._recipe
+        if recipe.sends and not recipe.public_records:
+            site.check_may_score(latest)
+        source.take(source.changed())
+        chosen = metrics.named(recipe.metrics, **for_scoring(recipe.settings, latest.settings))
+        with files.locked(site.workspace.folder / ".evaluate.lock"):  # Another's pull would replace the weights.
+            start = call(lambda: site.pull(0, version=version))
+            found = metrics.score(self._load(start.base), load_tokenizer(start.base), source.records, chosen)
+        gc.collect()
+        torch.cuda.empty_cache()
+        told = {
+            "version": start.version,
+            "metrics": found,
+            "examples": len(source.records),
+            "manifest": start.stamp.manifest,
+        }
+        if recipe.sends:
+            call(lambda: site.report(**told, public_records=recipe.public_records))
+        self._report({**told, "sent": recipe.sends})

@@ -1,0 +1,203 @@
+"""Sites score versions on a real cluster, and the admin judges the model by that."""
+
+import csv
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from exactmerge import Admin, Refused
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.http.download import together
+from exactmerge.client.http.transport import Transport
+from exactmerge.client.site.scoring import new_score, send_score
+from tests.client.federation import Federation, distance, weights, with_adapter
+from tests.ops.tools import request, until
+
+
+def rows(federation, **which):
+    return [(row.site, row.version, row.metrics) for row in federation.admin.scores(federation.model, **which)]
+
+
+def push(federation, *names, **options):
+    for name in names:
+        site = federation.site(name)
+        site.push(federation.train(site.pull(rank=4)), examples=10, **options)
+
+
+def test_an_old_version_is_pulled_beside_the_training_and_takes_no_push(federation):
+    site = federation.site()
+    federation.advance(3, step=1e-2)
+    start = site.pull(rank=4)
+    for number, rank in ((1, 0), (3, 4), (0, 0), (2, 4)):
+        scored = site.pull(rank, version=number)
+        exact = weights(federation.export(version=number, dtype="float64"))
+        assert scored.version == number and distance(with_adapter(scored.base, scored.adapter), exact) < 2**-7
+    assert distance(exact, weights(federation.export(dtype="float64"))) > 2**-5
+    assert site.pull(0, version=0).downloaded_bytes < (federation.base / "model.safetensors").stat().st_size / 2
+
+    scored = site.pull(4, version=2)
+    trained = federation.train(scored)
+    for through, named in ((site, scored), (site, None), (federation.site(folder="a/scoring"), None)):
+        with pytest.raises(Refused) as refusal:
+            through.push(trained, 10, named)
+        assert refusal.value.code == "wrong_start"
+    assert site.push(federation.train(start), 10).round == 4
+    with pytest.raises(Refused, match="no version 9"):
+        site.pull(version=9)
+
+
+def test_a_score_counts_once_and_outlives_its_version_and_a_restore(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1), tmp_path, max_rank=16, keep_versions=1, keep_uploads=0)
+    admin, model, a, b = federation.admin, federation.model, federation.site("a"), federation.site("b")
+    federation.advance()
+    before = admin.latest(model)
+    for metrics in ({"loss": 9}, {"loss": 2}, {"loss": 2}, {"f1": 0.5}):
+        a.report(1, metrics, 10)
+    assert admin.model_status(model).accepted == 0 and admin.refusals(model) == []
+    federation.advance(2)
+    until(lambda: admin.latest(model).kept == [0, 3], "the old versions to expire")
+    b.report(1, {"loss": 4}, 30, manifest=before.manifest)
+    for version in (2, 4):
+        with pytest.raises(Refused, match=f"no version {version}"):
+            b.report(version, {"loss": 1}, 1)
+    with pytest.raises(Refused, match="another merge"):
+        b.report(3, {"loss": 1}, 1, manifest=before.manifest)
+    assert rows(federation) == [("a", 1, {"loss": 2, "f1": 0.5}), ("b", 1, {"loss": 4})]
+    assert {row.manifest for row in admin.scores(model)} == {before.manifest}
+
+    back_up(admin, tmp_path / "backup")
+    fresh = start_cluster(nodes=1)
+    restore(restored := Admin(fresh.url, fresh.admin_token), tmp_path / "backup")
+    assert restored.scores(model) == admin.scores(model)
+    admin.delete_model(model, before.model_id)
+    admin.create_model(model, federation.base, min_sites=1)
+    admin.add_sites(model, ["a", "b"])
+    federation.tokens.clear()
+    federation.advance()
+    assert rows(federation) == []
+
+
+def test_only_named_sites_get_a_held_version_and_then_an_exclusion_needs_consent(federation, command):
+    admin, model, cluster = federation.admin, federation.model, federation.cluster
+    admin.set_policy(model, hold=True)
+    push(federation, *"abc")
+    first, (a, b) = federation.close().held, map(federation.site, "ab")
+    with pytest.raises(Refused, match="--sites"):
+        admin.request_scores(model, "held")
+    command(cluster, "scores", "request", model, "held", "--sites", "a")
+    assert ([each.manifest for each in a.latest().asked], b.latest().asked) == ([first], ())
+    for attempt in (lambda: b.pull(version="held"), lambda: b.report(1, {"f1": 1}, 1, manifest=first)):
+        with pytest.raises(Refused, match=r"has no (held )?version"):
+            attempt()
+    for file in ("manifest", "head", "pull.tar?rank=0"):
+        assert (
+            request(cluster.url, "GET", f"/v1/models/{model}/versions/1/{file}", federation.tokens["b"]).status == 404
+        )
+    assert "fetch_held" not in [line.action for line in admin.log() if model in line.detail]
+
+    scored = a.pull(0, version="held")
+    assert distance(weights(scored.base), weights(federation.export(held=True))) < 2**-7
+    a.report(1, {"f1": 0.2}, 5)
+    assert "--accept-exposure" in command(cluster, "round", "exclude", model, "c", code=3)
+    command(cluster, "round", "exclude", model, "c", "--accept-exposure")
+    second = admin.request_scores(model, "held", ["a"])[0].manifest
+    with pytest.raises(Refused, match="another merge"):
+        a.report(1, {"f1": 0.3}, 5)
+    a.report(a.pull(version=1).version, {"f1": 0.9}, 5)
+
+    def states():
+        return {row.manifest: (row.state, row.metrics["f1"]) for row in admin.scores(model)}
+
+    assert states() == {first: ("withdrawn", 0.2), second: ("held", 0.9)}
+    admin.approve(model)
+    assert states() == {first: ("withdrawn", 0.2), second: ("published", 0.9)}
+    assert [each.means for each in admin.score_report(model).versions] == [{"f1": 0.9}]
+    push(federation, *"abc")
+    admin.exclude(model, ["c"], round=2)
+
+
+@pytest.mark.parametrize("sign", ["setting", "upload", "budget"])
+def test_a_private_sites_score_does_not_leave_it(federation, monkeypatch, sign):
+    site = federation.site()
+    push(federation, "a", metrics={"epsilon": 1} if sign == "upload" else {})
+    if sign == "setting":
+        federation.admin.set_policy(federation.model, settings={"epsilon": 3})
+    if sign == "budget":
+        (site.workspace.folder / "privacy.json").touch()
+    else:
+        path, body = f"/v1/models/{federation.model}/versions/0/score", '{"metrics": {"f1": 1}, "examples": 1}'
+        request(federation.urls[0], "GET", "/v1/me", federation.cluster.admin_token)  # It makes the view current.
+        assert request(federation.urls[0], "PUT", path, federation.tokens["a"], body).json["code"] == "not_private"
+    with monkeypatch.context() as patched, pytest.raises(Refused, match="a score has no noise"):
+        patched.delattr("exactmerge.client.site.scoring.send_score")
+        site.report(0, {"loss": 2}, 10)
+    site.report(0, {"loss": 1}, 10, public_records=True)
+    assert rows(federation) == [("a", 0, {"loss": 1})]
+
+
+def test_a_programme_runs_to_its_plateau_and_is_judged_from_the_command_line(federation, command, tmp_path):
+    admin, model, cluster, odd = federation.admin, federation.model, federation.cluster, '=1+1, "é"'
+    assert "f1:max" in command(cluster, "model", "policy", model, "--best", "f1", code=3)
+    assert "--best" in command(cluster, "model", "policy", model, "--plateau", 2, code=3)
+    command(
+        cluster, "model", "policy", model, "--best", "f1:max", "--plateau", 2, "--keep-versions", 1, "--keep-uploads", 0
+    )
+    assert "no best version" in command(cluster, "export", model, "--version", "best", "--out", tmp_path / "o", code=3)
+    site, _ = federation.site(), federation.site(odd)
+    for version, (own, others) in enumerate([(0.25, 0.5), (1, 0.5), (0.75, 0.25), (0.5, 0.25)]):
+        federation.advance(min(version, 1))
+        site.report(version, {"f1": own}, 10)
+        options = ["--metrics", f"f1={others}", "--examples", 10, "--from", tmp_path / "w"]
+        command(cluster, "report", version, *options, "--token", federation.tokens[odd])
+    with pytest.raises(Refused) as refusal:
+        site.wait(after=3, timeout=120)
+    assert refusal.value.code == "ended"
+    with pytest.raises(Refused, match="ended at version 3"):
+        push(federation, "a")
+    until(lambda: admin.latest(model).kept == [0, 1, 3], "version 2 to expire")
+    assert command(cluster, "export", model, "--version", "best", "--out", tmp_path / "o", "--json")["version"] == 1
+    assert site.pull(version="best").version == 1
+    assert "Version 1 is the best by f1:max" in command(cluster, "status", model)
+
+    lines = command(cluster, "scores", "report", model).splitlines()
+    assert lines[2].split() == ["1", "2", "0.75", "0", "best"]
+    assert lines[-2].startswith(odd) and lines[-2].endswith("-0.25   WORSE than v0") and "WORSE" not in lines[-1]
+    command(cluster, "scores", "report", model, "--csv", tmp_path / "scores.csv")
+    text = (tmp_path / "scores.csv").read_text(encoding="utf-8")
+    assert request(cluster.url, "GET", f"/v1/models/{model}/scores.csv", cluster.admin_token).body.decode() == text
+    table = list(csv.DictReader(text.splitlines()))
+    assert [row["value"] for row in table if row["site"] == f"'{odd}"] == ["0.5", "0.5", "0.25", "0.25"]
+
+    command(cluster, "model", "reopen", model)
+    push(federation, "a")
+    assert "finished first" in command(cluster, "model", "end", model)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(site.pull, wait=True, timeout=120)
+        federation.close()
+        assert waiting.exception().code == "ended"
+
+
+def test_a_crowds_scores_share_a_few_writes(federation):
+    admin, model = federation.admin, federation.model
+    tokens = admin.add_sites(model, [f"s{number:03}" for number in range(300)])
+
+    async def send(name):
+        async with Transport(federation.urls[:1], tokens[name]) as transport:
+            await send_score(transport, model, 0, new_score({"loss": int(name[1:])}, 1, None, False))
+
+    before = admin.status().ledger_keys
+    admin.run(together(map(send, tokens)))
+    assert admin.status().ledger_keys - before < 150
+    assert rows(federation) == [(name, 0, {"loss": int(name[1:])}) for name in tokens]
+    assert rows(federation, site="s007") == [("s007", 0, {"loss": 7})]
+
+
+@pytest.mark.parametrize(
+    "score", [{"metrics": {}}, {"metrics": {"=x": 1}}, {"metrics": {"f1": None}}, {"examples": 0}, {"label": "x"}]
+)
+def test_a_score_that_is_not_valid_is_refused(federation, score):
+    federation.site()
+    path, body = f"/v1/models/{federation.model}/versions/0/score", {"metrics": {"f1": 1}, "examples": 1} | score
+    assert request(federation.urls[0], "PUT", path, federation.tokens["a"], json.dumps(body)).status == 400
+    assert rows(federation) == []

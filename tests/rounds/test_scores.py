@@ -1,0 +1,175 @@
+"""How scores count, which version they make the best, and when they end a programme."""
+
+import itertools
+
+import pytest
+
+from exactmerge.errors import Refused
+from exactmerge.rounds import admin, backup, exposure, retention
+from exactmerge.rounds.scores import asking, filing, ranking
+from exactmerge.rounds.scores.report import report
+from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
+from tests.rounds.toy import Toy
+
+
+def sheet(version, metric="loss", **values):
+    column = {site: Value(0, value, 1) for site, value in values.items()}
+    return Sheet(version, f"manifest{version}", "published", {metric: column})
+
+
+class Programme:
+    def __init__(self, **policy):
+        self.toy, self.sheets = Toy(**{"best": "loss", "keep_versions": 2, "keep_uploads": 0} | policy), {}
+
+    def score(self, version, **values):
+        self.sheets[version] = sheet(version, **values)
+        for rule in (self.ranking, self.collecting):
+            if transaction := rule():
+                assert self.toy.commit(transaction)
+        return self.toy.model()
+
+    def ranking(self):
+        return ranking.rank(self.toy.view(), "m", self.toy.model().version, list(self.sheets.values()), 0)
+
+    def collecting(self):
+        return retention.collect(self.toy.view(), "m")
+
+    def go(self, *losses):
+        for loss in losses:
+            self.toy.round()
+            model = self.score(self.toy.model().version, x=loss, y=loss + 1, z=loss + 10)
+        return model
+
+
+def test_the_latest_value_of_each_metric_counts_once_in_any_order():
+    model = Toy().model()
+
+    def batch(site, at, examples, **metrics):
+        line = Line(model.sites[site].number, at, examples, tuple(metrics.values()))
+        return Batch(Subject(0, "manifest", True, tuple(metrics)), [line])
+
+    first = batch("x", 1, 10, loss=3.0, f1=0.5)
+    for order in itertools.permutations([first, first, batch("x", 2, 10, loss=2.0), batch("y", 1, 30, loss=6.0)]):
+        (found,) = sheets_of(model, order)
+        assert [(row.site, row.metrics) for row in found.scores()] == [
+            ("x", {"loss": 2, "f1": 0.5}),
+            ("y", {"loss": 6}),
+        ]
+        assert report(model, [found], None, None, None).versions[0].means == {"loss": 5, "f1": 0.5}
+
+
+@pytest.mark.parametrize(
+    ("metric", "against", "worse"), [("f1", None, ["y"]), ("f1:min", None, ["z", "x"]), ("f1", 1, ["x"])]
+)
+def test_a_report_lists_first_the_sites_that_got_worse(metric, against, worse):
+    sheets = [sheet(0, "f1", x=1, y=5), sheet(1, "f1", x=3, y=2, z=1), sheet(2, "f1", x=2, y=4, z=9)]
+    found = report(Toy().model(), sheets, metric, against, None)
+    assert [row.site for row in found.sites if row.worse] == [row.site for row in found.sites[: len(worse)]] == worse
+    assert found.worse == found.versions[-1].worse == len(worse)
+
+
+def test_the_best_version_outlasts_the_retention_and_a_plateau_longer_than_that_ends_the_programme():
+    programme = Programme(plateau=5)
+    model = programme.go(3, 1, 2, 2, 1, 2)
+    assert (model.best, sorted(model.versions), model.has_ended) == (2, [0, 2, 5, 6], False)
+    assert programme.go(2).has_ended
+    with pytest.raises(Refused, match="ended at version 7"):
+        programme.toy.accepting("x", "late")
+
+    assert programme.toy.commit(admin.set_policy(programme.toy.view(), "m", {"ended": False}, 99))
+    assert programme.toy.model().round.opened_at == 99
+    assert not programme.score(7, x=2, y=3, z=12).has_ended
+    model = programme.go(2, 2, 2, 2, 0, 1, 1)
+    assert (model.best, sorted(model.versions), model.has_ended) == (12, [0, 12, 13, 14], False)
+
+
+def test_a_version_does_not_win_by_the_absence_of_the_site_with_the_hardest_records():
+    programme = Programme()
+    programme.go(2, 1)
+    programme.toy.round()
+    assert programme.score(3, x=0).best == 2
+    assert programme.score(3, x=1.5, y=2.5).best == 2
+    assert programme.score(3, x=0.5, y=1.5).best == 3
+
+
+def test_late_scores_can_give_the_lead_back_to_a_version_that_would_have_expired():
+    programme = Programme()
+    programme.go(1, 2, 2, 2)
+    programme.toy.round()
+    assert programme.score(5, x=0, y=1).best == 5
+    assert programme.score(5, x=0, y=1, z=99).best == 1
+
+
+def test_versions_that_other_sites_scored_are_compared_by_their_means():
+    programme = Programme(sites="wxyz")
+    programme.score(0, w=3, x=5)
+    programme.toy.round()
+    assert programme.score(1, y=1, z=6).best == 1
+
+
+def test_a_version_ends_no_programme_while_its_scores_may_still_come():
+    programme = Programme(plateau=1, keep_versions=8)
+    programme.go(2, 1)
+    for is_over in (False, False, True):
+        programme.toy.round()
+        assert programme.score(3, x=5, y=5).has_ended == is_over
+
+
+def test_no_version_expires_before_it_has_been_ranked():
+    programme = Programme()
+    for _ in range(5):
+        programme.toy.round()
+    assert programme.toy.commit(programme.collecting())
+    assert sorted(programme.toy.model().versions) == [0, 1, 2, 3, 4, 5]
+    assert sorted(programme.score(1, x=1).versions) == [0, 1, 4, 5]
+
+
+def test_a_round_that_has_an_upload_is_finished_before_the_end():
+    toy = Toy()
+    ending, racing = admin.set_policy(toy.view(), "m", {"ended": True}, 0), toy.accepting("y", "racing")
+    assert toy.commit(toy.accepting("x", "first")) and toy.commit(ending) and not toy.commit(racing)
+    assert not toy.model().has_ended
+    assert toy.commit(toy.accepting("y", "racing")) and toy.commit(toy.closing())
+    toy.finish()
+    assert toy.model().has_ended
+
+
+@pytest.fixture
+def held():
+    toy = Toy(hold=True)
+    for site in "xyz":
+        assert toy.commit(toy.accepting(site, site))
+    assert toy.commit(toy.closing())
+    toy.finish()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["x"], 0))
+    return toy
+
+
+def test_of_a_fetch_and_an_exclusion_that_race_only_the_first_lands(held):
+    before = dict(held.keys)
+    showing, excluding = asking.show(held.view(), "m", "x", 1, 0), admin.exclude(held.view(), "m", 1, ["z"], 0)
+    assert held.commit(excluding) and not held.commit(showing)
+    held.finish()
+    with pytest.raises(Refused, match="no version 1"):  # The request was for the first merge.
+        filing.shown_to(held.model(), "x", 1)
+
+    held.keys = before
+    assert held.commit(showing) and not held.commit(excluding)
+    assert held.commit(asking.cancel(held.view(), "m", 0))
+    with pytest.raises(Refused, match="--accept-exposure"):
+        admin.exclude(held.view(), "m", 1, ["z"], 0)
+    assert held.commit(admin.exclude(held.view(), "m", 1, ["z"], 0, accepts_exposure=True))
+    assert "fetched a merge" in exposure.told_to(held.model(), "z")
+
+
+def test_dropping_a_lost_upload_after_a_fetch_is_refused_too(held):
+    assert held.commit(asking.show(held.view(), "m", "x", 1, 0))
+    held.stop("a")
+    held.stop("b")
+    with pytest.raises(Refused, match="--accept-exposure"):
+        admin.drop(held.view(), "m", 1, ["z"], 0)
+
+
+def test_a_backup_takes_a_held_version_that_was_asked_for_as_fetched(held):
+    (saved,) = backup.snapshot(held.view(), 0).models
+    assert (held.model().asked.shown, saved.asked.shown) == (0, 1)

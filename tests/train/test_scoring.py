@@ -1,0 +1,136 @@
+"""Learners, `train` and `evaluate` score each version itself, and file that under its number."""
+
+import json
+
+import pytest
+from opacus import GradSampleModule
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from exactmerge.cli.main import run
+from exactmerge.train import metrics
+from exactmerge.train.evaluator import Evaluator
+from examples.clinic_notes import CLINICS, training_notes
+from tests.train.federation import take_version, train
+from tests.train.test_command import PRIVATE, after_each_push, command  # noqa: F401
+from tests.train.test_overlap import push_for
+
+pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
+NOTES = training_notes(CLINICS[0])[:6]
+
+
+def filed(federation):
+    return {row.version: row.metrics for row in federation.admin.scores(federation.model)}
+
+
+def true_loss(federation, version):
+    folder = federation.admin.export(federation.model, federation.folder / "exported", version).folder
+    model, tokenizer = AutoModelForCausalLM.from_pretrained(folder), AutoTokenizer.from_pretrained(folder)
+    return pytest.approx(metrics.loss(model, tokenizer, NOTES), rel=1e-5)
+
+
+@pytest.fixture
+def held_out(tmp_path):
+    (tmp_path / "own.py").write_text("def size(model, tokenizer, records): return len(records)\n")
+    (tmp_path / "held.txt").write_text("\n".join(NOTES))
+    return tmp_path / "held.txt"
+
+
+@pytest.fixture
+def evaluate(federation, held_out, tmp_path, capsys):
+    def call(*options, code=0):
+        where = ["--dir", tmp_path / "site", "--url", federation.url, "--token", federation.token("site")]
+        found = run(list(map(str, ["evaluate", held_out, "--json", *where, *options])))
+        out, err = capsys.readouterr()
+        assert found == code, err
+        return err if code else [json.loads(line)["version"] for line in out.splitlines()]
+
+    return call
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_a_learner_scores_every_version_without_its_own_steps_and_the_last_one_too(federation, overlap):
+    def score(model):
+        return {"own": metrics.loss(model, learner.tokenizer, NOTES)}, len(NOTES)
+
+    learner, began_ahead = federation.learner("site", rank=4, evaluate=score), []
+    for round in learner.rounds(overlap=overlap):
+        began_ahead.append(round.is_ahead)
+        train(learner, round)
+        take_version(round)
+        train(learner, round)
+        round.push(10)
+        if round.receipt:
+            federation.admin.set_policy(federation.model, ended=round.number == 3)
+            federation.close()
+    assert began_ahead[:3] == [False, overlap, overlap]
+    assert filed(federation) == {version: {"own": true_loss(federation, version)} for version in range(4)}
+    assert {row.examples for row in federation.admin.scores(federation.model)} == {len(NOTES)}
+
+
+def test_a_learner_under_opacus_files_no_score(federation):
+    learner = federation.learner("site", rank=4, evaluate=lambda model: 1.0)
+    for round in learner.rounds():
+        assert round.score == {"score": 1.0}
+        wrapped = GradSampleModule(round.model.train())
+        train(learner, round, count=1)
+        wrapped.to_standard_module()
+        assert round.push(10)
+        federation.admin.set_policy(federation.model, ended=True)
+        federation.close()
+    assert filed(federation) == {}
+
+
+@pytest.mark.parametrize("private", [False, True])
+def test_train_scores_up_to_the_end_unless_it_is_private(federation, command, held_out, monkeypatch, private):  # noqa: F811
+    def end():
+        federation.admin.set_policy(federation.model, ended=True)
+        federation.close()
+
+    after_each_push(monkeypatch, end)
+    options = ["--held-out", held_out, "--metric", f"{held_out.parent}/own.py:size"]
+    code, lines, said = command(*options, *([*PRIVATE[:-1], 2] if private else []))
+    assert (code, len(lines)) == (0, 1) and "ended at version 1" in said
+    expected = {version: {"loss": true_loss(federation, version), "size": len(NOTES)} for version in (0, 1)}
+    assert filed(federation) == ({} if private else expected)
+
+
+def test_train_that_starts_after_the_end_scores_the_last_version(federation, command, held_out):  # noqa: F811
+    federation.admin.set_policy(federation.model, ended=True)
+    assert command("--held-out", held_out)[:2] == (0, [])
+    assert filed(federation) == {0: {"loss": true_loss(federation, 0)}}
+
+
+def test_evaluate_follows_the_versions_and_the_requests_until_the_end(federation, evaluate, monkeypatch):
+    admin, model, learner = federation.admin, federation.model, federation.learner("trainer", rank=4)
+    push_for(learner)
+    federation.close()
+
+    def hold():
+        admin.set_policy(model, hold=True)
+        push_for(learner)
+        federation.close()
+        admin.request_scores(model, ["held", 0], ["site"])
+
+    def end():
+        admin.approve(model)
+        push_for(learner)
+        admin.set_policy(model, hold=False, ended=True)
+        federation.close()
+
+    acts, wait = [hold, end], Evaluator._wait
+    monkeypatch.setattr(Evaluator, "_wait", lambda *arguments: (acts.pop(0)(), wait(*arguments)))
+    assert evaluate("--follow") == [1, 2, 0, 3]
+    assert filed(federation) == {version: {"loss": true_loss(federation, version)} for version in range(4)}
+    assert evaluate("--follow") == []
+    admin.request_scores(model, 0)
+    assert evaluate("--follow") == [0]
+
+
+def test_evaluate_sends_a_private_sites_score_only_of_public_records(federation, evaluate, tmp_path):
+    federation.admin.set_policy(federation.model, settings={"epsilon": 3})
+    assert "--public-records" in evaluate(code=3)
+    assert "no metric 'bleu'" in evaluate("--metric", "bleu", code=3)
+    assert not (tmp_path / "site/scoring").exists()
+    assert evaluate("--no-send") == [0] and filed(federation) == {}
+    assert evaluate("--public-records", "--metric", f"{tmp_path}/own.py:size") == [0]
+    assert filed(federation) == {0: {"size": len(NOTES)}}
