@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic import _integers, closing
+from exactmerge.arithmetic import _integers, batches
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units
 from tests.arithmetic import twin
@@ -41,7 +41,7 @@ def test_units_hold_the_change_and_multiply_to_a_power_of_two(weight):
 def test_counts_merge_as_their_factors_do_beside_other_sites(shape):
     rng = np.random.default_rng(1)
     head, sites = twin.random_head(rng, shape), []
-    for number, rank in enumerate([64, 4, 7, 1, 256, 33] * 7):  # over one batch
+    for number, rank in enumerate([64, 4, 7, 1, 256, 33] * 9):  # over one batch
         weight = int(rng.lognormal(7, 2)) + 1
         sites.append(counted(rng, head, rank, weight, start_rank=0 if number % 5 == 4 else None))
         if number % 8 == 3:
@@ -72,8 +72,9 @@ def test_counts_that_cancel_leave_the_small_site_whole():
 
 @pytest.mark.usefixtures("products")
 def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
-    monkeypatch.setattr(closing, "TASK_ENTRIES", 8 * 130)
-    monkeypatch.setattr(closing, "TASK_ROWS", 64)
+    monkeypatch.setattr(batches, "INTEGER_TASK", (256, 128))
+    monkeypatch.setattr(batches, "TASK_ENTRIES", 8 * 130)
+    monkeypatch.setattr(batches, "TASK_ROWS", 64)
     rng = np.random.default_rng(4)
     head = twin.random_head(rng, (800, 130))
     sites = [counted(rng, head, 64, at + 1) if at % 3 else (twin.trained(rng, head, 64), 5) for at in range(90)]
@@ -82,3 +83,21 @@ def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
         at_once.add_all(sites, pool.map)
         at_once.close(99)
         assert at_once.mean(range(800), pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
+
+
+@pytest.mark.parametrize("kernel", range(1, _integers.IS_AVAILABLE + 1))
+def test_components_that_wait_for_a_later_product_count_once(kernel, request):
+    request.addfinalizer(lambda: _integers.use(_integers.IS_AVAILABLE))
+    _integers.use(kernel)
+    rng = np.random.default_rng(5)
+    head = twin.random_head(rng, (1100, 200))
+    sites = [counted(rng, head, 64, int(rng.lognormal(7, 0.5))) for _ in range(150)]
+    total, depths = Accumulator(head, 1), []
+    for one, weight in sites:
+        one.b[:], one.a[:] = one.b // 4, one.a // 4
+        total.add(one, weight)
+        depths.append(total._batches[batches.IntegerBatch].depth)
+    assert min(depths[50:]) > 64, "no component had to wait"
+    total.close(10**5)
+    result = total.mean(total.rows)
+    assert result.trusted and error(result, sites, head, 10**5) < 1e-11

@@ -1,29 +1,34 @@
-"""The integer products of every processor are exact, also where 16 bits cannot hold a chain's sum."""
+"""The integer products of every processor are exact, also where 16 bits cannot hold a chain's sum, or 8 a factor's."""
 
 import numpy as np
 import pytest
 
 from exactmerge.arithmetic import _integers
-from exactmerge.arithmetic.panels import aligned, padded
+from exactmerge.arithmetic.integers import MOST_WEIGHT, Group, all_groups, fullest_group, is_worth_halving
 
-LEVELS = range(1, _integers.IS_AVAILABLE + 1)
-pytestmark = pytest.mark.skipif(not LEVELS, reason="this processor has no integer products")
+KERNELS = range(1, _integers.IS_AVAILABLE + 1)
+pytestmark = pytest.mark.skipif(not KERNELS, reason="this processor has no integer products")
 
 
-def products(b, a, ends, sizes):
-    """Of each level. `b` and `a` hold a component in each row, and the classes' `ends` are in words."""
-    rows, columns, classes = b.shape[1], a.shape[1], (np.array(ends, np.int32), np.array(sizes, np.float32), 1.0)
-    left_depth, right_depth = _integers.depths(classes)
-    left, right = (
-        aligned((padded(rows, 64), left_depth), np.int32),
-        aligned((padded(columns, 32), right_depth), np.int32),
-    )
-    _integers.pack(b, rows, a, columns, np.arange(len(b), dtype=np.int32), classes, left, right)
-    totals = np.zeros((len(LEVELS), rows, columns))
-    for level, total in zip(LEVELS, totals, strict=True):  # The best comes last, and stays in use.
-        _integers.use(level)
-        _integers.multiply(left, right, classes, rows, columns, 0, rows, total, True)
-    return totals
+@pytest.fixture(autouse=True)
+def best_kernel_afterwards():
+    yield
+    _integers.use(KERNELS[-1])
+
+
+def product(b, a, groups):
+    """`b` and `a` hold a component in each row."""
+    total = np.full((b.shape[1], a.shape[1]), np.nan)
+    sides = [(np.pad(side, ((1, 0), (0, 0))), side.shape[1], 0, side.shape[1]) for side in (b, a)]
+    for number, group in enumerate(groups):
+        _integers.multiply(*sides, group, total, number > 0)
+    return total
+
+
+def every_way():
+    for kernel in KERNELS:
+        _integers.use(kernel)
+        yield from range(_integers.can_halve() + 1)
 
 
 def counts(values):
@@ -31,41 +36,73 @@ def counts(values):
 
 
 def check_exact(b, a):
-    assert (products(b, a, [len(b) // 4], [1]) == b.T.astype(np.int64) @ a).all()
+    exact = b.T.astype(np.float64) @ a
+    for halved in every_way():
+        order = np.pad(np.arange(1, 1 + len(b), dtype=np.int32), (0, -len(b) % (32 << halved)))
+        group = Group(order, np.ones(len(order) // (16 << halved), np.int16), 1.0, halved)
+        assert (product(b, a, [group]) == exact).all()
 
 
-@pytest.mark.parametrize("spread", [0, 3, 26, 36, 45, 60, 1000])
+@pytest.mark.parametrize("spread", [0, 3, 14, 17, 22, 26, 36, 45, 60, 1000])
 @pytest.mark.parametrize("words", [1, 7, 8, 9, 67])
 def test_counts_of_any_spread_multiply_exactly(spread, words):
     rng = np.random.default_rng([spread, words])
     check_exact(*(counts(rng.normal(0, spread, (4 * words, length))) for length in (203, 141)))
 
 
+@pytest.mark.parametrize("shape", [(1, 1), (513, 1100), (1025, 33)])
+def test_rare_large_counts_multiply_exactly_in_every_block(shape):
+    rng = np.random.default_rng(shape)
+    check_exact(*(counts(8 * rng.standard_t(3, (256, length))) for length in shape))
+
+
 @pytest.mark.parametrize("sign", [1, -1])
-@pytest.mark.parametrize("words", [4, 8])
+@pytest.mark.parametrize("words", [4, 8, 16, 32])
 def test_a_chain_whose_sum_is_at_the_end_of_16_bits_is_exact(sign, words):
     """A lane has two products in each word, and 64 x 64 x 8 is 2^15. Each half of a panel has one size."""
-    b, a = (np.tile(np.repeat(np.arange(128), half), (4 * words, 1)) for half in (4, 16))
-    check_exact(counts(sign * b), counts(a))
+    sizes = np.tile(np.repeat(np.arange(128), 16), (4 * words, 1))
+    sizes[1::2] *= words > 4
+    check_exact(counts(sign * sizes), counts(sizes))
+
+
+@pytest.mark.parametrize("value", [-127, -64, -32, 32, 64, 127])
+def test_sums_of_counts_at_the_end_of_8_bits_are_exact(value):
+    signs = np.random.default_rng(0).choice([-1, 0, 1], (2, 128, 128), p=[0.1, 0.8, 0.1])
+    check_exact(*counts(value * signs))
+    check_exact(*counts(np.full((2, 128, 128), value)))
 
 
 def test_one_large_pair_among_zeros_does_not_saturate():
-    b, a = np.zeros((32, 255 * 4)), np.zeros((32, 255 * 16))
-    b[4:6], a[4:6] = np.repeat(np.arange(-127, 128), 4), np.repeat(np.arange(-127, 128), 16)
-    check_exact(counts(b), counts(a))
+    values = np.zeros((32, 255 * 16))
+    values[4:6] = np.repeat(np.arange(-127, 128), 16)
+    check_exact(counts(values), counts(values))
 
 
 def test_one_large_lane_anywhere_in_a_panel_is_seen():
-    for row, column, lane in np.ndindex(8, 32, 2):
-        b, a = np.ones((8, 2, 2, 8)), np.ones((8, 2, 2, 32))
-        b[:, lane, :, row] = a[:, lane, :, column] = 60
-        check_exact(counts(b.reshape(32, 8)), counts(a.reshape(32, 32)))
+    for row, lane in np.ndindex(32, 2):
+        b, a = np.ones((2, 2, 16, 32))
+        b[lane, :, row] = a[lane, :, 5 * row % 32] = 60
+        check_exact(counts(b.reshape(32, 32)), counts(a.reshape(32, 32)))
 
 
-def test_classes_give_the_same_bytes_at_every_level():
-    rng, ends = np.random.default_rng(0), [1, 9, 20, 21, 77, 100]
-    b, a = (counts(rng.normal(0, 33, (400, length))) for length in (77, 300))
-    sizes = 2.0 ** np.arange(-15, 1, 3)
-    totals = products(b, a, ends, sizes)
-    exact = b.T * np.repeat(sizes, 4 * np.diff([0, *ends])) @ a
-    assert (totals == totals[0]).all() and np.linalg.norm(totals[0] - exact) < 1e-7 * np.linalg.norm(exact)
+@pytest.mark.parametrize("mean", [0, 1000])
+def test_components_of_many_powers_are_summed_exactly(mean):
+    rng = np.random.default_rng(0)
+    b, a = (counts(rng.normal(mean, 17, (3000, length))) for length in (77, 300))
+    exponents = np.rint(rng.normal(-20, 3, len(b))).astype(np.int32)
+    exact = np.ldexp(b.T.astype(np.float64), exponents) @ a
+    for halved in every_way():
+        assert (product(b, a, all_groups(exponents, halved)) == exact).all()
+        group = fullest_group(exponents, halved)
+        taken = group.order.ravel() - 1
+        assert len(taken) > 1500 and taken.min() >= 0
+        assert group.multipliers.sum() * group.order.shape[1] <= MOST_WEIGHT
+        assert (product(b, a, [group]) == np.ldexp(b[taken].T.astype(np.float64), exponents[taken]) @ a[taken]).all()
+
+
+def test_only_small_counts_of_large_matrices_take_strassens_method():
+    def halves(spread, length):
+        return is_worth_halving(*counts(np.random.default_rng(0).normal(0, spread, (2, 256, length))))
+
+    _integers.use(1)
+    assert halves(21, 2048) and not halves(26, 2048) and not halves(14, 256)

@@ -165,7 +165,7 @@ def test_an_adapter_is_known_by_its_exact_factors():
 
 @pytest.mark.parametrize(
     ("tolerance", "counting", "expected"),
-    [(0.0, 0, "9d32a3785ae21fef"), (0.1, 0, "71ee7098e7023419"), (0.1, change.COUNTING_SHARE, "447a5cb2037c71d0")],
+    [(0.0, 0, "9d32a3785ae21fef"), (0.1, 0, "71ee7098e7023419"), (0.1, change.COUNTING_SHARE, "0f588e684552d734")],
 )
 @pytest.mark.parametrize("lanes", [1, 8, 16])
 def test_the_bytes_are_the_same_on_every_machine(tolerance, counting, expected, lanes, request, monkeypatch):
@@ -290,3 +290,16 @@ def test_an_update_that_cancels_counts_in_the_stated_error():
     cover = decode(header.split(b"".join(buffers[1:]), [0])[0], Cover, "the cover")
     whole = np.linalg.norm([update(factors, head) for factors in records])
     assert 0 < cover.rounding_error == pytest.approx(cover.rounding_norm / whole, rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("side", "tolerance", "least", "most"), [(1024, 0.1, 14, 21.5), (600, 0.1, 21, 30.5), (1024, 0.03, 31, 127)]
+)
+def test_counts_are_small_wherever_the_tolerance_affords_it(side, tolerance, least, most):
+    """Like Adam's, these changes lie near their peak, so they would otherwise have an RMS of 50 to 70 units."""
+    factors, head = case(side, side)
+    record, rounded = code_record(factors, head, tolerance, COVER, record_digest(factors))
+    (counts,) = change.decode([(record, head)], as_counts=True)
+    assert all(least < values.std() < most for values in (counts.b, counts.a))
+    error = np.linalg.norm(update(counts.factors(head), head) - update(factors, head))
+    assert error == pytest.approx(rounded.error, rel=1e-3) and error <= tolerance * rounded.update

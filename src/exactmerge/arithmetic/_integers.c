@@ -5,7 +5,7 @@
 
 #include "arguments.h"
 
-static int level; /* of the kernel in use */
+static int kernel_in_use; /* 1 with AVX2, and 2 with VNNI */
 
 #ifdef __x86_64__
 #include "integers.h"
@@ -13,18 +13,10 @@ static int level; /* of the kernel in use */
 #include "integers_linear.h"
 #include "integers_vnni.h"
 
-#define MOST_WORDS 8192 /* No sum of so many products leaves int32. */
-
-typedef struct {
-    Multiply *multiply;
-    Size strip;
-} Kernel;
-
-/* By their level less one. Processors without VNNI have less cache. */
-static const Kernel KERNELS[] = {{multiply_avx2, STRIP / 2}, {multiply_vnni, STRIP}};
+#define MOST_RUNS 1024
 
 /* It asks for each set that a kernel is compiled for, since a hypervisor can hide any one of them. */
-static int best_level(void) {
+static int best_kernel(void) {
     if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return 0;
     if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("avx512vnni")) return 1;
     return 2;
@@ -33,8 +25,8 @@ static int best_level(void) {
 static PyObject *use(PyObject *self, PyObject *args) {
     int wanted;
     if (!PyArg_ParseTuple(args, "i", &wanted)) return NULL;
-    if (!within(wanted, 1, best_level())) return PyErr_Format(PyExc_ValueError, "this processor has no level %d", wanted);
-    level = wanted;
+    if (!within(wanted, 1, best_kernel())) return PyErr_Format(PyExc_ValueError, "this processor has no kernel %d", wanted);
+    kernel_in_use = wanted;
     return Py_NewRef(Py_None);
 }
 
@@ -45,75 +37,47 @@ static int are_within(const Py_buffer *numbers, Size low, Size high) {
     return 1;
 }
 
-/* Classes arrive as the tuple (ends, sizes, scale). */
-static int take_classes(Classes *classes, const Py_buffer *ends, const Py_buffer *sizes) {
-    classes->ends = ends->buf;
-    classes->sizes = sizes->buf;
-    classes->count = ends->len / 4;
-    if (!classes->count || sizes->len != ends->len || !are_within(ends, 1, MOST_WORDS)) return 0;
-    classes->words = classes->chains = 0;
-    for (Size class = 0; class < classes->count; class++) {
-        const Size words = classes->ends[class] - classes->words;
-        if (words <= 0) return 0;
-        classes->words += words;
-        classes->chains += padded(words, CHAIN_WORDS) / CHAIN_WORDS;
+/* With VNNI, the sums and the packing would take about as long as the product that they save. */
+static PyObject *can_halve(PyObject *self, PyObject *args) { return PyBool_FromLong(kernel_in_use == 1); }
+
+static bool take_runs(Runs *runs, const Py_buffer *multipliers) {
+    *runs = (Runs){multipliers->buf, multipliers->len / 4};
+    if (multipliers->len % 4 || !within(2 * runs->chains, 2, MOST_RUNS)) return false;
+    for (Size run = 0; run < 2 * runs->chains; run++) {
+        const int own = runs->multipliers[run];
+        if (own <= 0 || own & (own - 1) || (run && own > runs->multipliers[run - 1])) return false;
     }
-    return 1;
+    return true;
 }
 
-static PyObject *depths(PyObject *self, PyObject *args) {
-    Py_buffer buffers[2];
-    Classes classes;
-    if (!PyArg_ParseTuple(args, "(y*y*d)", buffers, buffers + 1, &classes.scale)) return NULL;
-    if (!take_classes(&classes, buffers, buffers + 1)) return finish(buffers, 2, 0);
-    release(buffers, 2);
-    return Py_BuildValue("nn", left_depth(&classes), right_depth(&classes));
-}
-
-static int holds_panels(const Py_buffer *left, const Py_buffer *right, const Classes *classes, Size rows, Size columns) {
-    return within(rows, 1, LONGEST_SIDE) && within(columns, 1, LONGEST_SIDE) &&
-           holds(left, padded(rows, LINE) * left_depth(classes), F32) &&
-           holds(right, padded(columns, PANEL_COLUMNS) * right_depth(classes), F32);
-}
-
-static PyObject *pack(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7], *b = buffers, *a = buffers + 1, *order = buffers + 2, *left = buffers + 5, *right = buffers + 6;
-    Rows rows, columns;
-    Classes classes;
-    if (!PyArg_ParseTuple(args, "y*ny*ny*(y*y*d)w*w*", b, &rows.length, a, &columns.length, order, buffers + 3,
-                          buffers + 4, &classes.scale, left, right))
-        return NULL;
-    const int fits = take_classes(&classes, buffers + 3, buffers + 4) &&
-                     holds_panels(left, right, &classes, rows.length, columns.length) &&
-                     holds(order, 4 * classes.words, F32) &&
-                     are_within(order, 0, least(b->len / rows.length, a->len / columns.length) - 1);
-    if (!fits) return finish(buffers, 7, 0);
-    rows.values = b->buf;
-    columns.values = a->buf;
-    Py_BEGIN_ALLOW_THREADS
-    pack_left(&rows, order->buf, &classes, left->buf);
-    pack_right(&columns, order->buf, &classes, right->buf);
-    Py_END_ALLOW_THREADS
-    return finish(buffers, 7, 1);
+static bool take_side(Side *side, const Py_buffer *values, const Py_buffer *order) {
+    side->rows.values = values->buf;
+    if (!within(side->rows.length, 1, LONGEST_SIDE) || !within(side->first, 0, side->rows.length)) return false;
+    if (!within(side->count, 1, side->rows.length - side->first)) return false;
+    return are_within(order, 0, values->len / side->rows.length - 1);
 }
 
 static PyObject *multiply(PyObject *self, PyObject *args) {
-    Py_buffer buffers[5], *left = buffers, *right = buffers + 1, *total = buffers + 4;
-    Classes classes;
-    Size rows, columns, first, last;
-    int keep;
-    if (!PyArg_ParseTuple(args, "y*y*(y*y*d)nnnnw*p", left, right, buffers + 2, buffers + 3, &classes.scale, &rows,
-                          &columns, &first, &last, total, &keep))
+    Py_buffer buffers[5], *b = buffers, *a = buffers + 1, *order = buffers + 2, *multipliers = buffers + 3,
+                          *total = buffers + 4;
+    Side left = {.is_left = true}, right = {.is_left = false};
+    Product job = {.kernel = kernel_in_use == 1 ? &AVX2_KERNEL : &VNNI_KERNEL};
+    if (!PyArg_ParseTuple(args, "(y*nnn)(y*nnn)(y*y*dp)w*p", b, &left.rows.length, &left.first, &left.count, a,
+                          &right.rows.length, &right.first, &right.count, order, multipliers, &job.scale, &job.halved,
+                          total, &job.keep))
         return NULL;
-    const int fits = take_classes(&classes, buffers + 2, buffers + 3) &&
-                     holds_panels(left, right, &classes, rows, columns) && within(last, 0, rows) &&
-                     within(first, 0, last) && first % PANEL_ROWS == 0 && holds(total, rows * columns, F64);
+    const bool fits = take_runs(&job.runs, multipliers) && (!job.halved || kernel_in_use == 1) &&
+                      holds(order, 2 * job.runs.chains * SHORT_RUN << job.halved, F32) && take_side(&left, b, order) &&
+                      take_side(&right, a, order) && holds(total, left.count * right.rows.length, F64);
     if (!fits) return finish(buffers, 5, 0);
-    const Product job = {left->buf, right->buf, &classes, first, last, columns, total->buf, keep};
-    const Kernel kernel = KERNELS[level - 1];
+    job.order = order->buf;
+    job.total = (double *)total->buf + right.first;
+    job.stride = right.rows.length;
+    bool had_memory;
     Py_BEGIN_ALLOW_THREADS
-    multiply_integers(&job, kernel.multiply, kernel.strip);
+    had_memory = multiply_integers(&job, left, right);
     Py_END_ALLOW_THREADS
+    if (!had_memory) PyErr_NoMemory();
     return finish(buffers, 5, 1);
 }
 
@@ -140,22 +104,21 @@ static PyObject *add_sums(PyObject *self, PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"use", use, METH_VARARGS, NULL},
-    {"depths", depths, METH_VARARGS, NULL},
-    {"pack", pack, METH_VARARGS, NULL},
+    {"can_halve", can_halve, METH_NOARGS, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_sums", add_sums, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 #else
 #define methods NULL
-static int best_level(void) { return 0; }
+static int best_kernel(void) { return 0; }
 #endif
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_integers", .m_size = -1, .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__integers(void) {
     PyObject *module = PyModule_Create(&definition);
-    level = best_level();
-    if (module && PyModule_AddIntConstant(module, "IS_AVAILABLE", level) < 0) Py_CLEAR(module);
+    kernel_in_use = best_kernel();
+    if (module && PyModule_AddIntConstant(module, "IS_AVAILABLE", kernel_in_use) < 0) Py_CLEAR(module);
     return module;
 }

@@ -1,29 +1,15 @@
 from exactmerge.arithmetic.types import Array
 
-IS_AVAILABLE: int  # The best level: 1 with AVX2, and 2 with AVX-512 VNNI. At 0 nothing else may be called.
-Classes = tuple[Array, Array, float]  # where each ends in words (int32), its size (float32), and the unit of those
+IS_AVAILABLE: int  # The best kernel: 1 with AVX2, and 2 with AVX-512 VNNI. At 0 nothing else may be called.
+Side = tuple[Array, int, int, int]  # the stack, a component's length, and the first and the count of its positions
 
-def use(level: int, /) -> None:
+def use(kernel: int, /) -> None:
     """Switch kernels, to compare them. They give the same bytes."""
 
-def depths(classes: Classes, /) -> tuple[int, int]:
-    """The words that `pack` takes for each row and for each column."""
+def can_halve() -> bool: ...
+def multiply(b: Side, a: Side, group: tuple[Array, Array, float, bool], total: Array, keep: bool, /) -> None:
+    """`total` has these rows alone, and all of the columns."""
 
-def pack(
-    b: Array, rows: int, a: Array, columns: int, order: Array, classes: Classes, left: Array, right: Array, /
-) -> None: ...
-def multiply(
-    left: Array,
-    right: Array,
-    classes: Classes,
-    rows: int,
-    columns: int,
-    first_row: int,
-    last_row: int,
-    total: Array,
-    keep: bool,
-    /,
-) -> None: ...
 def add_sums(
     values: Array,
     length: int,

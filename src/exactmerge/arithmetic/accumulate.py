@@ -6,6 +6,7 @@ A tile is a range of rows. Each site is stacked once, whatever the tiles.
 import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import groupby
 from typing import TypeVar
 
@@ -55,7 +56,7 @@ def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True, 
         return precise * (rows + columns)
     stacked, counted = _capacity(Float32Batch, rows, columns), _capacity(IntegerBatch, rows, columns)
     floats = 4 * stacked + 8 * (head_rank + PROBES)
-    integers = (5 * counted // 2 if is_dense else stacked) + 8 * (head_rank + PROBES)  # and packed
+    integers = (5 * counted // 3 if is_dense else stacked) + 8 * (head_rank + PROBES)  # with what tasks pack
     return (max(floats + integers, precise) + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
 
 
@@ -137,11 +138,8 @@ class Accumulator:
         return replace(factors, b=factors.b[:, rows].copy() if isinstance(factors, Counts) else factors.b[rows])
 
     def _empty(self, batch: Batch, spread: Spread) -> None:
-        def add_product() -> None:
-            if self._tiles:
-                multiply([batch.product()], list(self._tiles.values()), spread)
-
-        list(spread(operator.call, [add_product, batch.seal]))
+        add_products = partial(multiply, batch.products_for_room(), list(self._tiles.values()), spread)
+        list(spread(operator.call, [add_products, batch.seal]))
         batch.clear()
 
     def drop(self, tile: range) -> None:

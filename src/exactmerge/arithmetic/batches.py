@@ -6,6 +6,7 @@ that is linear in their changes, and the images of the probes under their produc
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,20 +14,33 @@ import numpy as np
 from exactmerge import limits
 from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
-from exactmerge.arithmetic.blocks import row_blocks
+from exactmerge.arithmetic.blocks import even_parts, row_blocks
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.differences import NEAR, differences
 from exactmerge.arithmetic.factored import Pair
+from exactmerge.arithmetic.integers import Group, all_groups, fullest_group, is_worth_halving
 from exactmerge.arithmetic.panels import KINDS, aligned, empty_panels, in_panels, padded
 from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
 
 FLOAT_COMPONENTS = limits.RANK  # Any one site must fit.
-INTEGER_COMPONENTS = 2048  # Each power of two among them costs as much as a dozen more, and there are about twenty.
-WORD = 4  # components that one instruction multiplies
-LINE = 64  # rows that are packed together
+INTEGER_COMPONENTS = 3072  # A few hundred of them wait for the next product.
+LINE = 64  # rows that are multiplied together
+TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
+TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
+# A task packs its own rows and columns of the counts, in up to 9 MB. At this size that takes a twentieth of its time.
+INTEGER_TASK = (1024, 6144)
 
-# Adds some rows of a product to their sum, or stores them there if it is not to keep what it held. They begin a line.
-Product = Callable[[range, Float64Matrix, bool], None]
+# The tasks that add some rows of a product to their sum, or store them there if it is not to keep what it held.
+# The rows begin a line.
+Product = Callable[[range, Float64Matrix, bool], list[Callable[[], None]]]
+
+
+def _by_rows(multiply: Callable[[range, Float64Matrix, bool], None]) -> list[Product]:
+    def tasks(rows: range, total: Float64Matrix, keep: bool) -> list[Callable[[], None]]:
+        blocks = row_blocks(total.shape, TASK_ENTRIES, TASK_ROWS)
+        return [partial(multiply, rows[block], total[block], keep) for block in blocks]
+
+    return [tasks]
 
 
 class Batch(ABC):
@@ -44,16 +58,20 @@ class Batch(ABC):
     def seal(self) -> None:  # noqa: B027
         """Brings the sums up to date, before any of the calls below."""
 
+    @abstractmethod
+    def products(self) -> list[Product]:
+        """Of all that is stacked. They must be made before anything more is."""
+
+    def products_for_room(self) -> list[Product]:
+        """Likewise, but some components may stay stacked. `clear` then leaves room for any site."""
+        return self.products()
+
     def clear(self) -> None:
         self.depth = 0
 
     @abstractmethod
-    def product(self) -> Product:
-        """Of what is stacked. It must be made before anything more is."""
-
-    @abstractmethod
     def factors(self) -> Pair:
-        """Of the same product."""
+        """Of all that is stacked."""
 
     @abstractmethod
     def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
@@ -87,12 +105,12 @@ class Float32Batch(Batch):
             self.depth += factors.rank
         _kernels.stack(jobs)
 
-    def product(self) -> Product:
+    def products(self) -> list[Product]:
         def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
             left = self._panels.left[rows.start // PANEL_ROWS : padded(rows.stop, PANEL_ROWS) // PANEL_ROWS]
             _kernels.multiply(self._panels._replace(left=left, rows=len(rows)), self.depth, 0, len(rows), total, keep)
 
-        return multiply
+        return _by_rows(multiply)
 
     def factors(self) -> Pair:
         left, right = (side[:, : self.depth] for side in self._panels[:2])
@@ -129,7 +147,7 @@ class Float64Batch(Batch):
             self._images += left @ (parts.right @ self._probes.T)
             self.depth += factors.rank
 
-    def product(self) -> Product:
+    def products(self) -> list[Product]:
         every_row, right = self.factors()
 
         def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
@@ -140,7 +158,7 @@ class Float64Batch(Batch):
             for block in row_blocks(total.shape):
                 total[block] += left[block] @ right
 
-        return multiply
+        return _by_rows(multiply)
 
     def factors(self) -> Pair:
         return self._left[:, : self.depth], self._right[: self.depth]
@@ -159,7 +177,7 @@ class IntegerBatch(Batch):
     def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
         self.capacity, self.depth, self._head, self._probes = capacity, 0, head, probes
         self._shape = (len(head.b), head.a.shape[1])
-        # Row 0 pads the words. The last row of each drift takes the components that did not start from the head.
+        # Row 0 pads the runs. The last row of each drift takes the components that did not start from the head.
         self._b, self._a = (np.empty((1 + self.capacity, length), np.int8) for length in self._shape)
         self._b[0] = self._a[0] = 0
         self._b_drift, self._a_drift = (np.zeros((head.rank + 1, length)) for length in self._shape)
@@ -168,10 +186,15 @@ class IntegerBatch(Batch):
         self._exponents = np.empty(self.capacity, np.int32)
         self._a_units = np.empty(self.capacity)
         self._weights = np.empty(self.capacity)
-        self._is_sealed = False
+        self._sealed = 0  # components that the sums have
+        self._waiting = np.empty(0, np.intp)  # the rows that `clear` keeps
 
     def clear(self) -> None:
-        self.depth, self._is_sealed = 0, False
+        self.depth = self._sealed = len(self._waiting)
+        self._exponents[: self.depth] = self._exponents[self._waiting - 1]
+        for stacked in (self._b, self._a):
+            for row, waiting in enumerate(self._waiting.tolist(), 1):
+                stacked[row].data[:] = stacked[waiting].data
 
     def stack(self, sites: Sequence[tuple[Counts, int]]) -> None:
         for counts, weight in sites:
@@ -185,33 +208,42 @@ class IntegerBatch(Batch):
             self._a_units[own] = counts.units.a
             self.depth += counts.rank
 
-    def product(self) -> Product:
-        (rows, columns), (order, classes) = self._shape, _in_classes(self._exponents[: self.depth])
-        left_depth, right_depth = _integers.depths(classes)
-        left = aligned((padded(rows, LINE), left_depth), np.int32)
-        right = aligned((padded(columns, PANEL_COLUMNS), right_depth), np.int32)
-        _integers.pack(self._b, rows, self._a, columns, order, classes, left, right)
+    def products(self) -> list[Product]:
+        return [partial(self._tasks, group) for group in all_groups(self._exponents[: self.depth], self._may_halve())]
 
-        def multiply(block: range, total: Float64Matrix, keep: bool) -> None:
-            lines = left[block.start : padded(block.stop, LINE)]
-            _integers.multiply(lines, right, classes, len(block), columns, 0, len(block), total, keep)
+    def products_for_room(self) -> list[Product]:
+        if group := fullest_group(self._exponents[: self.depth], self._may_halve()):
+            self._waiting = np.setdiff1d(np.arange(1, 1 + self.depth), group.order)
+            if len(self._waiting) <= min(self.capacity // 2, self.capacity - limits.RANK):
+                return [partial(self._tasks, group)]
+        self._waiting = self._waiting[:0]
+        return self.products()
 
-        return multiply
+    def _may_halve(self) -> bool:
+        return is_worth_halving(self._b[1:][: self.depth], self._a[1:][: self.depth])
+
+    def _tasks(self, group: Group, rows: range, total: Float64Matrix, keep: bool) -> list[Callable[[], None]]:
+        def multiply(down: range, across: range) -> None:
+            b = self._b, self._shape[0], rows.start + down.start, len(down)
+            a = self._a, self._shape[1], across.start, len(across)
+            _integers.multiply(b, a, group, total[down.start : down.stop], keep)
+
+        parts = [even_parts(length, most, 2 * LINE) for length, most in zip(total.shape, INTEGER_TASK, strict=True)]
+        return [partial(multiply, down, across) for down in parts[0] for across in parts[1]]
 
     def factors(self) -> Pair:
         b, a = (stacked[1:][: self.depth].astype(np.float32) for stacked in (self._b, self._a))
         return np.ldexp(b.T, self._exponents[: self.depth], order="C"), a
 
     def seal(self) -> None:
-        if self._is_sealed:
-            return
-        depth, self._is_sealed = self.depth, True
-        (rows, columns), places, a_units = self._shape, self._places[:depth], self._a_units[:depth]
-        powers, projections = np.ldexp(1.0, self._exponents[:depth]), np.zeros((depth, PROBES))
-        a_weights, b_weights = self._weights[:depth] * a_units, powers / a_units
-        _integers.add_sums(self._a[1:], columns, places, a_weights, self._a_drift, self._probes, projections, False)
+        new, self._sealed = slice(self._sealed, self.depth), self.depth
+        (rows, columns), places, a_units = self._shape, self._places[new], self._a_units[new]
+        powers, projections = np.ldexp(1.0, self._exponents[new]), np.zeros((len(places), PROBES))
+        a_weights, b_weights = self._weights[new] * a_units, powers / a_units
+        b, a = self._b[1:][new], self._a[1:][new]
+        _integers.add_sums(a, columns, places, a_weights, self._a_drift, self._probes, projections, False)
         projections *= powers[:, None]
-        _integers.add_sums(self._b[1:], rows, places, b_weights, self._b_drift, self._images, projections, True)
+        _integers.add_sums(b, rows, places, b_weights, self._b_drift, self._images, projections, True)
 
     @property
     def changes(self) -> Pair:
@@ -222,13 +254,3 @@ class IntegerBatch(Batch):
         b_change += self.changes[0]
         a_change += self.changes[1]
         images += self._images.T
-
-
-def _in_classes(exponents: Array) -> tuple[Array, "_integers.Classes"]:
-    """The stacked rows by their powers of two, with each class padded to whole words."""
-    by_size = np.argsort(exponents, kind="stable")
-    distinct, members = np.unique(exponents, return_counts=True)
-    padding = -members % WORD
-    order = np.insert(1 + by_size, np.repeat(members.cumsum(), padding), 0).astype(np.int32)
-    ends = ((members + padding).cumsum() // WORD).astype(np.int32)
-    return order, (ends, np.ldexp(1.0, distinct - distinct[-1]).astype(np.float32), 2.0 ** int(distinct[-1]))

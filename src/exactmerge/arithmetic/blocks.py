@@ -1,5 +1,6 @@
 """Work on large matrices goes in row blocks that depend on the shape alone, so the bytes do too."""
 
+import math
 import threading
 from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar
@@ -19,6 +20,12 @@ def row_blocks(shape: tuple[int, ...], entries: int = BLOCK_ENTRIES, unit: int =
     rows, columns = shape
     step = max(entries // (columns * unit), 1) * unit
     return [slice(start, min(start + step, rows)) for start in range(0, rows, step)]
+
+
+def even_parts(length: int, most: int, unit: int) -> list[range]:
+    """As few as can be, of about one size. `most` is a multiple of the `unit`, and so is each but the last."""
+    step = math.ceil(length / math.ceil(length / most) / unit) * unit
+    return [range(first, min(first + step, length)) for first in range(0, length, step)]
 
 
 class Once(Generic[T]):

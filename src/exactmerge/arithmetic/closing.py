@@ -1,12 +1,13 @@
 """A matrix's sum once all sites are in. Its tiles and its head are taken from it, in any order and on any threads."""
 
-from collections.abc import Sequence
+import operator
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from exactmerge.arithmetic.batches import LINE, Batch, IntegerBatch, Product
-from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
+from exactmerge.arithmetic.blocks import Once, Spread
 from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.head import Probed, leading
 from exactmerge.arithmetic.means import Mean, Update
@@ -15,8 +16,6 @@ from exactmerge.arithmetic.panels import aligned, padded
 from exactmerge.arithmetic.pulled import Pulls
 from exactmerge.arithmetic.types import Float64Matrix, Head
 
-TASK_ENTRIES = 1 << 22  # About 15 ms of work, after which a thread has to wait its turn for the GIL.
-TASK_ROWS = 4 * LINE  # Fewer would wait for the right factor to come from memory.
 # If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by 2% at
 # most, which would not pay for their SVD.
 NEGLIGIBLE = 0.2
@@ -37,15 +36,11 @@ class TileSum:
         self._mean = Once[Mean]()
         self.closed: Closed  # from the close until the mean is made, so that the last tile frees the batches
 
-    def tasks(self) -> list[tuple[range, Float64Matrix, bool]]:
-        """The arguments of the calls that add a `Product`."""
+    def tasks(self, product: Product) -> list[Callable[[], None]]:
         keep = self._total is not None
         if self._total is None:
             self._total = aligned((len(self._lines), self._columns), np.float64)
-        return [
-            (self._lines[rows], self._total[rows], keep)
-            for rows in row_blocks(self._total.shape, TASK_ENTRIES, TASK_ROWS)
-        ]
+        return product(self._lines, self._total, keep)
 
     def mean(self, spread: Spread) -> Mean:
         return self._mean.get(lambda: self._make_mean(spread))
@@ -63,12 +58,8 @@ class TileSum:
 
 
 def multiply(products: Sequence[Product], tiles: Sequence[TileSum], spread: Spread) -> None:
-    def add(task: tuple[range, Float64Matrix, bool]) -> None:
-        rows, total, keep = task
-        for number, product in enumerate(products):
-            product(rows, total, keep or number > 0)
-
-    list(spread(add, [task for tile in tiles for task in tile.tasks()]))
+    for product in products:
+        list(spread(operator.call, [task for tile in tiles for task in tile.tasks(product)]))
 
 
 @dataclass
@@ -104,7 +95,7 @@ class Closed:
         return self._update.get(make)
 
     def products(self) -> list[Product]:
-        return self._products.get(lambda: [batch.product() for batch in self.batches])
+        return self._products.get(lambda: [product for batch in self.batches for product in batch.products()])
 
     @np.errstate(all="ignore")
     def next_head(

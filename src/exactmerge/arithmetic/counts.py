@@ -5,6 +5,7 @@
 The head's components from `start_rank` on count as zero. journal/integer-products.md has the gains and the price.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,6 +17,14 @@ LARGEST_CHANGE = 125
 # An upload is judged by its factors in float32, and their last bits could hide an update behind a huge A.
 LARGEST_A_UNIT = 2.0**-6
 LEAST_UNIT, LARGEST_UNIT = 1e-30, 1e30  # Both they and their inverses are normal in float32.
+# Up to these RMS, counts are multiplied quickly with AVX2: as they are, and by Strassen's method.
+QUICK_SPREAD, HALVING_SPREAD = 30.0, 21.0
+HALVING_SIDE = 1024  # The products of a narrower matrix are not worth the bits that smaller counts take.
+
+
+def spreads_for(rows: int, columns: int) -> list[float]:
+    """Limits on the RMS of a matrix's counts, from the one that nodes multiply quickest to none at all."""
+    return [HALVING_SPREAD] * (min(rows, columns) >= HALVING_SIDE) + [QUICK_SPREAD, math.inf]
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,20 +1,23 @@
-/* Components of small integers, packed for their products. batches.py says what they are for.
+/* Exact products of int8 components, from -127 to 127. integers.py says how they are grouped.
 
-   Components are rows of int8, from -127 to 127. Four of them make a word. Components of one class share a power of
-   two, so their products are summed exactly, in int32. A class is cut into chains of a few words, for integers_avx2.h.
-
-   A panel of rows holds, for each class, the word that takes the other side's 128 off again and then its own words. A
-   `LeftChain` for each chain follows. A panel of columns holds its words, and then a `RightChain` for each chain. */
+   Strassen's method halves the rows, the columns and every run of components, and then needs 7 products in place of 8.
+   All sums wrap around in int32, and the caller has made sure that the result fits. */
 
 #include <immintrin.h>
+#include <stdbool.h>
 
 #define AVX2 __attribute__((target("avx2,fma")))
 #define LOAD(from) _mm256_loadu_si256((const __m256i *)(from))
 #define STORE(to, words) _mm256_storeu_si256((__m256i *)(to), words)
+#define ALIGNED __attribute__((aligned(64)))
 
 enum {
-    LINE = 64, /* int8 values in a cache line */
-    CHAIN_WORDS = 8,
+    SIDE = 32, /* rows or columns in a panel */
+    HALF_SIDE = SIDE / 2,
+    CHAIN_WORDS = 8, /* A word is four components at one row or column. */
+    CHAIN_VALUES = 4 * CHAIN_WORDS * SIDE,
+    SHORT_RUN = 16, /* components of a run, or of each of its halves. Two runs make a chain. */
+    BLOCK_PANELS = 4,
 };
 
 typedef struct {
@@ -22,197 +25,246 @@ typedef struct {
     Size length;
 } Rows;
 
-typedef struct {
-    const int32_t *ends; /* of each class, in words */
-    const float *sizes;  /* of each class's products, over `scale` */
-    Size count;
-    double scale;
-    Size words, chains; /* of all classes */
-} Classes;
-
-/* A lane is the first or the last two components of each of a chain's words, at one row or column. `squares` bounds
-   the sum of any lane's squares, in each half of the panel. */
-typedef struct {
-    int16_t offsets[PANEL_ROWS][2]; /* -128 times each lane's sum, wrapped around */
-    float squares[2], unused[PANEL_ROWS - 2];
-} __attribute__((may_alias)) LeftChain;
+typedef int8_t Words[CHAIN_VALUES] ALIGNED; /* (CHAIN_WORDS, SIDE, 4) */
 
 typedef struct {
-    float squares[2];
-} __attribute__((may_alias)) RightChain;
+    Words words;           /* The processor takes one side unsigned, so those on the right have gained 128. */
+    int32_t offsets[SIDE]; /* on the left, what takes that off again */
+    const int8_t *excess;  /* what each value has beyond 127 in size. It is NULL if none has any. */
+    int32_t squares[2], peaks[2]; /* the AVX2 kernel's bounds, for each half of the panel */
+} Chain;
 
-typedef float Products[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
+typedef uint32_t Sums[SIDE][SIDE] ALIGNED;
 
-INLINE Size left_depth(const Classes *classes) { return classes->words + classes->count + 2 * classes->chains; }
-
-INLINE Size right_depth(const Classes *classes) {
-    return classes->words + padded(2 * classes->chains, PANEL_COLUMNS) / PANEL_COLUMNS;
-}
-
-INLINE LeftChain *left_chains(const int32_t *panel, const Classes *classes) {
-    return (LeftChain *)(panel + (classes->words + classes->count) * PANEL_ROWS);
-}
-
-INLINE RightChain *right_chains(const int32_t *panel, const Classes *classes) {
-    return (RightChain *)(panel + classes->words * PANEL_COLUMNS);
-}
-
-/* Eight values, of which only `count` are there. The others are zero. */
-AVX2 INLINE __m128i load_eight(const int8_t *values, Size count) {
-    int64_t bytes = 0;
-    if (count >= 8) memcpy(&bytes, values, 8);
-    else if (count > 0) memcpy(&bytes, values, count);
-    return _mm_cvtsi64_si128(bytes);
-}
-
-/* Eight positions of four components, as words. */
-AVX2 INLINE __m256i interleave(const Rows *rows, const int32_t *order, Size first) {
-    __m256i words = _mm256_setzero_si256();
-    for (int part = 0; part < 4; part++) {
-        const __m128i bytes = load_eight(rows->values + order[part] * rows->length + first, rows->length - first);
-        words |= _mm256_slli_epi32(_mm256_cvtepu8_epi32(bytes), 8 * part);
-    }
-    return words;
-}
-
-/* Rows lie a power of two apart, which the processor's own prefetching does not follow. */
-INLINE void prefetch_word(const Rows *rows, const int32_t *order, Size first) {
-    for (int part = 0; part < 4; part++) __builtin_prefetch(rows->values + order[part] * rows->length + first);
-}
-
-AVX2 INLINE __m256i pair_sums(__m256i words) { return _mm256_maddubs_epi16(_mm256_set1_epi8(1), words); }
-
-/* The sums stop at UINT16_MAX. */
-AVX2 INLINE __m256i add_squares(__m256i squares, __m256i words) {
-    const __m256i sizes = _mm256_abs_epi8(words);
-    return _mm256_adds_epu16(squares, _mm256_maddubs_epi16(sizes, sizes));
-}
-
-AVX2 INLINE float largest_lane(__m128i squares) {
-    const uint16_t largest = (uint16_t)~_mm_cvtsi128_si32(_mm_minpos_epu16(~squares));
-    return largest == UINT16_MAX ? INFINITY : largest;
-}
-
-AVX2 INLINE void describe_right(const int32_t *words, Size count, RightChain *chain) {
-    for (int half = 0; half < 2; half++) {
-        __m256i squares[2] = {0};
-        for (Size word = 0; word < count; word++)
-            for (int part = 0; part < 2; part++) {
-                const __m256i raised = LOAD(words + word * PANEL_COLUMNS + 16 * half + 8 * part);
-                squares[part] = add_squares(squares[part], raised ^ _mm256_set1_epi8(-128));
-            }
-        const __m256i larger = _mm256_max_epu16(squares[0], squares[1]);
-        chain->squares[half] = largest_lane(_mm_max_epu16(_mm256_castsi256_si128(larger), _mm256_extracti128_si256(larger, 1)));
-    }
-}
-
-/* A pair whose sum is over 128 could saturate as it is multiplied, so it counts as infinite. */
-AVX2 INLINE void describe_left(const int32_t *words, Size count, LeftChain *chain) {
-    __m256i squares = _mm256_setzero_si256(), sums = _mm256_setzero_si256();
-    for (Size word = 0; word < count; word++) {
-        const __m256i values = LOAD(words + word * PANEL_ROWS), pairs = pair_sums(values);
-        squares = add_squares(squares, values);
-        squares |= _mm256_cmpgt_epi16(_mm256_abs_epi16(pairs), _mm256_set1_epi16(128));
-        sums = _mm256_add_epi16(sums, pairs);
-    }
-    STORE(chain->offsets, _mm256_mullo_epi16(sums, _mm256_set1_epi16(-128)));
-    chain->squares[0] = largest_lane(_mm256_castsi256_si128(squares));
-    chain->squares[1] = largest_lane(_mm256_extracti128_si256(squares, 1));
-}
-
-/* The processor takes one side unsigned, so this one gains 128. `out` is (panels, right_depth, PANEL_COLUMNS). */
-AVX2 static void pack_right(const Rows *rows, const int32_t *order, const Classes *classes, int32_t *out) {
-    const Size width = padded(rows->length, PANEL_COLUMNS), depth = right_depth(classes);
-    for (Size line = 0; line < width; line += LINE) {
-        const Size line_end = least(line + LINE, width);
-        for (Size word = 0; word < classes->words; word++) {
-            prefetch_word(rows, order + 4 * least(word + 8, classes->words - 1), line);
-            for (Size at = line; at < line_end; at += 8) {
-                int32_t *to = out + (at / PANEL_COLUMNS * depth + word) * PANEL_COLUMNS + at % PANEL_COLUMNS;
-                STORE(to, interleave(rows, order + 4 * word, at) ^ _mm256_set1_epi8(-128));
-            }
-        }
-        for (Size at = line; at < line_end; at += PANEL_COLUMNS) {
-            const int32_t *panel = out + at * depth;
-            RightChain *chain = right_chains(panel, classes);
-            for (Size class = 0, first = 0; class < classes->count; first = classes->ends[class++])
-                for (Size word = first; word < classes->ends[class]; word += CHAIN_WORDS)
-                    describe_right(panel + word * PANEL_COLUMNS, least(CHAIN_WORDS, classes->ends[class] - word), chain++);
-        }
-    }
-}
-
-/* All that a panel of rows holds besides its words. */
-AVX2 INLINE void describe_panel(int32_t *panel, const Classes *classes) {
-    LeftChain *chain = left_chains(panel, classes);
-    for (Size class = 0, first = 0; class < classes->count; first = classes->ends[class++]) {
-        const Size count = classes->ends[class] - first;
-        int32_t *words = panel + (first + class + 1) * PANEL_ROWS;
-        __m256i offsets = _mm256_setzero_si256();
-        for (Size word = 0; word < count; word++) {
-            const __m256i pairs = pair_sums(LOAD(words + word * PANEL_ROWS));
-            offsets = _mm256_add_epi32(offsets, _mm256_madd_epi16(pairs, _mm256_set1_epi16(-128)));
-        }
-        STORE(words - PANEL_ROWS, offsets);
-        for (Size word = 0; word < count; word += CHAIN_WORDS)
-            describe_left(words + word * PANEL_ROWS, least(CHAIN_WORDS, count - word), chain++);
-    }
-}
-
-/* `out` is (panels of a multiple of LINE rows, left_depth, PANEL_ROWS). */
-AVX2 static void pack_left(const Rows *rows, const int32_t *order, const Classes *classes, int32_t *out) {
-    const Size depth = left_depth(classes);
-    for (Size line = 0; line < rows->length; line += LINE) {
-        for (Size class = 0, word = 0; class < classes->count; class++)
-            for (; word < classes->ends[class]; word++) {
-                prefetch_word(rows, order + 4 * least(word + 8, classes->words - 1), line);
-                for (Size at = line; at < line + LINE; at += PANEL_ROWS)
-                    STORE(out + at * depth + (word + class + 1) * PANEL_ROWS, interleave(rows, order + 4 * word, at));
-            }
-        for (Size at = line; at < line + LINE; at += PANEL_ROWS) describe_panel(out + at * depth, classes);
-    }
-}
-
-/* Some rows of a product of packed panels. They are added to `total` if `keep`, and else stored there. */
 typedef struct {
-    const int32_t *left, *right;
-    const Classes *classes;
-    Size first_row, last_row, columns;
-    double *total;
-    int keep;
+    const int16_t *multipliers; /* of each run */
+    Size chains;
+} Runs;
+
+typedef struct {
+    int run_bit; /* Of a component's place in a chain, this bit says which of the two runs it is from. */
+    void (*describe)(Chain *chain, const int16_t *multipliers, bool is_left);
+    /* Two panels. With each chain it fetches half a chain's bytes from `ahead` on. */
+    void (*multiply)(const Chain *left, const Chain *right, Runs runs, uintptr_t ahead, Sums out);
+} Kernel;
+
+typedef struct {
+    Rows rows;
+    Size first, count; /* of the positions to multiply */
+    bool is_left;
+    Chain *chains;        /* (blocks, products, BLOCK_PANELS, chains) */
+    int8_t *spare_excess; /* with room for every chain. Little of it is ever touched. */
+} Side;
+
+typedef struct {
+    const Kernel *kernel;
+    const int32_t *order; /* the components, run by run */
+    Runs runs;
+    int halved; /* 1 for Strassen's method, and else 0 */
+    double scale, *total;
+    Size stride; /* of the total's rows */
+    int keep;    /* whether the product is added to the total, or stored there */
 } Product;
 
-/* The product of two panels. Classes come smallest first, so the float32 sum of them is rounded about once. */
-typedef void Multiply(const int32_t *left, const int32_t *right, const Classes *classes, Products out);
+/* Quarters are numbered by their half of the rows or columns, and then by their half of the components. */
+typedef struct {
+    int8_t first, sign, second;
+} Operand;
 
-AVX2 INLINE void add_row(const float *products, double scale, Size width, int keep, double *out) {
-    if (width < PANEL_COLUMNS) {
-        for (Size j = 0; j < width; j++) out[j] = __builtin_fma(products[j], scale, keep ? out[j] : 0);
-        return;
-    }
-    for (int j = 0; j < PANEL_COLUMNS; j += 4) {
-        const __m256d product = _mm256_cvtps_pd(_mm_load_ps(products + j));
-        const __m256d before = keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
-        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, _mm256_set1_pd(scale), before));
+static const Operand OPERANDS[2][7] = {
+    {{0, 1, 3}, {0, 0, 0}, {2, -1, 3}, {1, -1, 0}, {3, 0, 3}, {0, 1, 2}, {1, 1, 3}}, /* on the right */
+    {{0, 1, 3}, {2, 1, 3}, {0, 0, 0}, {3, 0, 3}, {0, 1, 1}, {2, -1, 0}, {1, -1, 3}},
+};
+
+/* The sign with which each of the seven products goes into each quarter of the result. */
+static const int8_t RESULTS[7][4] = {
+    {1, 0, 0, 1}, {0, 0, 1, -1}, {0, 1, 0, 1}, {1, 0, 1, 0}, {-1, 1, 0, 0}, {0, 0, 0, 1}, {1, 0, 0, 0},
+};
+
+INLINE Size products_of(const Product *job) { return job->halved ? 7 : 1; }
+
+INLINE Size block_chains(const Product *job) { return products_of(job) * BLOCK_PANELS * job->runs.chains; }
+
+/* A panel's values, of which only `count` are there. The others are zero. */
+AVX2 INLINE __m256i load_panel(const int8_t *row, Size first, Size count) {
+    if (count >= SIDE) return LOAD(row + first);
+    int8_t values[SIDE] = {0};
+    if (count > 0) memcpy(values, row + first, count);
+    return LOAD(values);
+}
+
+/* From one panel of 32 components. */
+AVX2 static void interleave(const int8_t *const *rows, Size first, Size count, Words out) {
+    const __m256i across_halves = _mm256_setr_epi32(0, 2, 4, 6, 1, 3, 5, 7);
+    for (int word = 0; word < CHAIN_WORDS; word++) {
+        __m256i values[4];
+        for (int i = 0; i < 4; i++) {
+            /* The processor cannot follow so many rows by itself. */
+            __builtin_prefetch((const void *)((uintptr_t)rows[4 * word + i] + first + 4 * SIDE), 0, 2);
+            values[i] = _mm256_permutevar8x32_epi32(load_panel(rows[4 * word + i], first, count), across_halves);
+        }
+        const __m256i early[2] = {_mm256_unpacklo_epi8(values[0], values[1]), _mm256_unpacklo_epi8(values[2], values[3])};
+        const __m256i late[2] = {_mm256_unpackhi_epi8(values[0], values[1]), _mm256_unpackhi_epi8(values[2], values[3])};
+        int8_t *to = out + 4 * SIDE * word;
+        STORE(to, _mm256_unpacklo_epi16(early[0], early[1]));
+        STORE(to + 32, _mm256_unpackhi_epi16(early[0], early[1]));
+        STORE(to + 64, _mm256_unpacklo_epi16(late[0], late[1]));
+        STORE(to + 96, _mm256_unpackhi_epi16(late[0], late[1]));
     }
 }
 
-/* The panels of `strip` columns stay in the second-level cache. */
-AVX2 static void multiply_integers(const Product *job, Multiply *multiply, Size strip) {
-    const Size depth = left_depth(job->classes), columns = job->columns;
-    const Size slice = depth * PANEL_ROWS * PANEL_COLUMNS / strip;
-    Products products;
-    for (Size first = 0; first < columns; first += strip)
-        for (Size row = job->first_row; row < job->last_row; row += PANEL_ROWS)
-            for (Size column = first; column < least(first + strip, columns); column += PANEL_COLUMNS) {
-                const Size rows = least(PANEL_ROWS, job->last_row - row);
-                double *out = job->total + row * columns + column;
-                for (Size i = 0; i < rows; i++) prefetch((char *)(out + i * columns), PANEL_COLUMNS * sizeof *out);
-                /* The next panel of rows, a slice with each panel of columns. */
-                const int32_t *next = job->left + (row + PANEL_ROWS) * depth + (column - first) / PANEL_COLUMNS * slice;
-                prefetch((const char *)next, slice * sizeof *next);
-                multiply(job->left + row * depth, job->right + column * right_depth(job->classes), job->classes, products);
-                for (Size i = 0; i < rows; i++)
-                    add_row(products[i], job->classes->scale, columns - column, job->keep, out + i * columns);
+/* Returns whether every sum is clear of the ends of int8. */
+AVX2 INLINE bool combine_bytes(const int8_t *x, const int sign, const int8_t *y, int8_t *restrict out) {
+    __m256i peaks = {0};
+#pragma GCC unroll 4
+    for (int i = 0; i < CHAIN_VALUES; i += 32) {
+        const __m256i sum = sign > 0 ? _mm256_adds_epi8(LOAD(x + i), LOAD(y + i)) : _mm256_subs_epi8(LOAD(x + i), LOAD(y + i));
+        peaks = _mm256_max_epu8(peaks, _mm256_abs_epi8(sum));
+        STORE(out + i, sum);
+    }
+    return !_mm256_movemask_epi8(_mm256_add_epi8(peaks, _mm256_set1_epi8(1)));
+}
+
+AVX2 static void combine(Words *quarters, Operand operand, Side *side, Chain *restrict out) {
+    const int8_t *x = quarters[operand.first], *y = quarters[operand.second];
+    out->excess = NULL;
+    if (operand.sign == 0) {
+        memcpy(out->words, x, CHAIN_VALUES);
+        return;
+    }
+    if (operand.sign > 0 && combine_bytes(x, 1, y, out->words)) return;
+    if (operand.sign < 0 && combine_bytes(x, -1, y, out->words)) return;
+    int8_t *restrict excess = side->spare_excess;
+    for (int i = 0; i < CHAIN_VALUES; i++) {
+        out->words[i] += out->words[i] == INT8_MIN;
+        excess[i] = x[i] + operand.sign * y[i] - out->words[i];
+    }
+    out->excess = excess;
+    side->spare_excess += CHAIN_VALUES;
+}
+
+/* The component in each place of a chain, from one half of its two runs. */
+static void find_components(const Product *job, const Rows *rows, Size chain, int half, const int8_t **found) {
+    const int bit = job->kernel->run_bit;
+    for (int place = 0; place < 2 * SHORT_RUN; place++) {
+        const Size run = 2 * chain + (place >> bit & 1);
+        const int within_run = (place >> (bit + 1) << bit) | (place & ((1 << bit) - 1));
+        const Size component = job->order[((run << job->halved) + half) * SHORT_RUN + within_run];
+        found[place] = rows->values + component * rows->length;
+    }
+}
+
+AVX2 static void pack_chain(const Product *job, Side *side, Size chain) {
+    const Size step = SIDE << job->halved, chains = job->runs.chains;
+    const int8_t *components[2][2 * SHORT_RUN];
+    for (int half = 0; half <= job->halved; half++) find_components(job, &side->rows, chain, half, components[half]);
+    for (Size panel = 0; panel * step < side->count; panel++) {
+        Words quarters[4];
+        for (int quarter = 0; quarter < 1 << 2 * job->halved; quarter++) {
+            const Size at = panel * step + quarter / 2 * SIDE;
+            interleave(components[quarter % 2], side->first + at, side->count - at, quarters[quarter]);
+        }
+        Chain *out = side->chains + panel / BLOCK_PANELS * block_chains(job) + panel % BLOCK_PANELS * chains + chain;
+        for (Size product = 0; product < products_of(job); product++, out += BLOCK_PANELS * chains) {
+            combine(quarters, job->halved ? OPERANDS[side->is_left][product] : (Operand){0}, side, out);
+            job->kernel->describe(out, job->runs.multipliers + 2 * chain, side->is_left);
+        }
+    }
+}
+
+static void pack_side(const Product *job, Side side) {
+    for (Size chain = 0; chain < job->runs.chains; chain++) pack_chain(job, &side, chain);
+}
+
+AVX2 INLINE void add_signed(Sums product, int sign, Sums out) {
+    for (int i = 0; i < SIDE; i++)
+        for (int j = 0; j < SIDE; j += 8) {
+            const __m256i term = _mm256_sign_epi32(LOAD(&product[i][j]), _mm256_set1_epi32(sign));
+            STORE(&out[i][j], _mm256_add_epi32(LOAD(&out[i][j]), term));
+        }
+}
+
+typedef struct {
+    const Chain *left, *right;
+    Size rows, columns;
+    Sums *parts; /* (BLOCK_PANELS, BLOCK_PANELS, 4 quarters or 1). They are zero between blocks. */
+    double *total;
+} Block;
+
+INLINE Sums *parts_at(const Product *job, const Block *block, Size row_panel, Size column_panel) {
+    return block->parts + ((row_panel * BLOCK_PANELS + column_panel) << 2 * job->halved);
+}
+
+/* One product's panels stay in the second-level cache, and its tiles share the fetching of the next one's. */
+AVX2 static void multiply_block(const Product *job, const Block *block) {
+    const Size step = SIDE << job->halved, chains = job->runs.chains;
+    for (Size number = 0; number < products_of(job); number++)
+        for (Size i = 0; i * step < block->rows; i++)
+            for (Size j = 0; j * step < block->columns; j++) {
+                const Chain *left = block->left + number * BLOCK_PANELS * chains;
+                const Chain *right = block->right + number * BLOCK_PANELS * chains;
+                const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
+                const uintptr_t ahead = (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
+                Sums product;
+                job->kernel->multiply(left + i * chains, right + j * chains, job->runs, ahead, product);
+                Sums *parts = parts_at(job, block, i, j);
+                for (int part = 0; part < 1 << 2 * job->halved; part++)
+                    if (RESULTS[number][part]) add_signed(product, RESULTS[number][part], parts[part]);
             }
+}
+
+/* Takes one row of a tile, and leaves zeros. */
+AVX2 INLINE void move_row(const Product *job, uint32_t *sums, Size width, double *out) {
+    const __m256d scale = _mm256_set1_pd(job->scale);
+    Size j = 0;
+    for (; j + 4 <= width; j += 4) {
+        const __m256d product = _mm256_cvtepi32_pd(_mm_load_si128((const __m128i *)(sums + j)));
+        const __m256d before = job->keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
+        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, scale, before));
+    }
+    for (; j < width; j++) out[j] = __builtin_fma((int32_t)sums[j], job->scale, job->keep ? out[j] : 0);
+    for (j = 0; j < SIDE; j += 8) STORE(sums + j, _mm256_setzero_si256());
+}
+
+AVX2 static void move_to_total(const Product *job, const Block *block) {
+    const Size step = SIDE << job->halved;
+    for (Size row = 0; row < block->rows; row++)
+        for (Size column = 0; column < block->columns; column += SIDE) {
+            const int down = (row & (step - 1)) / SIDE, across = (column & (step - 1)) / SIDE;
+            const int part = (down & 2) << 2 | (across & 2) << 1 | (down & 1) << 1 | (across & 1);
+            Sums *parts = parts_at(job, block, row / SIDE >> job->halved, column / SIDE >> job->halved);
+            double *out = block->total + row * job->stride + column;
+            prefetch((const char *)((uintptr_t)out + job->stride * sizeof *out), SIDE * sizeof *out);
+            move_row(job, parts[part][row % SIDE], least(SIDE, block->columns - column), out);
+        }
+}
+
+/* The left side is packed once, and the right a block at a time. Returns false if there is no memory for that. */
+AVX2 static bool multiply_integers(const Product *job, Side left, Side right) {
+    const Size side = BLOCK_PANELS * SIDE << job->halved, chains = block_chains(job);
+    const Size left_chains = padded(left.count, side) / side * chains;
+    const size_t part_bytes = BLOCK_PANELS * BLOCK_PANELS * sizeof(Sums) << 2 * job->halved;
+    char *memory = aligned_alloc(64, part_bytes + (chains + left_chains) * (sizeof(Chain) + CHAIN_VALUES));
+    if (!memory) return false;
+    Sums *parts = memset(memory, 0, part_bytes);
+    right.chains = (Chain *)(memory + part_bytes);
+    left.chains = right.chains + chains;
+    right.spare_excess = (int8_t *)(left.chains + left_chains);
+    left.spare_excess = right.spare_excess + chains * CHAIN_VALUES;
+    pack_side(job, left);
+    for (Size column = 0; column < right.count; column += side) {
+        Side some = right;
+        some.first += column;
+        some.count = least(side, right.count - column);
+        pack_side(job, some);
+        for (Size row = 0; row < left.count; row += side) {
+            const Chain *own = left.chains + row / side * chains;
+            double *total = job->total + row * job->stride + column;
+            const Block block = {own, right.chains, least(side, left.count - row), some.count, parts, total};
+            multiply_block(job, &block);
+            move_to_total(job, &block);
+        }
+    }
+    free(memory);
+    return true;
 }

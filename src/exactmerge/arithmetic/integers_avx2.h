@@ -1,13 +1,56 @@
-/* The product of two panels of integers.h, without VNNI. journal/integer-products.md has the ways that were slower.
+/* The kernel of integers.h without VNNI. journal/integer-products.md has the ways that were slower.
 
    vpmaddubsw multiplies 32 pairs, but widening its sums to int32 takes as long again. So a chain's products are summed
    in 16 bits and widened once, wherever the Cauchy-Schwarz inequality shows that the sums fit. They may wrap around on
-   the way. The other chains are widened word by word. Both ways are exact. */
+   the way. The other chains are widened word by word. Both ways are exact.
 
-enum { HALF_ROWS = PANEL_ROWS / 2, HALF_COLUMNS = PANEL_COLUMNS / 2 };
+   A lane is the first or the last two components of each of a chain's words, at one row or column. It holds one run,
+   whose multiplier costs nothing, since widening is a multiplication anyway. */
 
-/* A quarter of the product, in int32. */
-typedef __m256i Quarter[HALF_ROWS][2];
+enum { BAND_ROWS = 4 };
+
+#define UNBOUNDED INT32_MAX
+
+AVX2 INLINE int32_t largest_of(__m256i values) {
+    const __m128i larger = _mm_max_epu16(_mm256_castsi256_si128(values), _mm256_extracti128_si256(values, 1));
+    return (uint16_t)~_mm_cvtsi128_si32(_mm_minpos_epu16(~larger));
+}
+
+/* `squares` exceeds the sum of any lane's squares. A peak is the size of a pair's sum on the left, and a raised value on
+   the right. */
+AVX2 INLINE void describe_half(Chain *chain, int half, const bool is_left) {
+    __m256i most_squares = {0}, peaks = {0};
+    for (int at = half * HALF_SIDE; at < (half + 1) * HALF_SIDE; at += 8) {
+        __m256i squares = {0}, sums = {0};
+        for (int word = 0; word < CHAIN_WORDS; word++) {
+            int8_t *place = chain->words + 4 * (word * SIDE + at);
+            const __m256i values = LOAD(place), sizes = _mm256_abs_epi8(values);
+            squares = _mm256_adds_epu16(squares, _mm256_maddubs_epi16(sizes, sizes));
+            if (is_left) {
+                const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(1), values);
+                peaks = _mm256_max_epu16(peaks, _mm256_abs_epi16(pairs));
+                sums = _mm256_add_epi16(sums, pairs);
+            } else {
+                const __m256i raised = values ^ _mm256_set1_epi8(-128);
+                peaks = _mm256_max_epu8(peaks, raised);
+                STORE(place, raised);
+            }
+        }
+        if (is_left) STORE(chain->offsets + at, _mm256_mullo_epi16(sums, _mm256_set1_epi16(-128)));
+        most_squares = _mm256_max_epu16(most_squares, squares);
+    }
+    if (!is_left) peaks = _mm256_srli_epi16(_mm256_max_epu8(peaks, _mm256_slli_epi16(peaks, 8)), 8);
+    const int32_t largest = largest_of(most_squares);
+    chain->squares[half] = largest == UINT16_MAX || chain->excess ? UNBOUNDED : largest + 1;
+    chain->peaks[half] = largest_of(peaks);
+}
+
+AVX2 static void describe_for_avx2(Chain *chain, const int16_t *multipliers, bool is_left) {
+    for (int half = 0; half < 2; half++) {
+        if (is_left) describe_half(chain, half, true);
+        else describe_half(chain, half, false);
+    }
+}
 
 /* As a float, since that is only a load on every processor. */
 AVX2 INLINE __m256i broadcast(const void *word) {
@@ -20,82 +63,91 @@ AVX2 INLINE __m256i broadcast(const void *word) {
 #define ADD_16(sum, part) __asm__("vpaddw %1, %0, %0" : "+x"(sum) : "x"(part))
 #define ADD_32(sum, part) __asm__("vpaddd %1, %0, %0" : "+x"(sum) : "x"(part))
 
-AVX2 INLINE __m256i widen_pairs(__m256i lanes) { return _mm256_madd_epi16(lanes, _mm256_set1_epi16(1)); }
-
-AVX2 INLINE void add_narrow_chain(const int32_t *left, const int16_t (*offsets)[2], const int32_t *right, Size count,
-                                  Quarter sums) {
-    Quarter lanes;
-    for (int i = 0; i < HALF_ROWS; i++) lanes[i][0] = lanes[i][1] = broadcast(offsets[i]);
+/* BAND_ROWS rows by half of the columns. */
+AVX2 INLINE void add_narrow_band(const Chain *left, const Chain *right, Size row, Size column, __m256i multipliers,
+                                 Sums out) {
+    const int8_t *factors = left->words + 4 * row, *values = right->words + 4 * column;
+    __asm__ volatile("" : "+r"(values)); /* Or GCC copies them to the stack, for the next band. */
+    __m256i lanes[BAND_ROWS][2];
 #pragma GCC unroll 8
-    for (Size word = 0; word < count; word++) {
-        const __m256i low = LOAD(right + word * PANEL_COLUMNS), high = LOAD(right + word * PANEL_COLUMNS + 8);
-        for (int i = 0; i < HALF_ROWS; i++) {
-            const __m256i factor = broadcast(left + word * PANEL_ROWS + i);
-            ADD_16(lanes[i][0], _mm256_maddubs_epi16(low, factor));
-            ADD_16(lanes[i][1], _mm256_maddubs_epi16(high, factor));
+    for (int word = 0; word < CHAIN_WORDS; word++) {
+        const __m256i halves[2] = {LOAD(values + 4 * SIDE * word), LOAD(values + 4 * SIDE * word + 32)};
+        for (int i = 0; i < BAND_ROWS; i++) {
+            const __m256i factor = broadcast(factors + 4 * (SIDE * word + i));
+            for (int j = 0; j < 2; j++) {
+                const __m256i products = _mm256_maddubs_epi16(halves[j], factor);
+                if (word == 0) lanes[i][j] = _mm256_add_epi16(products, broadcast(left->offsets + row + i));
+                else ADD_16(lanes[i][j], products);
+            }
         }
     }
-    for (int i = 0; i < HALF_ROWS; i++)
-        for (int j = 0; j < 2; j++) sums[i][j] = _mm256_add_epi32(sums[i][j], widen_pairs(lanes[i][j]));
+    for (int i = 0; i < BAND_ROWS; i++)
+        for (int j = 0; j < 2; j++) {
+            uint32_t *place = &out[row + i][column + 8 * j];
+            STORE(place, _mm256_add_epi32(LOAD(place), _mm256_madd_epi16(lanes[i][j], multipliers)));
+        }
 }
 
 /* The right side's signs move to the left, and then no pair of products saturates. */
-AVX2 __attribute__((noinline)) static void add_wide_chain(const int32_t *left, const int32_t *right, Size count,
-                                                          Quarter sums) {
-    for (int j = 0; j < 2; j++) {
-        __m256i column[HALF_ROWS];
-        for (int i = 0; i < HALF_ROWS; i++) column[i] = sums[i][j];
+AVX2 static void add_wide_words(const int8_t *factors, const int8_t *values, int8_t raised_by, __m256i multipliers,
+                                uint32_t *out) {
+    for (int column = 0; column < HALF_SIDE; column += 8)
+        for (int row = 0; row < HALF_SIDE; row += 8) {
+            __m256i sums[8];
+#pragma GCC unroll 8
+            for (int i = 0; i < 8; i++) sums[i] = LOAD(out + (row + i) * SIDE + column);
 #pragma GCC unroll 2
-        for (Size word = 0; word < count; word++) {
-            const __m256i values = LOAD(right + word * PANEL_COLUMNS + 8 * j) ^ _mm256_set1_epi8(-128);
-            const __m256i sizes = _mm256_abs_epi8(values);
-            for (int i = 0; i < HALF_ROWS; i++) {
-                const __m256i factor = _mm256_sign_epi8(broadcast(left + word * PANEL_ROWS + i), values);
-                ADD_32(column[i], widen_pairs(_mm256_maddubs_epi16(sizes, factor)));
+            for (int word = 0; word < CHAIN_WORDS; word++) {
+                const __m256i own = LOAD(values + 4 * (word * SIDE + column)) ^ _mm256_set1_epi8(raised_by);
+                const __m256i sizes = _mm256_abs_epi8(own);
+                const int8_t *words = factors + 4 * (word * SIDE + row);
+#pragma GCC unroll 8
+                for (int i = 0; i < 8; i++) {
+                    const __m256i factor = _mm256_sign_epi8(broadcast(words + 4 * i), own);
+                    ADD_32(sums[i], _mm256_madd_epi16(_mm256_maddubs_epi16(sizes, factor), multipliers));
+                }
             }
+#pragma GCC unroll 8
+            for (int i = 0; i < 8; i++) STORE(out + (row + i) * SIDE + column, sums[i]);
         }
-        for (int i = 0; i < HALF_ROWS; i++) sums[i][j] = column[i];
+}
+
+/* Half of the rows by half of the columns. */
+AVX2 __attribute__((noinline)) static void add_wide_chain(const Chain *left, const Chain *right, Size row, Size column,
+                                                          __m256i multipliers, Sums out) {
+    const int8_t *const of_left[2] = {left->words, left->excess};
+    for (int i = 0; i < 2 && of_left[i]; i++) {
+        const int8_t *factors = of_left[i] + 4 * row;
+        add_wide_words(factors, right->words + 4 * column, INT8_MIN, multipliers, &out[row][column]);
+        if (right->excess) add_wide_words(factors, right->excess + 4 * column, 0, multipliers, &out[row][column]);
     }
 }
 
-AVX2 INLINE void add_chain(const int32_t *left, const LeftChain *of_left, const int32_t *right,
-                           const RightChain *of_right, Size count, Quarter sums[4]) {
+/* No lane's sum leaves 16 bits, and no pair of products saturates. */
+INLINE bool fits_16_bits(const Chain *left, int row_half, const Chain *right, int column_half) {
+    const bool lanes_fit = (int64_t)left->squares[row_half] * right->squares[column_half] <= 1 << 30;
+    return lanes_fit && left->peaks[row_half] * right->peaks[column_half] < 1 << 15;
+}
+
+AVX2 static void multiply_avx2(const Chain *left, const Chain *right, Runs runs, uintptr_t ahead, Sums out) {
+    const int bands = 2 * SIDE / BAND_ROWS;
+    memset(out, 0, sizeof(Sums));
+    for (Size chain = 0; chain < runs.chains; chain++, left++, right++) {
+        const __m256i multipliers = broadcast(runs.multipliers + 2 * chain);
 #pragma GCC unroll 1
-    for (int quarter = 0; quarter < 4; quarter++) {
-        const int row = quarter / 2 * HALF_ROWS, column = quarter % 2 * HALF_COLUMNS;
-        const int fits = of_left->squares[quarter / 2] * of_right->squares[quarter % 2] < 0x1p30f;
-        if (fits) add_narrow_chain(left + row, of_left->offsets + row, right + column, count, sums[quarter]);
-        else add_wide_chain(left + row, right + column, count, sums[quarter]);
-    }
-}
-
-AVX2 __attribute__((noinline)) static void add_class(Quarter sums[4], float size, Products out) {
-    for (int quarter = 0; quarter < 4; quarter++)
-        for (int i = 0; i < HALF_ROWS; i++)
-            for (int j = 0; j < 2; j++) {
-                float *place = &out[quarter / 2 * HALF_ROWS + i][quarter % 2 * HALF_COLUMNS + 8 * j];
-                const __m256 sum = _mm256_cvtepi32_ps(sums[quarter][i][j]);
-                _mm256_store_ps(place, _mm256_fmadd_ps(sum, _mm256_set1_ps(size), _mm256_load_ps(place)));
-                sums[quarter][i][j] = _mm256_setzero_si256();
+        for (int quarter = 0; quarter < 4; quarter++) {
+            const Size first = quarter / 2 * HALF_SIDE, column = quarter % 2 * HALF_SIDE;
+            if (!fits_16_bits(left, quarter / 2, right, quarter % 2)) {
+                add_wide_chain(left, right, first, column, multipliers, out);
+                continue;
             }
-}
-
-AVX2 static void multiply_avx2(const int32_t *left, const int32_t *right, const Classes *classes, Products out) {
-    const LeftChain *of_left = left_chains(left, classes);
-    const RightChain *of_right = right_chains(right, classes);
-    Quarter sums[4] = {0};
-    memset(out, 0, sizeof(Products));
-    for (Size class = 0, word = 0; class < classes->count; class++) {
-        left += PANEL_ROWS;
-        while (word < classes->ends[class]) {
-            const Size count = least(CHAIN_WORDS, classes->ends[class] - word);
-            /* With a constant, the loop over the words is unrolled. */
-            if (count == CHAIN_WORDS) add_chain(left, of_left++, right, of_right++, CHAIN_WORDS, sums);
-            else add_chain(left, of_left++, right, of_right++, count, sums);
-            left += count * PANEL_ROWS;
-            right += count * PANEL_COLUMNS;
-            word += count;
+#pragma GCC unroll 1
+            for (Size row = first; row < first + HALF_SIDE; row += BAND_ROWS, ahead += sizeof(Chain) / 2 / bands) {
+                __builtin_prefetch((const void *)ahead, 0, 2);
+                add_narrow_band(left, right, row, column, multipliers, out);
+            }
         }
-        add_class(sums, classes->sizes[class], out);
     }
 }
+
+static const Kernel AVX2_KERNEL = {1, describe_for_avx2, multiply_avx2};

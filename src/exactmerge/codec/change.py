@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.counts import Counts, Units
+from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units, spreads_for
 from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.types import LEAST_SQUARE, Array, Factors, Head
@@ -29,8 +29,7 @@ SEED_BYTES = 2 * 4 * ATTEMPTS  # for each factor in each attempt
 # The least error that a plan may have, what it aims at, and the most, as shares of its budget. Steps have 4 bits of
 # fraction, so at a low rank the error jumps by up to an eighth, and no plan may fall between two close limits.
 ABOUT, WITHIN = (0.98, 1.05, 1.2), (0.0, 0.993, 1.0)
-# Of the squared error allowed, which rounding to counts may take. It is about 1/30 at a tolerance of 0.1, and this
-# much costs a tenth of a bit a value.
+# Of the squared error allowed, which rounding to counts may take. This much costs a tenth of a bit a value.
 COUNTING_SHARE = 1 / 8
 
 Streams = tuple[bytes, bytes]  # of B and of A
@@ -252,14 +251,35 @@ def _start_errors(grams: Array) -> Array:
     return squared
 
 
-def _counting(survey: _Survey, allowance: _Allowance, scale: float, weight: int) -> tuple[Units, Array]:
-    """Units in which each rounded change fits, and the squared error that they add. That is infinite if none do."""
-    b_peaks, a_peaks = (survey.peaks[:, side] + allowance.steps[side] for side in (0, 1))
-    units = Units.holding(abs(scale) * b_peaks, a_peaks, weight)
-    *sides, fit = units.of_factors(scale)
+def _counting(
+    survey: _Survey, allowance: _Allowance, first: Factors, weight: int, spreads: Array
+) -> tuple[Units, Array]:
+    """Units in which each rounded change fits, and the squared error that they add. That is infinite if none do.
+
+    `spreads` has the largest RMS of each matrix's counts.
+    """
+    peaks = []
+    for side, (steps, length) in enumerate(zip(allowance.steps, (len(first.b), first.a.shape[1]), strict=True)):
+        sizes = np.sqrt(_diagonals(survey.grams[:, side, 0]) / length + steps * steps / 12)
+        peaks.append(np.maximum(survey.peaks[:, side] + steps, sizes * (LARGEST_CHANGE / spreads[:, None])))
+    units = Units.holding(abs(first.scale) * peaks[0], peaks[1], weight)
+    *sides, fit = units.of_factors(first.scale)
     b, a = (np.square(side, dtype=np.float64) * costs for side, costs in zip(sides, allowance.costs, strict=True))
     quotients = _start_errors(survey.grams)  # A counted B starts from the head itself.
     return units, np.where(fit, (b.sum(axis=1) + a.sum(axis=1)) / 6 + quotients / MEASURABLE, math.inf)
+
+
+def _smallest_counts(
+    survey: _Survey, allowance: _Allowance, first: Factors, weight: int, budgets: Array
+) -> tuple[Units, Array]:
+    """Like `_counting`, with the least spread that each matrix can afford."""
+    spreads, are_open = np.empty(len(budgets)), np.ones(len(budgets), bool)
+    for spread in spreads_for(len(first.b), first.a.shape[1]):
+        spreads[are_open] = spread
+        units, counting = _counting(survey, allowance, first, weight, spreads)
+        if not (are_open := counting > COUNTING_SHARE * budgets).any():
+            break
+    return units, counting
 
 
 @np.errstate(all="ignore")
@@ -282,7 +302,7 @@ def encode_rounded(
     budgets = allowed / (1 + 3 / math.sqrt(first.b.size + first.a.size))  # The error scatters about its expectation.
     allowance = _allowance(grams, *shape, budgets)
     # The steps can only get finer from here, so the change goes on fitting.
-    units, counting = _counting(survey, allowance, first.scale, weight)
+    units, counting = _smallest_counts(survey, allowance, first, weight, budgets)
     are_counted = counting <= COUNTING_SHARE * budgets
     budgets -= np.where(are_counted, counting, 0)
     unit_sides = units.of_factors(first.scale)[:2]

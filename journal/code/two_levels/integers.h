@@ -1,0 +1,321 @@
+/* Exact products of int8 components, from -127 to 127. integers.py says how they are grouped.
+
+   Strassen's method multiplies 2 x 2 blocks with 7 products in place of 8. Each level of it halves the rows, the columns
+   and every run of components. All sums wrap around in int32, and the caller has made sure that the result fits. */
+
+#include <immintrin.h>
+#include <stdbool.h>
+
+#define AVX2 __attribute__((target("avx2,fma")))
+#define LOAD(from) _mm256_loadu_si256((const __m256i *)(from))
+#define STORE(to, words) _mm256_storeu_si256((__m256i *)(to), words)
+#define ALIGNED __attribute__((aligned(64)))
+
+enum {
+    SIDE = 32,      /* rows or columns in a panel */
+    HALF_SIDE = 16,
+    CHAIN_WORDS = 8, /* A word is four components at one row or column. */
+    CHAIN_VALUES = 4 * CHAIN_WORDS * SIDE,
+    SHORT_RUN = 16, /* what the levels leave of a run. Two of them make a chain. */
+    BLOCK_PANELS = 4,
+    MOST_LEVELS = 2,
+    MOST_PARTS = 1 << 2 * MOST_LEVELS,
+};
+
+typedef struct {
+    const int8_t *values;
+    Size length;
+} Rows;
+
+/* A sum of components can leave int8. Then `high` has each value's upper byte. */
+typedef struct {
+    int8_t low[CHAIN_VALUES]; /* (CHAIN_WORDS, SIDE, 4) */
+    const int8_t *high;
+    int32_t squares[2], peaks[2]; /* the AVX2 kernel's bounds, for each half of the panel */
+} ALIGNED Words;
+
+typedef struct {
+    Words words;           /* The processor takes one side unsigned, so the low bytes on the right have gained 128. */
+    int32_t offsets[SIDE]; /* on the left, what takes that off again */
+} ALIGNED Chain;
+
+typedef uint32_t Sums[SIDE][SIDE] ALIGNED;
+
+typedef struct {
+    const int16_t *multipliers; /* of each run */
+    Size chains;
+} Runs;
+
+typedef struct {
+    int run_bit; /* Of a component's place in a chain, this bit says which of the two runs it is from. */
+    void (*describe)(Chain *chain, const int16_t *multipliers, bool is_left);
+    /* Two panels. With each chain it fetches half a chain's bytes from `ahead` on. */
+    void (*multiply)(const Chain *left, const Chain *right, Runs runs, uintptr_t ahead, Sums out);
+} Kernel;
+
+typedef struct {
+    Rows rows;
+    Size first, count; /* of the positions to multiply */
+    bool is_left;
+    Chain *chains;      /* (blocks, products, BLOCK_PANELS, chains) */
+    int8_t *spare_high; /* with room for every chain. Little of it is ever touched. */
+} Side;
+
+typedef struct {
+    const Kernel *kernel;
+    const int32_t *order; /* the components, run by run */
+    Runs runs;
+    int levels;
+    double scale, *total;
+    Size stride; /* of the total's rows */
+    int keep;    /* whether the product is added to the total, or stored there */
+} Product;
+
+/* Quarters are numbered by their half of the rows or columns, and then by their half of the components. */
+typedef struct {
+    int8_t first, sign, second;
+} Operand;
+
+static const Operand OPERANDS[2][7] = {
+    {{0, 1, 3}, {0, 0, 0}, {2, -1, 3}, {1, -1, 0}, {3, 0, 3}, {0, 1, 2}, {1, 1, 3}}, /* on the right */
+    {{0, 1, 3}, {2, 1, 3}, {0, 0, 0}, {3, 0, 3}, {0, 1, 1}, {2, -1, 0}, {1, -1, 3}},
+};
+
+/* The sign with which each of the seven products goes into each quarter of the result. */
+static const int8_t RESULTS[7][4] = {
+    {1, 0, 0, 1}, {0, 0, 1, -1}, {0, 1, 0, 1}, {1, 0, 1, 0}, {-1, 1, 0, 0}, {0, 0, 0, 1}, {1, 0, 0, 0},
+};
+
+static const Size PRODUCTS[MOST_LEVELS + 1] = {1, 7, 49};
+
+INLINE Size block_side(const Product *job) { return BLOCK_PANELS * SIDE << job->levels; }
+
+INLINE Size block_chains(const Product *job) { return PRODUCTS[job->levels] * BLOCK_PANELS * job->runs.chains; }
+
+/* A part's number has two bits for each level. These take the upper or the lower of each two. */
+INLINE int upper_bits(int part) { return (part >> 1 & 1) | (part >> 2 & 2); }
+INLINE int lower_bits(int part) { return upper_bits(part << 1); }
+
+/* A panel's values, of which only `count` are there. The others are zero. */
+AVX2 INLINE __m256i load_panel(const int8_t *row, Size first, Size count) {
+    if (count >= SIDE) return LOAD(row + first);
+    int8_t values[SIDE] = {0};
+    if (count > 0) memcpy(values, row + first, count);
+    return LOAD(values);
+}
+
+/* From one panel of 32 components. */
+AVX2 static void interleave(const int8_t *const *rows, Size first, Size count, Words *out) {
+    const __m256i across_halves = _mm256_setr_epi32(0, 2, 4, 6, 1, 3, 5, 7);
+    for (int word = 0; word < CHAIN_WORDS; word++) {
+        __m256i values[4];
+        for (int i = 0; i < 4; i++) {
+            /* The processor cannot follow so many rows by itself. */
+            __builtin_prefetch((const void *)((uintptr_t)rows[4 * word + i] + first + 4 * SIDE), 0, 2);
+            values[i] = _mm256_permutevar8x32_epi32(load_panel(rows[4 * word + i], first, count), across_halves);
+        }
+        const __m256i early[2] = {_mm256_unpacklo_epi8(values[0], values[1]), _mm256_unpacklo_epi8(values[2], values[3])};
+        const __m256i late[2] = {_mm256_unpackhi_epi8(values[0], values[1]), _mm256_unpackhi_epi8(values[2], values[3])};
+        int8_t *to = out->low + 4 * SIDE * word;
+        STORE(to, _mm256_unpacklo_epi16(early[0], early[1]));
+        STORE(to + 32, _mm256_unpackhi_epi16(early[0], early[1]));
+        STORE(to + 64, _mm256_unpacklo_epi16(late[0], late[1]));
+        STORE(to + 96, _mm256_unpackhi_epi16(late[0], late[1]));
+    }
+    out->high = NULL;
+}
+
+/* Returns whether every sum is clear of the ends of int8. */
+AVX2 INLINE bool combine_bytes(const int8_t *x, const int sign, const int8_t *y, int8_t *restrict out) {
+    __m256i peaks = {0};
+#pragma GCC unroll 4
+    for (int i = 0; i < CHAIN_VALUES; i += 32) {
+        const __m256i sum = sign > 0 ? _mm256_adds_epi8(LOAD(x + i), LOAD(y + i)) : _mm256_subs_epi8(LOAD(x + i), LOAD(y + i));
+        peaks = _mm256_max_epu8(peaks, _mm256_abs_epi8(sum));
+        STORE(out + i, sum);
+    }
+    return !_mm256_movemask_epi8(_mm256_add_epi8(peaks, _mm256_set1_epi8(1)));
+}
+
+AVX2 INLINE void widen_words(const Words *words, int16_t *restrict out) {
+    if (words->high) {
+        for (int i = 0; i < CHAIN_VALUES; i++) out[i] = words->high[i] * 256 + (uint8_t)words->low[i];
+    } else {
+        for (int i = 0; i < CHAIN_VALUES; i++) out[i] = words->low[i];
+    }
+}
+
+/* Sets `out` to x + sign * y. It uses `high` only if a value may need it. */
+AVX2 static void combine(const Words *x, int sign, const Words *y, Words *restrict out, int8_t *restrict high) {
+    out->high = NULL;
+    if (!x->high && !y->high) {
+        if (sign == 0) memcpy(out->low, x->low, CHAIN_VALUES);
+        if (sign == 0) return;
+        if (sign > 0 && combine_bytes(x->low, 1, y->low, out->low)) return;
+        if (sign < 0 && combine_bytes(x->low, -1, y->low, out->low)) return;
+    }
+    int16_t first[CHAIN_VALUES], second[CHAIN_VALUES];
+    widen_words(x, first);
+    widen_words(y, second);
+    for (int i = 0; i < CHAIN_VALUES; i++) {
+        const int16_t sum = first[i] + sign * second[i];
+        out->low[i] = (int8_t)sum;
+        high[i] = sum >> 8;
+    }
+    out->high = high;
+}
+
+/* From 4^levels parts to the same chain of 7^levels products. */
+AVX2 static void pack_operands(const Product *job, Side *side, const Words *parts, int levels,
+                               const int16_t *multipliers, Chain *out) {
+    if (levels == 0) {
+        out->words = *parts;
+        job->kernel->describe(out, multipliers, side->is_left);
+        return;
+    }
+    for (int product = 0; product < 7; product++, out += PRODUCTS[levels - 1] * BLOCK_PANELS * job->runs.chains) {
+        const Operand sum = OPERANDS[side->is_left][product];
+        if (levels == 1) {
+            combine(parts + sum.first, sum.sign, parts + sum.second, &out->words, side->spare_high);
+            if (out->words.high) side->spare_high += CHAIN_VALUES;
+            job->kernel->describe(out, multipliers, side->is_left);
+        } else if (sum.sign == 0) {
+            pack_operands(job, side, parts + 4 * sum.first, 1, multipliers, out);
+        } else {
+            Words sums[4];
+            int8_t highs[4][CHAIN_VALUES];
+            for (int i = 0; i < 4; i++)
+                combine(parts + 4 * sum.first + i, sum.sign, parts + 4 * sum.second + i, sums + i, highs[i]);
+            pack_operands(job, side, sums, 1, multipliers, out);
+        }
+    }
+}
+
+/* For each of the parts into which the levels cut a chain's two runs, the component in each of its places. */
+static void find_components(const Product *job, const Rows *rows, Size chain, const int8_t *found[][2 * SHORT_RUN]) {
+    const int bit = job->kernel->run_bit;
+    for (int part = 0; part < 1 << job->levels; part++)
+        for (int place = 0; place < 2 * SHORT_RUN; place++) {
+            const Size run = 2 * chain + (place >> bit & 1);
+            const int within_run = (place >> (bit + 1) << bit) | (place & ((1 << bit) - 1));
+            const Size component = job->order[((run << job->levels) + part) * SHORT_RUN + within_run];
+            found[part][place] = rows->values + component * rows->length;
+        }
+}
+
+AVX2 static void pack_side(const Product *job, Side side) {
+    const Size step = SIDE << job->levels;
+    for (Size chain = 0; chain < job->runs.chains; chain++) {
+        const int8_t *components[1 << MOST_LEVELS][2 * SHORT_RUN];
+        find_components(job, &side.rows, chain, components);
+        for (Size panel = 0; panel * step < side.count; panel++) {
+            Words parts[MOST_PARTS];
+            for (int part = 0; part < 1 << 2 * job->levels; part++) {
+                const Size at = panel * step + upper_bits(part) * SIDE;
+                interleave(components[lower_bits(part)], side.first + at, side.count - at, parts + part);
+            }
+            Chain *block = side.chains + panel / BLOCK_PANELS * block_chains(job);
+            Chain *out = block + panel % BLOCK_PANELS * job->runs.chains + chain;
+            pack_operands(job, &side, parts, job->levels, job->runs.multipliers + 2 * chain, out);
+        }
+    }
+}
+
+/* Adds one of the 7^levels products to the parts of the result that it belongs to. */
+AVX2 static void add_to_parts(const Sums product, Size number, int levels, int sign, Sums *parts) {
+    if (levels == 0) {
+        for (int i = 0; i < SIDE; i++)
+            for (int j = 0; j < SIDE; j += 8) {
+                const __m256i term = _mm256_sign_epi32(LOAD(&product[i][j]), _mm256_set1_epi32(sign));
+                STORE(&parts[0][i][j], _mm256_add_epi32(LOAD(&parts[0][i][j]), term));
+            }
+        return;
+    }
+    const Size below = PRODUCTS[levels - 1];
+    for (int quarter = 0; quarter < 4; quarter++) {
+        const int own = RESULTS[number / below][quarter];
+        if (own) add_to_parts(product, number % below, levels - 1, sign * own, parts + (quarter << 2 * (levels - 1)));
+    }
+}
+
+typedef struct {
+    const Chain *left, *right;
+    Size rows, columns;
+    Sums *parts; /* (BLOCK_PANELS, BLOCK_PANELS, 4^levels). They are zero between blocks. */
+    double *total;
+} Block;
+
+INLINE Sums *parts_at(const Product *job, const Block *block, Size row_panel, Size column_panel) {
+    return block->parts + ((row_panel * BLOCK_PANELS + column_panel) << 2 * job->levels);
+}
+
+/* One product's panels stay in the second-level cache, and its tiles share the fetching of the next one's. */
+AVX2 static void multiply_block(const Product *job, const Block *block) {
+    const Size step = SIDE << job->levels, chains = job->runs.chains;
+    for (Size number = 0; number < PRODUCTS[job->levels]; number++)
+        for (Size i = 0; i * step < block->rows; i++)
+            for (Size j = 0; j * step < block->columns; j++) {
+                const Chain *left = block->left + number * BLOCK_PANELS * chains;
+                const Chain *right = block->right + number * BLOCK_PANELS * chains;
+                const Size half_panels = 2 * (BLOCK_PANELS + i) + j % 2;
+                const uintptr_t ahead = (uintptr_t)(j < 2 ? left : right) + half_panels * chains * sizeof(Chain) / 2;
+                Sums product;
+                job->kernel->multiply(left + i * chains, right + j * chains, job->runs, ahead, product);
+                add_to_parts(product, number, job->levels, 1, parts_at(job, block, i, j));
+            }
+}
+
+/* Takes one row of a tile, and leaves zeros. */
+AVX2 INLINE void move_row(const Product *job, uint32_t *sums, Size width, double *out) {
+    const __m256d scale = _mm256_set1_pd(job->scale);
+    Size j = 0;
+    for (; j + 4 <= width; j += 4) {
+        const __m256d product = _mm256_cvtepi32_pd(_mm_load_si128((const __m128i *)(sums + j)));
+        const __m256d before = job->keep ? _mm256_loadu_pd(out + j) : _mm256_setzero_pd();
+        _mm256_storeu_pd(out + j, _mm256_fmadd_pd(product, scale, before));
+    }
+    for (; j < width; j++) out[j] = __builtin_fma((int32_t)sums[j], job->scale, job->keep ? out[j] : 0);
+    for (j = 0; j < SIDE; j += 8) STORE(sums + j, _mm256_setzero_si256());
+}
+
+AVX2 static void move_to_total(const Product *job, const Block *block) {
+    const Size step = SIDE << job->levels;
+    for (Size row = 0; row < block->rows; row++)
+        for (Size column = 0; column < block->columns; column += SIDE) {
+            const int down = (row & (step - 1)) / SIDE, across = (column & (step - 1)) / SIDE;
+            const int part = (down & 2) << 2 | (across & 2) << 1 | (down & 1) << 1 | (across & 1);
+            Sums *parts = parts_at(job, block, row / SIDE >> job->levels, column / SIDE >> job->levels);
+            double *out = block->total + row * job->stride + column;
+            prefetch((const char *)((uintptr_t)out + job->stride * sizeof *out), SIDE * sizeof *out);
+            move_row(job, parts[part][row % SIDE], least(SIDE, block->columns - column), out);
+        }
+}
+
+/* The left side is packed once, and the right a block at a time. Returns false if there is no memory for that. */
+AVX2 static bool multiply_integers(const Product *job, Side left, Side right) {
+    const Size side = block_side(job), chains = block_chains(job), left_chains = padded(left.count, side) / side * chains;
+    const size_t part_bytes = BLOCK_PANELS * BLOCK_PANELS * sizeof(Sums) << 2 * job->levels;
+    char *memory = aligned_alloc(64, part_bytes + (chains + left_chains) * (sizeof(Chain) + CHAIN_VALUES));
+    if (!memory) return false;
+    Sums *parts = memset(memory, 0, part_bytes);
+    right.chains = (Chain *)(memory + part_bytes);
+    left.chains = right.chains + chains;
+    right.spare_high = (int8_t *)(left.chains + left_chains);
+    left.spare_high = right.spare_high + chains * CHAIN_VALUES;
+    pack_side(job, left);
+    for (Size column = 0; column < right.count; column += side) {
+        Side some = right;
+        some.first += column;
+        some.count = least(side, right.count - column);
+        pack_side(job, some);
+        for (Size row = 0; row < left.count; row += side) {
+            const Chain *own = left.chains + row / side * chains;
+            double *total = job->total + row * job->stride + column;
+            const Block block = {own, right.chains, least(side, left.count - row), some.count, parts, total};
+            multiply_block(job, &block);
+            move_to_total(job, &block);
+        }
+    }
+    free(memory);
+    return true;
+}

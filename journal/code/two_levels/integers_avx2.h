@@ -1,0 +1,156 @@
+/* The kernel of integers.h without VNNI. journal/integer-products.md has the ways that were slower.
+
+   vpmaddubsw multiplies 32 pairs, but widening its sums to int32 takes as long again. So a chain's products are summed
+   in 16 bits and widened once, wherever the Cauchy-Schwarz inequality shows that the sums fit. They may wrap around on
+   the way. The other chains are multiplied as int16. Both ways are exact.
+
+   A lane is the first or the last two components of each of a chain's words, at one row or column. It holds one run,
+   whose multiplier costs nothing, since widening is a multiplication anyway. */
+
+enum { BAND_ROWS = 4 };
+
+#define UNBOUNDED INT32_MAX
+
+AVX2 INLINE int32_t largest_of(__m256i values) {
+    const __m128i larger = _mm_max_epu16(_mm256_castsi256_si128(values), _mm256_extracti128_si256(values, 1));
+    return (uint16_t)~_mm_cvtsi128_si32(_mm_minpos_epu16(~larger));
+}
+
+/* `squares` exceeds the sum of any lane's squares. A peak is the size of a pair's sum on the left, and a raised value on
+   the right. */
+AVX2 INLINE void describe_half(Chain *chain, int half, const bool is_left) {
+    __m256i most_squares = {0}, peaks = {0};
+    for (int at = half * HALF_SIDE; at < (half + 1) * HALF_SIDE; at += 8) {
+        __m256i squares = {0}, sums = {0};
+        for (int word = 0; word < CHAIN_WORDS; word++) {
+            int8_t *place = chain->words.low + 4 * (word * SIDE + at);
+            const __m256i values = LOAD(place), sizes = _mm256_abs_epi8(values);
+            squares = _mm256_adds_epu16(squares, _mm256_maddubs_epi16(sizes, sizes));
+            if (is_left) {
+                const __m256i pairs = _mm256_maddubs_epi16(_mm256_set1_epi8(1), values);
+                peaks = _mm256_max_epu16(peaks, _mm256_abs_epi16(pairs));
+                sums = _mm256_add_epi16(sums, pairs);
+            } else {
+                const __m256i raised = values ^ _mm256_set1_epi8(-128);
+                peaks = _mm256_max_epu8(peaks, raised);
+                STORE(place, raised);
+            }
+        }
+        if (is_left) STORE(chain->offsets + at, _mm256_mullo_epi16(sums, _mm256_set1_epi16(-128)));
+        most_squares = _mm256_max_epu16(most_squares, squares);
+    }
+    if (!is_left) peaks = _mm256_srli_epi16(_mm256_max_epu8(peaks, _mm256_slli_epi16(peaks, 8)), 8);
+    const int32_t largest = largest_of(most_squares);
+    chain->words.squares[half] = largest == UINT16_MAX || chain->words.high ? UNBOUNDED : largest + 1;
+    chain->words.peaks[half] = largest_of(peaks);
+}
+
+AVX2 static void describe_for_avx2(Chain *chain, const int16_t *multipliers, bool is_left) {
+    for (int half = 0; half < 2; half++) {
+        if (is_left) describe_half(chain, half, true);
+        else describe_half(chain, half, false);
+    }
+}
+
+/* As a float, since that is only a load on every processor. */
+AVX2 INLINE __m256i broadcast(const void *word) {
+    float value;
+    memcpy(&value, word, sizeof value);
+    return _mm256_castps_si256(_mm256_set1_ps(value));
+}
+
+/* In assembly, since GCC 12 reorders the additions and then runs out of registers. */
+#define ADD_16(sum, part) __asm__("vpaddw %1, %0, %0" : "+x"(sum) : "x"(part))
+#define ADD_32(sum, part) __asm__("vpaddd %1, %0, %0" : "+x"(sum) : "x"(part))
+
+/* BAND_ROWS rows by half of the columns. */
+AVX2 INLINE void add_narrow_band(const Chain *left, const Chain *right, Size row, Size column, __m256i multipliers,
+                                 Sums out) {
+    const int8_t *factors = left->words.low + 4 * row, *values = right->words.low + 4 * column;
+    __asm__ volatile("" : "+r"(values)); /* Or GCC copies them to the stack, for the next band. */
+    __m256i lanes[BAND_ROWS][2];
+#pragma GCC unroll 8
+    for (int word = 0; word < CHAIN_WORDS; word++) {
+        const __m256i halves[2] = {LOAD(values + 4 * SIDE * word), LOAD(values + 4 * SIDE * word + 32)};
+        for (int i = 0; i < BAND_ROWS; i++) {
+            const __m256i factor = broadcast(factors + 4 * (SIDE * word + i));
+            for (int j = 0; j < 2; j++) {
+                const __m256i products = _mm256_maddubs_epi16(halves[j], factor);
+                if (word == 0) lanes[i][j] = _mm256_add_epi16(products, broadcast(left->offsets + row + i));
+                else ADD_16(lanes[i][j], products);
+            }
+        }
+    }
+    for (int i = 0; i < BAND_ROWS; i++)
+        for (int j = 0; j < 2; j++) {
+            uint32_t *place = &out[row + i][column + 8 * j];
+            STORE(place, _mm256_add_epi32(LOAD(place), _mm256_madd_epi16(lanes[i][j], multipliers)));
+        }
+}
+
+/* Half of a panel in int16. Of each eight positions, the first vector has 0, 1, 4 and 5. */
+AVX2 INLINE void widen_half(const Words *words, Size first, int8_t raise, __m256i out[CHAIN_WORDS][4]) {
+    for (int word = 0; word < CHAIN_WORDS; word++)
+        for (int j = 0; j < 2; j++) {
+            const Size at = 4 * (word * SIDE + first + 8 * j);
+            const __m256i low = LOAD(words->low + at) ^ _mm256_set1_epi8(raise);
+            const __m256i high = words->high ? LOAD(words->high + at) : _mm256_cmpgt_epi8(_mm256_setzero_si256(), low);
+            out[word][2 * j] = _mm256_unpacklo_epi8(low, high);
+            out[word][2 * j + 1] = _mm256_unpackhi_epi8(low, high);
+        }
+}
+
+/* Half of the rows by half of the columns. */
+AVX2 __attribute__((noinline)) static void add_wide_chain(const Chain *left, const Chain *right, Size row, Size column,
+                                                          const int16_t *multipliers, Sums out) {
+    __m256i factors[CHAIN_WORDS][4], values[CHAIN_WORDS][4];
+    widen_half(&left->words, row, 0, factors);
+    widen_half(&right->words, column, -128, values);
+    const __m256i by_lane = _mm256_set1_epi64x((int64_t)multipliers[1] << 32 | multipliers[0]);
+    for (int i = 0; i < HALF_SIDE; i += 2) {
+        const int place = (i & 8) | (i & 2) << 1 | (i & 4) >> 1;
+        __m256i lanes[2][4] = {0};
+#pragma GCC unroll 2
+        for (int word = 0; word < CHAIN_WORDS; word++)
+            for (int line = 0; line < 2; line++) {
+                const __m256i factor = (__m256i)_mm256_set1_pd(((const AnyDouble *)factors[word])[place + line]);
+                for (int j = 0; j < 4; j++) ADD_32(lanes[line][j], _mm256_madd_epi16(values[word][j], factor));
+            }
+        for (int line = 0; line < 2; line++)
+            for (int j = 0; j < 2; j++) {
+                const __m256i early = _mm256_mullo_epi32(lanes[line][2 * j], by_lane);
+                const __m256i late = _mm256_mullo_epi32(lanes[line][2 * j + 1], by_lane);
+                uint32_t *to = &out[row + i + line][column + 8 * j];
+                STORE(to, _mm256_add_epi32(LOAD(to), _mm256_hadd_epi32(early, late)));
+            }
+    }
+}
+
+/* No lane's sum leaves 16 bits, and no pair of products saturates. */
+INLINE bool fits_16_bits(const Words *left, int row_half, const Words *right, int column_half) {
+    const bool lanes_fit = (int64_t)left->squares[row_half] * right->squares[column_half] <= 1 << 30;
+    return lanes_fit && left->peaks[row_half] * right->peaks[column_half] < 1 << 15;
+}
+
+AVX2 static void multiply_avx2(const Chain *left, const Chain *right, Runs runs, uintptr_t ahead, Sums out) {
+    const int bands = 2 * SIDE / BAND_ROWS;
+    memset(out, 0, sizeof(Sums));
+    for (Size chain = 0; chain < runs.chains; chain++, left++, right++) {
+        const __m256i multipliers = broadcast(runs.multipliers + 2 * chain);
+#pragma GCC unroll 1
+        for (int quarter = 0; quarter < 4; quarter++) {
+            const Size first = quarter / 2 * HALF_SIDE, column = quarter % 2 * HALF_SIDE;
+            if (!fits_16_bits(&left->words, quarter / 2, &right->words, quarter % 2)) {
+                add_wide_chain(left, right, first, column, runs.multipliers + 2 * chain, out);
+                continue;
+            }
+#pragma GCC unroll 1
+            for (Size row = first; row < first + HALF_SIDE; row += BAND_ROWS, ahead += sizeof(Chain) / 2 / bands) {
+                __builtin_prefetch((const void *)ahead, 0, 2);
+                add_narrow_band(left, right, row, column, multipliers, out);
+            }
+        }
+    }
+}
+
+static const Kernel AVX2_KERNEL = {1, describe_for_avx2, multiply_avx2};
