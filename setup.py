@@ -34,7 +34,8 @@ setup(
             [str(source)],
             depends=[STABLE_ABI, "src/exactmerge/_runs.h", *map(str, source.parent.glob("*.h"))],
             # No contraction: a fused multiply-add must never change a byte from one processor to the next.
-            extra_compile_args=["-O3", "-ffp-contract=off", "-include", STABLE_ABI],
+            # Nothing reads the floating-point flags, and keeping them right stops some loops from using AVX2.
+            extra_compile_args=["-O3", "-ffp-contract=off", "-fno-trapping-math", "-include", STABLE_ABI],
             define_macros=[("Py_LIMITED_API", "0x030B0000")] if IS_STABLE else [],
             py_limited_api=IS_STABLE,
             libraries=["ssl", "crypto"] if source == PUMP else [],

@@ -18,7 +18,7 @@ from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail, start_at
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec import _entropy, finishing
-from exactmerge.codec.patch import decode_grid, encode_trace, follow_patch, follow_traces, plain_grid
+from exactmerge.codec.patch import encode_trace, follow_patch, follow_traces, plain_grid
 from exactmerge.formats.pack import digest
 from exactmerge.server.node.tuning import tune_process
 
@@ -62,18 +62,18 @@ def rounds(shape, age, dtype, rank, count):
         random.normal(0, HEAD_RMS * (shape[1] / rank) ** 0.5, (shape[0], rank)),
         random.normal(0, shape[1] ** -0.5, (rank, shape[1])),
     )
-    head, pieces = Head(b.astype(BFLOAT16), a.astype(BFLOAT16)), {}
+    head, pieces, kept = Head(b.astype(BFLOAT16), a.astype(BFLOAT16)), {}, None
     noise = np.rint(random.standard_normal(original.size + count) * (RESIDUAL_RMS / RESIDUAL_STEP)) * RESIDUAL_STEP
     for number in range(count + 1):
         move = Adding(noise[number:][: original.size].reshape(shape))
         if not number:
             move.values = move.values * round(age**0.5)
         spent.clear()
-        last = timed("decode_grid", decode_grid)(pieces["grid"], *shape, 0) if number else None
-        pieces, grid_hash = timed("all", finishing.finish_tile)(
+        last = kept
+        pieces, grid_hash, kept = timed("all", finishing.finish_tile)(
             original, pieces.get("residual", b""), last, move, head, dtype, 0
         )
-        whole = spent.pop("all") + spent["decode_grid"]
+        whole = spent.pop("all")
         spent["the rest"] = whole - spent.total()
         timed("digest", digest)(*pieces.values())
         del spent["move"]

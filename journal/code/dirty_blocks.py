@@ -17,7 +17,7 @@ for rms in (1e-5, 1e-6, 1e-7):
     residual, grid, starts = b"", None, {16: [], 64: []}
     for head, _ in make_heads(*SHAPE, 2):
         move = Adding(np.rint(random.normal(0, rms / RESIDUAL_STEP, SHAPE)) * RESIDUAL_STEP)
-        pieces, _ = finish_tile(original, residual, grid, move, head, BFLOAT16, 0)
+        pieces, *_ = finish_tile(original, residual, grid, move, head, BFLOAT16, 0)
         residual, grid = pieces["residual"], decode_grid(pieces["grid"], *SHAPE, 0)
         for rank, found in starts.items():
             found.append(fold_tail(Shared(original, grid), head, rank, BFLOAT16, 0))

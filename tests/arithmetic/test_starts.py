@@ -19,7 +19,7 @@ SCALE = 3.0  # by which float32 cannot divide exactly
 
 def for_sites(original, residual, head, last, dtype, matrix):
     """The head, the residual and the shared base, as read from the pieces that a merger stores."""
-    head, (pieces, _) = finish_matrix(original, raw_bytes(residual), last, None, head, dtype, matrix)
+    head, (pieces, *_) = finish_matrix(original, raw_bytes(residual), last, None, head, dtype, matrix)
     base = np.frombuffer(pieces["base"], original.dtype).reshape(original.shape) if "base" in pieces else original
     grid = decode_grid(pieces["grid"], *base.shape, matrix) if "grid" in pieces else None
     grid = apply_patch(last, pieces["patch"], matrix) if "patch" in pieces else grid

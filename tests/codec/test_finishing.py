@@ -48,9 +48,9 @@ def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
         head, move = random_head(random, shape, 3, 1e-4), Adding(np.rint(random.normal(0, 1e7, shape)) * 2.0**-40)
         residual = residual + move.values
         grid = share(original, residual, head, last, dtype, DITHER)
-        pieces, grid_hash = finish_tile(original, stored, last, move, head, dtype, DITHER)
+        pieces, grid_hash, kept = finish_tile(original, stored, last, move, head, dtype, DITHER)
         assert np.array_equal(decode_residual(pieces["residual"], shape), residual)
-        grids = [grid, decode_grid(pieces["grid"], *shape, DITHER)]
+        grids = [grid, kept, decode_grid(pieces["grid"], *shape, DITHER)]
         if last and grid.steps is last.steps:
             grids.append(apply_patch(last, pieces["patch"], DITHER))
         assert {digest(*plain_grid(each)) for each in grids} == {grid_hash}
@@ -60,7 +60,7 @@ def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
 def test_a_tile_that_was_never_trained_has_no_pieces():
     original, head = np.ones((4, 4), BFLOAT16), random_head(np.random.default_rng(0), (4, 4), 2, 0)
     for move in (None, Adding(np.zeros((4, 4)), is_zero=True)):
-        assert finish_tile(original, b"", None, move, head, BFLOAT16, DITHER) == ({}, "")
+        assert finish_tile(original, b"", None, move, head, BFLOAT16, DITHER) == ({}, "", None)
 
 
 def test_a_tile_refuses_a_head_that_cancels_its_weights_and_a_matrix_gives_it_up():
@@ -68,7 +68,7 @@ def test_a_tile_refuses_a_head_that_cancels_its_weights_and_a_matrix_gives_it_up
     original = (-1.01 * product(head)).astype(BFLOAT16)
     given = (original, b"", None, Adding(np.zeros(original.shape)), head, BFLOAT16, DITHER)
     assert finish_tile(*given) is None
-    kept, (pieces, _) = finish_matrix(*given)
+    kept, (pieces, *_) = finish_matrix(*given)
     assert not wide(kept.b).any()
     assert decode_residual(pieces["residual"], original.shape) == pytest.approx(product(head), abs=1e-15)
 
@@ -103,7 +103,7 @@ def test_strips_in_any_order_give_the_same_bytes_and_starts_within_a_unit(case, 
             finish_matrix(original, b"", None, move, head, dtype, DITHER, spread)
             for spread in (map, backwards, pool.map)
         )
-    assert [other[1] == finished for other in others] == [True, True]
+    assert [other[1][:2] == finished[:2] for other in others] == [True, True]
     pieces = finished.pieces
     assert ("base" in pieces, kept is head) == (case == "dense base", case != "cancelling head") or dtype == np.float32
     base = np.frombuffer(pieces["base"], dtype).reshape(original.shape) if "base" in pieces else original

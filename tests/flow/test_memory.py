@@ -4,15 +4,17 @@ from functools import partial
 from itertools import product
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from exactmerge.arithmetic.grid import Grid
 from exactmerge.errors import Refused
 from exactmerge.flow import memory
 from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing_bytes, plan_for
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.limits import MIB
-from exactmerge.server.merger.keeping import Kept
+from exactmerge.server.merger.keeping import AtHand, Kept
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.heads import Heads
 
@@ -126,14 +128,15 @@ async def test_heads_past_their_share_use_the_sums_memory_until_a_sum_wants_it()
 
 
 async def test_kept_results_give_way_to_a_sum_and_end_with_their_version():
-    memory, pieces = SumMemory(100 * MIB), {"hash": range(30 * MIB)}
+    grid = Grid(None, np.empty(10 * MIB, np.int8), False)
+    memory, pieces = SumMemory(100 * MIB), AtHand({"hash": range(20 * MIB)}, {"grid": [grid, None]})
     kept = Kept(memory)
     for shard in range(4):
         kept.keep(("m", shard), 1 + shard % 2, pieces)
     async with memory.reserve(20 * MIB, lambda: Urgency.OPEN):
         assert [("m", shard) in kept for shard in range(4)] == [True, True, False, False]
     kept.forget("m", but_for=2)
-    assert [kept.take(("m", shard)) for shard in (0, 1, 1)] == [{}, pieces, {}]
+    assert [kept.take(("m", shard)) for shard in (0, 1, 1)] == [AtHand(), pieces, AtHand()]
     assert memory.free == 100 * MIB
 
 

@@ -7,7 +7,7 @@ import pytest
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.repeating import Pace
 from exactmerge.rounds.dealing import Deal
-from exactmerge.server.merger import keeping
+from exactmerge.server.merger import keeping, results
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.job import Job
 from exactmerge.server.store.catalog import Catalog
@@ -123,3 +123,19 @@ def pieces_read_again(cluster):
 
 def test_a_node_reads_its_shards_only_in_the_first_round():
     assert simulate(pieces_read_again) == {1}
+
+
+def grids_decoded(cluster):
+    grid_of, decoded = results.grid_of, []
+
+    def noting(item, tile):
+        decoded.append(len(item))
+        return grid_of(item, tile)
+
+    keeping.LEAST_BYTES, results.grid_of = 0, noting
+    checked_round(cluster, int, rounds=3)
+    return set(decoded)
+
+
+def test_a_node_does_not_decode_the_grids_that_it_made():
+    assert simulate(grids_decoded) == {0}

@@ -23,7 +23,8 @@ from exactmerge.formats.pack import Buffer, digest
 
 class Finished(NamedTuple):
     pieces: dict[Kind, Buffer]  # the residual, the grid, the patch and a dense base, as far as there are any
-    grid_hash: str
+    grid_hash: str = ""
+    grid: Grid | None = None
 
 
 def finish_tile(
@@ -38,7 +39,7 @@ def finish_tile(
 ) -> Finished | None:
     """None if no grid keeps promise 6 with this head. That never happens with a `b` of zero."""
     if not len(residual) and (not move or move.is_zero):
-        return Finished({}, "")
+        return Finished({})
     moved = _moved(residual, move, original.shape, last, spread)
     shared = beside(original, moved, head, last, dtype, dither, spread)
     return shared and _coded(original, moved, shared, last, dither, spread)
@@ -59,7 +60,7 @@ def finish_matrix(
     A head that cancels too much of the rest is added to the residual. Sites then start from its rows and a B of zero.
     """
     if not len(residual) and (not move or move.is_zero):
-        return head, Finished({}, "")
+        return head, Finished({})
     moved = _moved(residual, move, original.shape, last, spread)
     while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
         moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
@@ -126,7 +127,7 @@ def _coded(
     if base is not original:
         pieces["base"] = raw_bytes(base)
     if not grid:
-        return Finished(pieces, "")
+        return Finished(pieces)
     jobs: list[Callable[[], Any]] = [partial(encode_grid, grid, dither), partial(digest, *plain_grid(grid))]
     if last and grid.steps is last.steps:
         jobs.append(partial(encode_patch, last, grid, dither))
@@ -134,4 +135,4 @@ def _coded(
     pieces["grid"], grid_hash, *patch = (spread if grid.cells.itemsize == 1 else map)(operator.call, jobs)
     if patch:
         pieces["patch"] = patch[0]
-    return Finished(pieces, grid_hash)
+    return Finished(pieces, grid_hash, grid)

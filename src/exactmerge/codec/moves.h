@@ -247,12 +247,11 @@ static void fit_flags(Moves *moves, uint8_t *contexts, Writer *fields) {
 }
 
 /* Leaves `out` with no more memory than its bytes take. */
-static bool encode_flags(Moves *moves, Encoded *out) {
-    const size_t room = FLAG_FIELD_BYTES + 4 * FLAG_LANES + 2 * (moves->entries + 2 * FLAG_LANES) + BLOCK;
+static bool encode_flags(Moves *moves, uint8_t *contexts, Encoded *out) {
+    /* Room for the worst case. Pages that are never written cost nothing. */
+    const size_t room = FLAG_FIELD_BYTES + 4 * FLAG_LANES + 2 * (moves->entries + 2 * FLAG_LANES);
     uint8_t *const memory = malloc(room);
     if (!memory) return false;
-    /* A cell takes at most two bytes of words, so they never come down to a context that is still to be coded. */
-    uint8_t *const contexts = memory + FLAG_FIELD_BYTES;
     Encoded flags = {memory, {memory}, {memory}, memory, memory + room, memory + room};
     fit_flags(moves, contexts, &flags.fields);
 
@@ -288,7 +287,12 @@ static void free_moves(Moves *moves) {
 }
 
 static Outcome encode_reserved(Moves *moves, Encoded *flags, Encoded *values) {
-    if (!moves->flags || !moves->contexts || !encode_flags(moves, flags)) return NO_MEMORY;
+    if (!moves->flags || !moves->contexts) return NO_MEMORY;
+    /* By itself, this is small enough for the allocator to use its pages again. */
+    uint8_t *const contexts = malloc(moves->entries);
+    const bool has_flags = contexts && encode_flags(moves, contexts, flags);
+    free(contexts);
+    if (!has_flags) return NO_MEMORY;
     if (moves->count == 0) return DONE;
     Flagged flagged = flagged_in(moves, &(Queue){0});
     if (!reserve_stream(values, &flagged.list.model, 0)) return NO_MEMORY;

@@ -10,13 +10,14 @@ from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.flow.constants import RETURN_S
 from exactmerge.flow.memory import finishing_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import KINDS, Receipt
+from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import gaps, rules
 from exactmerge.rounds.facts import Recorded
 from exactmerge.server.merger import results
 from exactmerge.server.merger.inputs import Inputs
+from exactmerge.server.merger.keeping import worth_keeping
 from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.waiting import persist
@@ -82,16 +83,11 @@ class Finisher:
                 log.info("a tile of model %s gives up the head in shard %d", name, made.shard)
                 await self._store_and_record(shard, made.shard, made.made, made.replaces)
             else:
-                tools.finishing.shrink(claim, made.header.total_size + len(original))
+                cells = sum(grid.cells.nbytes for grid in made.grids if grid)
+                tools.finishing.shrink(claim, made.header.total_size + len(original) + cells)
                 await self._store_and_record(shard, shard.number, made)
-                self._keep(shard, made, original)
+                tools.kept.keep((name, shard.number), self._round.number, worth_keeping(made, original))
         self._wanted.discard(shard.number)
-
-    def _keep(self, shard: Shard, made: PackedResult, original: Buffer) -> None:
-        pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
-        if not pieces[made.result.base.hash]:  # It has no base of its own, so that hash is the original's.
-            pieces[made.result.base.hash] = original
-        self._tools.kept.keep((self._name, shard.number), self._round.number, pieces)
 
     def _is_for_a_worker(self, shard: Shard) -> bool:
         is_small = all(tile.weights <= SMALL_WEIGHTS for tile in shard.tiles)

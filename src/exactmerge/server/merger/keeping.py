@@ -1,23 +1,44 @@
 """Keeps the shards that a node has made for the next round, in which it will be dealt the same ones."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from exactmerge.arithmetic.grid import Grid
 from exactmerge.flow.memory import Urgency
+from exactmerge.formats.manifest import KINDS
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
+from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.reserving import SumMemory
 
 LEAST_BYTES = 8 * MIB  # A smaller shard is read again in no time.
 
-Pieces = Mapping[str, Buffer]  # by their hashes, so those of a result that lost its race are merely of no use
 Key = tuple[str, int]  # a model and a shard
+
+
+class AtHand(NamedTuple):
+    """All is known by its piece's hash, so what is left of a result that lost its race is merely of no use."""
+
+    pieces: Mapping[str, Buffer] = {}
+    grids: Mapping[str, Sequence[Grid | None]] = {}  # decoded
+
+    @property
+    def size(self) -> int:
+        cells = sum(grid.cells.nbytes for grids in self.grids.values() for grid in grids if grid)
+        return cells + sum(map(len, self.pieces.values()))
+
+
+def worth_keeping(made: PackedResult, original: Buffer) -> AtHand:
+    pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
+    if pieces[made.result.base.hash]:  # No round goes on from a grid on a dense base.
+        return AtHand(pieces)
+    return AtHand(pieces | {made.result.base.hash: original}, {made.result.grid.hash: made.grids})
 
 
 class _Entry(NamedTuple):
     version: int
-    pieces: Pieces
+    at_hand: AtHand
     give_back: Callable[[], object]
 
 
@@ -30,17 +51,17 @@ class Kept:
     def __contains__(self, key: Key) -> bool:
         return key in self._entries
 
-    def keep(self, key: Key, version: int, pieces: Pieces) -> None:
+    def keep(self, key: Key, version: int, at_hand: AtHand) -> None:
         self.take(key)
-        size = sum(map(len, pieces.values()))
+        size = at_hand.size
         if size >= LEAST_BYTES and (loan := self._memory.lend(Urgency.EARLY, size, partial(self.take, key))):
-            self._entries[key] = _Entry(version, pieces, loan)
+            self._entries[key] = _Entry(version, at_hand, loan)
 
-    def take(self, key: Key) -> Pieces:
+    def take(self, key: Key) -> AtHand:
         if (entry := self._entries.pop(key, None)) is None:
-            return {}
+            return AtHand()
         entry.give_back()
-        return entry.pieces
+        return entry.at_hand
 
     def forget(self, model: str, but_for: int | None = None) -> None:
         """All of the model's shards that are not of that version."""

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from exactmerge.arithmetic.grid import Grid
 from exactmerge.arithmetic.head import norm_bound
 from exactmerge.arithmetic.types import Array, Head, raw_bytes
 from exactmerge.codec.head import encode_head
@@ -24,6 +25,7 @@ class PackedResult:
     result: Result
     header: Header
     parts: list[Buffer]
+    grids: Sequence[Grid | None] = ()  # of its tiles, decoded
 
 
 class CodedHead(NamedTuple):
@@ -39,6 +41,7 @@ class CodedTile(NamedTuple):
     update_norm: float
     error: float
     precise: bool
+    grid: Grid | None = None
 
 
 class Parent(NamedTuple):
@@ -106,7 +109,8 @@ def pack(
     )
     if parent.serves_raw:
         result = _served_raw(result, *tiles)
-    return PackedResult(replace(result, update=_update(result, parent)), made.header, made.parts)
+    result = replace(result, update=_update(result, parent))
+    return PackedResult(result, made.header, made.parts, [tile.grid for tile in tiles])
 
 
 def _served_raw(result: Result, tile: CodedTile) -> Result:

@@ -2,7 +2,7 @@
 
 import logging
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -23,6 +23,7 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds import rules
 from exactmerge.rounds.view import Model
+from exactmerge.server.merger.keeping import AtHand
 from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack, pack_first
 from exactmerge.server.merger.packing import PackedResult as PackedResult
 from exactmerge.server.store.catalog import Catalog, address_in
@@ -42,6 +43,7 @@ class Earlier:
     original: Buffer
     pieces: dict[Kind, Buffer]  # its heads, residuals and grids
     held: dict[Kind, Buffer]  # the heads and grids that sites have now. Neither has a grid that is on a dense base.
+    grids: Sequence[Grid | None] = ()  # those of `pieces`, if the node still has them decoded
 
 
 class RecordedHead(NamedTuple):
@@ -80,9 +82,7 @@ async def _parent(catalog: Catalog, model: Model, number: int, shard: int) -> Pa
     return Parent(first, last, serves_raw=not (await catalog.layout(model)).is_sharded)
 
 
-async def read_earlier(
-    catalog: Catalog, model: Model, shard: int, version: int, at_hand: Mapping[str, Buffer]
-) -> Earlier:
+async def read_earlier(catalog: Catalog, model: Model, shard: int, version: int, at_hand: AtHand) -> Earlier:
     number, layout = model.round.number, await catalog.layout(model)
     spec = layout.shards[shard]
     parent, norms = await _parent(catalog, model, number, shard), (await catalog.origin(model)).norms
@@ -90,16 +90,17 @@ async def read_earlier(
     async def read(version: int, *kinds: Kind) -> dict[Kind, Buffer]:
         if (await catalog.manifest(model, version)).shards[shard].base == parent.original:
             kinds += ("grid",)
-        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds, at_hand), strict=True))
+        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds, at_hand.pieces), strict=True))
 
     pieces = await read(version, "head", "residual")
     held = pieces if version == number - 1 else await read(number - 1, "head")
     if not spec.heads and model.round.restores is not None:
         holder = layout.head_shard(spec.matrices.start).number
-        (pieces["head"],) = await catalog.stored(model, version, holder, ["head"], at_hand)
-    (original,) = await catalog.stored(model, 0, shard, ["base"], at_hand)
+        (pieces["head"],) = await catalog.stored(model, version, holder, ["head"], at_hand.pieces)
+    (original,) = await catalog.stored(model, 0, shard, ["base"], at_hand.pieces)
     own_norms = tuple(norms[matrix] for matrix in spec.matrices)
-    return Earlier(spec, number, version, parent, own_norms, original, pieces, held)
+    grids = at_hand.grids.get((await catalog.manifest(model, version)).shards[shard].grid.hash, ())
+    return Earlier(spec, number, version, parent, own_norms, original, pieces, held, grids if "grid" in pieces else ())
 
 
 async def recorded_head(catalog: Catalog, model: Model, shard: int) -> RecordedHead | None:
@@ -192,13 +193,14 @@ class _Source(NamedTuple):
     residual: Buffer
     grid: Buffer
     held_grid: Buffer | None  # None if that is `grid`
+    decoded: Grid | None  # `grid`, if that is at hand
 
     def last_grid(self) -> tuple[Grid | None, bool]:
         """The grid to go on from, and whether sites hold it.
 
         A rollback keeps the steps of the version that it repeats, so that the starts are repeated too.
         """
-        grid = grid_of(self.grid, self.tile)
+        grid = self.decoded or grid_of(self.grid, self.tile)
         if self.held_grid is None:
             return grid, True
         held = grid_of(self.held_grid, self.tile)
@@ -210,10 +212,11 @@ def _sources(earlier: Earlier) -> list[_Source]:
     residuals, grids = (bundle.split(earlier.pieces.get(kind, b""), count) for kind in ("residual", "grid"))
     is_parent = earlier.version == earlier.number - 1
     held = [None] * count if is_parent else bundle.split(earlier.held.get("grid", b""), count)
-    return list(map(_Source, shard.tiles, bases_in(earlier.original, shard), residuals, grids, held))
+    decoded = earlier.grids or [None] * count
+    return list(map(_Source, shard.tiles, bases_in(earlier.original, shard), residuals, grids, held, decoded))
 
 
 def _coded(source: _Source, finished: Finished, is_held: bool, mean: Mean | None) -> CodedTile:
     pieces = {kind: piece for kind, piece in finished.pieces.items() if is_held or kind != "patch"}
     figures = (mean.norm, mean.error, mean.precise) if mean else (0.0, 0.0, False)
-    return CodedTile(source.original, pieces, finished.grid_hash, *figures)
+    return CodedTile(source.original, pieces, finished.grid_hash, *figures, finished.grid)
