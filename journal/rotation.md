@@ -39,8 +39,14 @@ pass 2 would cut it off with its copies.
 ## Result
 
 `tests/deploy/test_rotation.py` has three nodes and three etcd members with TLS, and two sites that push without a pause. It kills each node with a
-member when the command says so, nine times in all. That takes about 30 s with the cluster's start. Every upload counts in its own round, and the
+member when the command says so, nine times in all. That takes about 30 s with the cluster's start. Every upload of the 13 rounds counts in its own, and the
 export matches a float64 mean of all rounds. Afterwards the old secret gets 401, and all nine ports of the ledger refuse the old certificate.
 
 One cost: a token that a node makes for a request without `token_hash` is derived from the peer secret. During pass 2, a repeat of such a request at a
 node of the other pass does not get the same token. The command line and `Admin` make their own tokens.
+
+## Faults carried over
+
+| Before | Now |
+|---|---|
+| The rotation with a mistyped file and a failed write in `test_bundle.py`, and the script of [rotate-half-done](bugs/rotate-half-done.md), which expect one run to replace all | The test of the same name in `test_rotation.py`, with both faults in each of the three passes |

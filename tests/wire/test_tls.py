@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from exactmerge.errors import Refused
+from exactmerge.server.node.config import PEER_PROTOCOLS
 from exactmerge.wire.pumps import Pumps
 from tests.wire.ends import HOSTS, Identity, issue, read_all, their_context, until
 
@@ -64,6 +65,21 @@ async def test_each_kind_of_key_works_behind_an_intermediate(greet, root, tmp_pa
     context.maximum_version = version
     context.verify_mode = ssl.CERT_REQUIRED  # As a proxy in front of a peer may ask.
     assert (await greet(files, context, host))[0] == b"secret"
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])
+@pytest.mark.parametrize("offer", [[], ["h2", "http/1.1"], PEER_PROTOCOLS], ids=["none", "browser", "peer"])
+async def test_all_but_peers_see_the_sites_certificate(start_pumps, serve, files, tmp_path, offer, version):
+    for_sites, pumps = issue(issue(issue()), HOSTS, KEYS["RSA"]()).save(tmp_path), start_pumps(files)
+    pumps.show_to_sites(*for_sites[1:])
+    ours, theirs = serve(pumps)
+    pumps.show_to_sites(*for_sites[1:])  # A renewal leaves a connection that has begun what it needs.
+    ours.transport.write(b"secret")
+    context = their_context(files if offer == PEER_PROTOCOLS else for_sites, is_server=False)
+    context.maximum_version = version
+    context.set_alpn_protocols(offer)
+    with await asyncio.to_thread(context.wrap_socket, theirs, server_hostname="localhost") as secured:
+        assert await asyncio.to_thread(secured.recv, 100) == b"secret"
 
 
 @pytest.mark.parametrize(
