@@ -85,6 +85,8 @@ async def play(load: Load, begin: Callable[[], tuple[float, float]]) -> Outcome:
         await asyncio.sleep(began + arrival_s - time.time())
         header, buffers = packs[name]
         async with Transport(load.urls, token, load.ca) as transport:
+            if hasattr(transport, "presence"):  # The clients of earlier releases tell nothing.
+                transport.presence.say("training")
             if load.upload_s:
                 transport.traces.append(pacing(SiteLink(100, 8e-6 * header.total_size / load.upload_s, 0.05)))
             async with sending:

@@ -77,6 +77,7 @@ async def upload_all(
             began.setdefault(site, time.monotonic() - started)
 
         async with Transport(cluster.nodes[0].url, tokens[site], cluster.ca) as transport:
+            transport.presence.say("training")
             transport.nodes.asking = False  # as behind a proxy, where it learns of no other node
             transport.traces += [pacing(link)] if link else []
             await send_upload(transport, "m", latest.version + 1, packs[site][0].name, packs[site][1], progress=moved)

@@ -9,7 +9,7 @@ import pytest
 
 from exactmerge.server.gateway.app import ROUTES
 from tests.client.federation import Federation
-from tests.ops.tools import connect, logs_of, request
+from tests.ops.tools import connect, logs_of, recorded_sites, request
 
 MODEL = "/v1/models/{model}"
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name}"
@@ -27,7 +27,7 @@ TABLE = [
     ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
     (ADMINS, "GET /v1/status, GET /v1/nodes, GET /v1/pending/{node}/{ticket}"),
     (ADMINS, "GET /v1/admins, GET /v1/log, GET /v1/log.jsonl, GET M/sites/{site}/history"),
-    (ADMINS, "GET M, GET M/sites, GET M/overview, GET M/metrics, GET M/metrics.csv"),
+    (ADMINS, "GET M, GET M/sites, GET M/fleet, GET M/overview, GET M/metrics, GET M/metrics.csv"),
     (ADMINS, "GET R, GET R/report, GET R/sheet"),
     ({"approver", "owner"}, "POST R/close, POST R/drop, POST R/exclude, POST R/approve, POST R/rollback"),
     ({"approver", "owner"}, "PUT M/versions/{version}/pin, DELETE M/versions/{version}/pin"),
@@ -39,6 +39,7 @@ TABLE = [
     ({"owner"}, "POST /v1/admins, POST /v1/admins/{admin}/token, DELETE /v1/admins/{admin}/token"),
     ({"owner"}, "POST /v1/models, PUT M/chunks/{number}, POST M/ready, DELETE M, PATCH M/policy, DELETE M/lock"),
     ({"owner"}, "POST M/sites, POST M/sites/{site}/token, DELETE M/sites/{site}/token, PUT M/sites/{site}/cap"),
+    ({"owner"}, "PATCH M/settings, PATCH M/sites/{site}/settings"),
     ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
     ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
     ({"owner"}, "POST M/takeover"),
@@ -115,7 +116,7 @@ class World:
 
     def state(self):
         admin, model = self.federation.admin, self.federation.model
-        return admin.log(), admin.sites(model), admin.model_status(model)
+        return admin.log(), recorded_sites(admin, model), admin.model_status(model)
 
 
 @pytest.fixture(scope="module")

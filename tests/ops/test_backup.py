@@ -11,7 +11,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
 from exactmerge.client.admin.backup.store import Folder
 from tests.client.federation import Federation, contents
-from tests.ops.tools import logs_of, until
+from tests.ops.tools import logs_of, recorded_sites, until
 from tests.test_unseen_files import failing
 
 
@@ -57,7 +57,7 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
         return [(item.version, item.manifest, item.pinned) for item in of.model_status(model).versions]
 
     assert versions(admin) == versions(federation.admin)
-    assert admin.sites(model) == federation.admin.sites(model)
+    assert recorded_sites(admin, model) == recorded_sites(federation.admin, model)
     saved = {line.hash for line in snapshots(folder)[0].backup.log}
     assert len(saved) > 8 and saved <= {line.hash for line in admin.log()} & {
         line.hash for line in federation.admin.log()

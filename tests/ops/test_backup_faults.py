@@ -15,7 +15,7 @@ from exactmerge.deploy.local import down, up
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
 from tests.ops.test_backup import admin_of, push, replace_with_backup
-from tests.ops.tools import until
+from tests.ops.tools import recorded_sites, until
 
 
 @pytest.fixture
@@ -53,7 +53,7 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     push(federation, "b")
     admin.pin(model, 1), admin.cap_site(model, "a", 500), admin.rotate_token(model, "a"), admin.exclude(model, ["a"])
     admin.set_policy(model, hold=True)
-    nightly, before = back_up(admin, folder).snapshot, (admin.model_status(model), admin.sites(model))
+    nightly, before = back_up(admin, folder).snapshot, (admin.model_status(model), recorded_sites(admin, model))
 
     if where == "in place":
         admin.delete_model(model, before[0].id)
@@ -75,7 +75,7 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
 
     replace_with_backup(federation, folder, nightly)
     after = federation.admin.model_status(model)
-    assert federation.admin.sites(model) == before[1]
+    assert recorded_sites(federation.admin, model) == before[1]
     for field in ("policy", "versions", "excluded", "accepted", "lost"):
         assert getattr(after, field) == getattr(before[0], field)
 

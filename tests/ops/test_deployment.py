@@ -200,7 +200,7 @@ def test_nginx_serves_versions_from_its_cache_and_access_is_still_checked(start_
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_the_units_are_valid(tmp_path):
-    units = [tmp_path / f"exactmerge-{name}.service" for name in ("node", "ledger")]
+    units = [tmp_path / f"exactmerge-{name}.service" for name in ("node", "ledger", "site")]
     for unit in units:
         unit.write_text(example(unit.name, {"/opt/exactmerge/bin/exactmerge": f"{sys.executable} -m exactmerge"}))
     done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)

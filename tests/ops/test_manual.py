@@ -139,7 +139,7 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
     shell(f"exec <<< {token}\n" + local(block("docs/sites.md", "exactmerge login")))
     admin("exactmerge model policy notes --close-at none")
     admin(block("docs/admin.md", "site import"))
-    admin(block("docs/reviewing.md", "--settings"))
+    admin(block("docs/fleet.md", "site list"))
     for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reports", "--metrics")):
         as_site = train_as(site)
         for line in block(f"docs/{page}.md", start).splitlines():

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.formats.documents import decode
@@ -78,6 +79,11 @@ def packed_upload(federation, site, records, layout=None):
     latest = federation.admin.latest(federation.model)
     header, buffers = upload_buffers(Cover(site, latest.version, latest.manifest, 10, True), records, layout=layout)
     return f"/v1/models/{federation.model}/rounds/{latest.version + 1}/uploads/{header.name}", b"".join(buffers)
+
+
+def recorded_sites(admin, model):
+    """Without their presence, which is in no ledger or backup."""
+    return [replace(site, state="", last_seen=None, last_error=None, last_error_at=None) for site in admin.sites(model)]
 
 
 def logs_of(cluster):

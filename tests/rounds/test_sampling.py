@@ -11,6 +11,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.limits import SAMPLE
 from exactmerge.rounds import admin, exposure, refusals, rules, sampling, status
 from exactmerge.rounds.facts import MOST_TAGS, Draw, Enrolment, Round
+from exactmerge.rounds.fleet import site_statuses
 from exactmerge.rounds.view import Model
 from tests.rounds.toy import Toy
 
@@ -40,7 +41,7 @@ def sampled(sites=SITES, **policy):
 
 
 def drawn(toy):
-    return [site.name for site in status.site_statuses(toy.model()) if site.drawn]
+    return [site.name for site in site_statuses(toy.model(), [], {}, 0) if site.drawn]
 
 
 def upload(toy, *sites):

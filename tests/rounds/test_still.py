@@ -1,6 +1,6 @@
 """A still copy of a view, and what is worked out on one."""
 
-from exactmerge.rounds import report, rules, status, still
+from exactmerge.rounds import fleet, report, rules, status, still
 from exactmerge.rounds.facts import Copies, Enrolment
 from tests.rounds.test_totals import Watched
 from tests.rounds.toy import LAYOUT
@@ -9,7 +9,7 @@ from tests.rounds.toy import LAYOUT
 def told(view):
     model = view.model("m")
     cluster = status.cluster_status(view, "a", None, {}, [status.model_status(view, model, LAYOUT, 0)])
-    return cluster, report.under_way(model), status.site_statuses(model)
+    return cluster, report.under_way(model), fleet.site_statuses(model, [], {}, 0)
 
 
 def begun():

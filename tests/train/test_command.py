@@ -12,7 +12,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
-from exactmerge.train import Round, carrier, loading, privacy, steps
+from exactmerge.train import Round, carrier, loading, privacy, steps, troubles
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import Federation, gap, train
 from tests.train.test_overlap import push_for
@@ -86,6 +86,23 @@ def after_each_push(monkeypatch, action):
         return returned
 
     monkeypatch.setattr(Round, "push", followed)
+
+
+def when_blocked(monkeypatch, *actions):
+    """Each wait for the admin begins with one of these, once it is plain that the wait would not end by itself."""
+    watch, waiting = troubles.watch, list(actions)
+
+    def watched(site, is_over, for_s):
+        if not is_over(site.latest()):
+            waiting.pop(0)()
+        return watch(site, is_over, for_s)
+
+    monkeypatch.setattr(troubles, "watch", watched)
+    return waiting
+
+
+def interrupt():
+    raise KeyboardInterrupt
 
 
 def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_path, monkeypatch):
@@ -173,9 +190,10 @@ def test_an_epsilon_in_the_settings_stops_training_without_noise(federation, com
         federation.close()
 
     after_each_push(monkeypatch, ask_for_privacy)
-    for pushed in (1, 0):  # while it runs, and as it starts
+    when_blocked(monkeypatch, interrupt)
+    for outcome in ((130, 1), (3, 0)):  # It waits if it is running, and does not start otherwise.
         code, lines, said = command("--rounds", 2)
-        assert (code, len(lines)) == (3, pushed)
+        assert (code, len(lines)) == outcome
         assert "ask for an epsilon of 2" in said
     code, lines, said = command(*PRIVATE, "--steps", 1, site="private")
     assert (code, len(lines)) == (0, 1)

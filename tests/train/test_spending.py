@@ -14,7 +14,7 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import route
 from exactmerge.train import Round, payments, privacy, steps
 from tests.train.federation import train
-from tests.train.test_command import after_each_push, command
+from tests.train.test_command import after_each_push, command, interrupt, when_blocked
 from tests.train.test_privacy import GOAL
 
 __all__ = ["command"]
@@ -51,8 +51,9 @@ def test_an_epsilon_that_is_set_during_a_round_stops_its_plain_push(federation, 
         federation.admin.set_policy(federation.model, settings={"epsilon": 2})
 
     after_first_steps(monkeypatch, steps, ask)
+    when_blocked(monkeypatch, interrupt)
     code, _, said = command("--rounds", 1)
-    assert (code, federation.admin.round_report(federation.model).sites) == (3, [])
+    assert (code, federation.admin.round_report(federation.model).sites) == (130, [])
     assert "give --epsilon" in said
 
 
@@ -145,8 +146,10 @@ def test_a_dominant_claim_is_refused_before_it_is_charged(federation, command, t
     monkeypatch.setattr(privacy.random.SystemRandom, "normalvariate", lambda *_: 10_000)
     push_as(federation, "other")
     federation.close()
+    when_blocked(monkeypatch, interrupt)
     code, _, said = command(*PRIVATE, "--until", 2)
-    assert (code, charged(tmp_path / "site")) == (3, 0)
+    assert (code, charged(tmp_path / "site")) == (130, 0)
+    assert "only its own log" in federation.admin.sites(federation.model)[-1].last_error  # Its count is not paid for.
     assert "ask the admin for a cap" in said
 
 

@@ -75,6 +75,7 @@ class LoadSite:
 
     async def _upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         run = self.run
+        self._transport.presence.say("training")
         if isinstance(upload, Upload):
             run.coding_s = upload.cpu_s / (self._plan.site_cores or 1)
             await sleep_until(run.trained_at + run.coding_s)
@@ -90,6 +91,7 @@ class LoadSite:
 
     async def follow(self) -> None:
         """Wait for the next version and fetch it."""
+        self._transport.presence.say("waiting")
         async with self._transport:
             if self._mishaps.sends_twice and self.run.receipt:
                 self.run.sent_twice = True

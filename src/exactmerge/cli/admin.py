@@ -134,7 +134,6 @@ def _register_sites(commands: Commands) -> None:
 
     enrol = add("add", "enrol a site and print its token", _add_site)
     enrol.add_argument("--max-examples", type=int, metavar="N", help="the most weight that this site may claim")
-    add_model_command(commands, "list", "list the sites and their last uploads", _list_sites)
     add("rotate", "print a new token for a site, and end its old one", _rotate)
     add("revoke", "end a site's token", _revoke)
     add_model_command(commands, "confirm", "unlock the sites after a restore, once their tokens are checked", _confirm)
@@ -235,19 +234,6 @@ def _cap(args: argparse.Namespace) -> None:
     limit = "has no cap of its own" if args.max_examples is None else f"may claim up to {args.max_examples:,} examples"
     result = {"model": args.model, "site": args.site, "max_examples": args.max_examples, "over_cap": over}
     show(args, result, f"{args.site} {limit}.")
-
-
-def _list_sites(args: argparse.Namespace) -> None:
-    sites = open_admin(args).sites(args.model)
-    rows: list[tuple[object, ...]] = [("site", "token", "expires", "cap", "last round", "examples", "accepted")]
-    for site in sites:
-        last = (site.receipt.round, site.receipt.examples) if site.receipt else ("-", "-")
-        state = "revoked" if site.revoked else "expired" if site.expired else "valid"
-        state = f"moved to {site.moved_to}" if site.moved_to else state
-        rows.append(
-            (site.name, state, moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
-        )
-    show(args, sites, table(rows) if sites else f"{args.model} has no sites; enrol one with `exactmerge site add`.")
 
 
 def _export(args: argparse.Namespace) -> None:

@@ -19,6 +19,7 @@ MODULES: tuple[str, ...] = (
     "people",
     "log",
     "leaving",
+    "fleet",
     "rounds",
     "scores",
     "roster",

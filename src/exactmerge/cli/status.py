@@ -50,7 +50,8 @@ def policy_text(policy: "Policy") -> str:
     )
     unverified = " Pushes need no proof of their start." if policy.allow_unverified else ""
     sample = f" Each round draws {policy.sample:,} of the sites." if policy.sample else ""
-    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{sample}{held}{rounded}{unverified}"
+    paused = " The model is paused." if policy.paused else ""
+    return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{sample}{held}{rounded}{unverified}{paused}"
 
 
 def _some(sites: Sequence[str]) -> str:

@@ -1,18 +1,26 @@
 """`exactmerge train`: take part in the rounds with a local file of text."""
 
 import argparse
+import contextlib
 import dataclasses
+import functools
 import json
 import math
 import os
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from exactmerge.cli.common import Commands, add_command, names, open_site
+from exactmerge.cli.common import Commands, add_command, names, open_site, spare_blas_threads
 from exactmerge.cli.site import BASE_HELP
 from exactmerge.cli.with_torch import METRIC_HELP, needing_torch, telling_progress
 from exactmerge.errors import Refused
+from exactmerge.train.hours import Hours
+from exactmerge.train.stopping import Terminated
+
+if TYPE_CHECKING:
+    from exactmerge.train.options import Options, Report
+    from exactmerge.train.source import Source
 
 
 def register(commands: Commands) -> None:
@@ -27,6 +35,7 @@ def register(commands: Commands) -> None:
     add("--base", metavar="FOLDER", help=BASE_HELP)
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
     add("--until", type=count, metavar="ROUND", help="stop after this round, however often the command is restarted")
+    add("--hours", type=_hours, metavar="FROM-TO", help="train only then, such as 20:00-06:00; else free the GPU")
     add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
     add("--dtype", choices=("float32", "bfloat16"), help="default: float32 on a CPU, otherwise bfloat16")
     add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
@@ -58,9 +67,11 @@ def add_settings(add: Callable[..., object]) -> None:
     add("--weight-decay", type=_unsigned(float), help="for AdamW (default: 0)")
 
 
-def run(args: argparse.Namespace) -> None:
+def run(args: argparse.Namespace) -> int | None:
+    spare_blas_threads()
     from exactmerge.client.settings import Settings
     from exactmerge.train.options import Options
+    from exactmerge.train.shifts import work_in_shifts
     from exactmerge.train.source import Source
 
     args.budget = args.budget and args.budget.expanduser().absolute()
@@ -79,15 +90,35 @@ def run(args: argparse.Namespace) -> None:
         text = f"round {result['round']}: {', '.join([*parts, 'accepted' if result['accepted'] else 'not counted'])}"
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
 
-    with open_site(args, args.dir) as site, telling_progress():
-        site.base = args.base
+    work = functools.partial(_train, args, source, held_out)
+    with telling_progress(), contextlib.suppress(Terminated):
         # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
         for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
             file.take(file.changed())
-        with needing_torch():
-            from exactmerge.train.job import run_job
+        if options.hours is None:
+            return work(options, report)
+        with open_site(args, args.dir) as site:
+            work_in_shifts(site, options.hours, options, work, report)
+        return None
+    return 143
 
-            run_job(site, options, source, held_out, report)
+
+def _train(
+    args: argparse.Namespace, source: "Source", held_out: "Source | None", options: "Options", report: "Report"
+) -> None:
+    """With --hours, it is all that a new process does."""
+    with open_site(args, args.dir) as site, telling_progress(), needing_torch():
+        from exactmerge.train.job import run_job
+
+        site.base = args.base
+        run_job(site, options, source, held_out, report)
+
+
+def _hours(text: str) -> Hours:
+    try:
+        return Hours.parse(text)
+    except Refused as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
 
 
 def above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:

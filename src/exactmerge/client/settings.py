@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.review import EPSILON
+from exactmerge.formats.review import EPSILON, plain
 
 Count = Annotated[int, Meta(ge=1)]
 PRIVACY = (EPSILON, "delta")
@@ -32,11 +32,6 @@ class Settings(Struct, frozen=True):
     @property
     def step_size(self) -> int:
         return self.batch_size * self.gradient_accumulation
-
-
-def plain(name: str) -> str:
-    """A setting may be spelled as its option is."""
-    return name.replace("-", "_")
 
 
 def one_setting(name: str, value: Any) -> Settings:

@@ -84,6 +84,7 @@ class Policy(Struct, frozen=True):
     # With `best`: the programme ends once so many scored versions in a row are no better than the best.
     plateau: Annotated[int, Meta(ge=1, le=limits.PLATEAU)] | None = None
     ended: bool = False  # No further round takes uploads. One that has some is finished first.
+    paused: bool = False  # Sites wait, and no round closes by itself. Uploads are still taken, so no work is lost.
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -150,6 +151,13 @@ class SiteStatus(Struct, frozen=True):
     expires_at: float | None = None  # its token, with the last renewal that the site was seen to have
     expired: bool = False  # by the node's clock
     moved_to: str | None = None  # the model that has taken its token over
+    settings: Settings = {}  # that it gets in place of the model's
+    state: str = "unseen"  # as it last said, or "silent" after five minutes without a request; see presence.py
+    last_seen: float | None = None
+    last_error: str | None = None  # even if it is over
+    last_error_at: float | None = None
+    counted: int = 0  # in how many of the `recent_rounds`
+    recent_rounds: int = 0  # the last 20 that were published, or those since its enrolment
 
 
 class Latest(Struct, frozen=True):
@@ -186,6 +194,8 @@ class Latest(Struct, frozen=True):
     best: int | None = None  # the best version so far, by the model's policy
     asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
     why_private: str = ""  # in words, if the calling site may send no score of its own records
+    paused: bool = False  # the admin asks the sites not to train for now
+    refuse_outliers: bool = False
 
 
 class UploadState(Struct, frozen=True):

@@ -23,6 +23,12 @@ Bounded = Annotated[float, Meta(ge=-1e30, le=1e30)]
 Metrics = Annotated[dict[Key, Bounded], Meta(max_length=METRICS_A_PUSH)]
 Setting = bool | Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)] | Bounded | Annotated[str, Meta(max_length=200)]
 Settings = Annotated[dict[Key, Setting], Meta(max_length=SETTINGS)]
+SettingChanges = Annotated[dict[Key, Setting | None], Meta(max_length=2 * SETTINGS)]  # None removes one
+
+
+def plain(name: str) -> str:
+    """A setting may be spelled as its option is."""
+    return name.replace("-", "_")
 
 
 def asked_epsilon(settings: Mapping[str, Any]) -> Any:

@@ -10,7 +10,19 @@ from exactmerge.formats.api import Action, Policy, how_set_aside
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
-from exactmerge.rounds import expiry, last_copies, obstacles, participation, placement, room, rules, sampling, tokens
+from exactmerge.formats.review import SettingChanges
+from exactmerge.rounds import (
+    expiry,
+    last_copies,
+    obstacles,
+    participation,
+    placement,
+    room,
+    rules,
+    sampling,
+    settings,
+    tokens,
+)
 from exactmerge.rounds.facts import (
     MOST_TAGS,
     Cluster,
@@ -134,16 +146,26 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
 
 def set_policy(view: View, name: str, changes: Mapping[str, object], now: float) -> Transaction | None:
     """`changes` holds checked values for some of Policy's fields."""
-    old = view.model(name).policy
-    policy = replace(old, **changes)
+    model = view.model(name)
+    old, policy = model.policy, replace(model.policy, **changes)
     check_policy(policy)
+    if not (change := _set(view, f"policy/{name}", encode(policy))):
+        return None
+    guards, writes = change.guards, change.writes
+    if policy.settings.keys() - old.settings.keys():
+        settings.check_count(policy.settings)
+        for site in (site for site, enrolment in model.sites.items() if enrolment.settings):
+            settings.check_count(policy.settings, site, model.sites[site].settings)
+        guards += (NotWritten(f"site/{name}/", view.revision),)
+    if old.paused and not policy.paused:  # The open round gets its whole time from now.
+        guards += (view.unchanged(f"model/{name}"),)
+        writes += (Put(f"model/{name}", encode(replace(model.round, opened_at=now))),) if model.round.open else ()
     detail = ", ".join(f"{key}={value}" for key, value in asdict(policy).items() if value != getattr(old, key))
-    if setting := _set(view, f"policy/{name}", encode(policy)):
-        setting = Transaction(setting.guards, (*setting.writes, *expiry.new_terms(view, view.model(name), policy, now)))
-    if setting and old.ended and not policy.ended:
-        reopening = _reopen(view, view.model(name), now)
-        setting = Transaction((*setting.guards, *reopening.guards), (*setting.writes, *reopening.writes))
-    return logged(setting, now, "set_policy", f"{name}: {detail}")
+    if old.ended and not policy.ended:
+        reopening = _reopen(view, model, now)
+        guards, writes = (*guards, *reopening.guards), tuple(dict.fromkeys((*writes, *reopening.writes)))
+    writes += tuple(expiry.new_terms(view, model, policy, now))
+    return logged(Transaction(guards, writes), now, "set_policy", f"{name}: {detail}")
 
 
 def _reopen(view: View, model: Model, now: float) -> Transaction:
@@ -234,6 +256,15 @@ def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Tr
     return logged(
         _set(view, f"site/{name}/{site}", encode(changed)), now, "cap_site", f"{name}: {quote(site)} at {cap}"
     )
+
+
+def set_site_settings(view: View, name: str, site: str, changes: SettingChanges, now: float) -> Transaction | None:
+    old = enrolment_of(view, name, site)
+    own = settings.changed(old.settings, changes)
+    settings.check_count(view.model(name).policy.settings, site, own)
+    change = _set(view, f"site/{name}/{site}", encode(replace(old, settings=own)), f"policy/{name}")
+    detail = ", ".join(f"{key}={value}" for key, value in changes.items())
+    return logged(change, now, "set_site_settings", f"{name}: {quote(site)} with {detail}")
 
 
 def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Transaction | None:

@@ -52,7 +52,7 @@ from exactmerge.formats.charges import Charge
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.manifest import Fixed, Piece, Result
 from exactmerge.formats.pack import digest
-from exactmerge.formats.review import Measures, Refusal
+from exactmerge.formats.review import Measures, Refusal, Settings
 
 BlobKind = Literal["upload", "version", "records"]
 LOG_ID = "log"  # in the place of a model's id, in the names of the log's blobs
@@ -205,6 +205,7 @@ class Enrolment(Struct, frozen=True):
     moved: Moved | None = None
     moved_to: str | None = None  # the model that has taken its token over
     paid_before: int | None = None  # private rounds at the model that it came from; None if it never pushed there
+    settings: Settings = {}  # that it gets in place of the model's
 
 
 class Entry(Struct, frozen=True):

@@ -25,6 +25,7 @@ from exactmerge.rounds import (
     report,
     room,
     sampling,
+    settings,
 )
 from exactmerge.rounds.facts import (
     BlobId,
@@ -148,7 +149,7 @@ def check_offer(model: Model, offer: Offer) -> None:
             "tolerance",
         )
     # A pack's client has looked at the settings before it sent anything. A form has no client.
-    asked = asked_epsilon(model.policy.settings)
+    asked = asked_epsilon(settings.of(model, cover.site))
     if offer.from_form and asked is not None and EPSILON not in offer.measures.metrics:
         raise Refused(
             f"the admin's settings ask for an epsilon of {quote(asked)}, and a push adds no noise. If this adapter was "
@@ -235,6 +236,8 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
 
 def is_time(model: Model, open_for_s: float) -> bool:
     """Whether the policy wants the open round closed. An excluded site has uploaded, and is not waited for."""
+    if model.policy.paused:
+        return False
     return sampling.short_of_close(model) == 0 or (model.round_s is not None and open_for_s >= model.round_s)
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, SiteStatus, Usage, VersionStatus
+from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, Usage, VersionStatus
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
@@ -121,6 +121,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
             f"{counted(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
             "or the sites must send them again, or an admin must drop them from the closed round"
         )
+    if model.policy.paused and model.round.open and not model.has_ended:
+        return f"an admin to end its pause: `exactmerge model resume {model.name}`"
     found, least = obstacles.of(model), obstacles.min_sites(model)
     if model.round.open and [obstacle.code for obstacle in found] == ["too_few_sites"]:
         return f"{counted(least - len(model.counted), 'more upload')}, to reach the minimum of {least}"
@@ -198,6 +200,8 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     """What the round waits for, with no site's name or claim, and whether it is stalled."""
     if model.has_ended:
         return "nothing, since the programme has ended", False
+    if model.policy.paused and model.round.open:
+        return "the admin to resume the model, which is paused", True
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
         least = obstacles.min_sites(model)
         by_hand = (
@@ -269,22 +273,6 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         best=model.best,
         unimproved=0 if model.best is None else len(model.ranking.stale),
     )
-
-
-def site_statuses(model: Model) -> list[SiteStatus]:
-    return [
-        SiteStatus(
-            name=site,
-            revoked=enrolment.token_hash is None,
-            max_examples=enrolment.max_examples,
-            receipt=model.receipt(site),
-            accepted_at=model.entries[site].accepted_at if site in model.entries else None,
-            first_round=enrolment.first_round,
-            moved_to=enrolment.moved_to,
-            drawn=sampling.is_drawn(model, site),
-        )
-        for site, enrolment in sorted(model.sites.items())
-    ]
 
 
 def node_state(view: View, node: str) -> Literal["up", "slow", "draining", "drained", "down"]:

@@ -158,8 +158,8 @@ class Model:
 
     @property
     def round_s(self) -> float | None:
-        """A round's time does not run while its sites are locked."""
-        return None if self.round.model_id in self.locks else self.policy.round_every_s
+        """A round's time does not run while its sites are locked, or the model is paused."""
+        return None if self.policy.paused or self.round.model_id in self.locks else self.policy.round_every_s
 
     @property
     def deadline(self) -> float | None:

@@ -46,6 +46,10 @@ class Uplink:
         write_whole(self._path, [encode(self._pushes)], durable=False)
 
 
+def _stops_training(latest: Latest) -> bool:
+    return latest.paused or not latest.open
+
+
 class Deadline:
     """When training must stop in one round, by this machine's monotonic clock."""
 
@@ -58,6 +62,8 @@ class Deadline:
     def _heed(self, latest: Latest, now: float) -> None:
         if latest.version > self._version or not latest.open:
             self.closes_at = self.stop_at = -math.inf
+        elif latest.paused:
+            self.closes_at, self.stop_at = math.inf, now
         elif latest.deadline is None or latest.round_s is None:
             self.closes_at = self.stop_at = math.inf
         else:
@@ -78,7 +84,7 @@ class Deadline:
                 with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
                     site, version = self._site, self._version
                     latest = await wait_for_version(
-                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=lambda now: not now.open
+                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=_stops_training
                     )
                     self._heed(latest, time.monotonic())
                 await asyncio.sleep(PAUSE_S)

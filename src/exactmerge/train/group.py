@@ -12,6 +12,7 @@ import torch
 import torch.distributed as dist
 
 from exactmerge.errors import ExactMergeError, Refused
+from exactmerge.train.options import SHIFT
 
 T = TypeVar("T")
 PATIENCE = datetime.timedelta(days=365)  # A wait for a version has no limit, and torch's usual one is 30 minutes.
@@ -24,7 +25,11 @@ class Group:
         if int(os.environ.get("WORLD_SIZE", 1)) > 1 and not dist.is_initialized():
             if torch.cuda.is_available():
                 torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
-            dist.init_process_group("cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo")
+            # The launcher's store outlives a day's processes, and still has their addresses on the next.
+            store, position, size = next(dist.rendezvous("env://"))  # type: ignore[attr-defined]
+            backend = "cpu:gloo,cuda:nccl" if torch.cuda.is_available() else "gloo"
+            store = dist.PrefixStore(os.environ.get(SHIFT, "default_pg"), store)  # type: ignore[attr-defined]
+            dist.init_process_group(backend, store=store, rank=position, world_size=size)
             atexit.register(lambda: dist.is_initialized() and dist.destroy_process_group())
         self.position, self.size = (dist.get_rank(), dist.get_world_size()) if dist.is_initialized() else (0, 1)
         self.leads = self.position == 0

@@ -1,6 +1,7 @@
 """What `exactmerge train` does in each round."""
 
 import contextlib
+import functools
 import gc
 import itertools
 import logging
@@ -11,29 +12,36 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import torch
+
 from exactmerge.client import files
+from exactmerge.client.settings import Settings
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
 from exactmerge.client.site.workspace import BUDGET_FILE
+from exactmerge.client.units import time_text
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS
-from exactmerge.train import payments, steps
+from exactmerge.formats.presence import Trouble
+from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked_epsilon
+from exactmerge.train import payments, shifts, steps, troubles
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
 from exactmerge.train.loading import language_loader
 from exactmerge.train.metrics import measure, named
-from exactmerge.train.options import Options, check_privacy, follow
+from exactmerge.train.options import Options, Report, check_privacy, follow
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import Record
 from exactmerge.train.round import Round
 from exactmerge.train.source import Source
+from exactmerge.train.stopping import Stop, Terminated
 from exactmerge.train.tokens import Piece
-from exactmerge.train.upload import Answer
+from exactmerge.train.troubles import Limits, Mendable, PaidRefusal, mendable
+from exactmerge.train.upload import MISSED, Answer
 
 if TYPE_CHECKING:
     from exactmerge.train.privacy import Budget
@@ -45,15 +53,23 @@ log = logging.getLogger(__name__)
 PLANNED_SHARE = 0.6
 UNLESS_NEW = "If none of these records was ever trained on, give --new-records"
 
-Report = Callable[[dict[str, Any]], None]
-
 
 def run_job(site: Site, options: Options, source: Source, held_out: Source | None, report: Report) -> None:
     folder = site.workspace.folder
     busy = f"another `train` is running in {folder}; give each its own folder with --dir"
-    with _alone(folder / ".train.lock", "this site", busy, create=True):
-        while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report).run()):
-            gc.collect()  # The old base must be gone before the new one is loaded.
+    stop, tell = Stop(), troubles.tell if own_group().leads else lambda *_: None
+    with stop.on_sigterm(), _alone(folder / ".train.lock", "this site", busy, create=True):
+        site.transport.presence.say("starting")
+        try:
+            while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report, stop).run()):
+                gc.collect()  # The old base must be gone before the new one is loaded.
+        except KeyboardInterrupt:
+            tell(site, "stopped")
+            raise
+        except Exception as error:
+            tell(site, "stopped", _to_tell(error, options))
+            raise
+        tell(site, "finished")
 
 
 def _ran_to_its_end(site: Site, job: Callable[[], None]) -> bool:
@@ -65,6 +81,13 @@ def _ran_to_its_end(site: Site, job: Callable[[], None]) -> bool:
             raise
         return False
     return True
+
+
+def _to_tell(error: Exception, options: Options) -> Trouble:
+    """Even the kind of an error can depend on one record, as when a long one takes too much memory."""
+    if options.epsilon:
+        return "private"
+    return error.trouble if isinstance(error, Mendable) else "failed"
 
 
 @contextlib.contextmanager
@@ -86,7 +109,11 @@ def _alone(lock: Path, job: str, busy: str, create: bool = False) -> Iterator[No
 
 
 class Job:
-    def __init__(self, site: Site, options: Options, source: Source, held_out: Source | None, report: Report) -> None:
+    def __init__(
+        self, site: Site, options: Options, source: Source, held_out: Source | None, report: Report, stop: Stop
+    ) -> None:
+        self._stop, self._paid_refusal = stop, PaidRefusal(site.workspace.folder)
+        self._failures = 0  # since the last upload that was accepted
         self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
         # Through any link, so that every name for one budget has the same lock and the same file.
         self._budget_path = Path(os.path.realpath(options.budget or site.workspace.folder / BUDGET_FILE))
@@ -99,6 +126,7 @@ class Job:
         self._read()
         self._metrics = named(name for name in options.metrics or () if name != "loss")  # beside the held-out loss
         latest, standing = self._latest(), self._standing()
+        self._admins, self._limits = latest.settings, Limits.of(latest, standing)
         self._payments = payments.Payments(latest, standing, options.new_records)
         self._rounds_charged = self._payments.rounds(latest, standing)
         self._group.lead("privacy", self._check_privacy)  # before the slow part
@@ -120,29 +148,12 @@ class Job:
         if options.gradient_checkpointing:
             with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
                 self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
-        self._adjust(latest.settings)
 
     def run(self) -> None:
-        options, rounds = self._options, []
+        rounds: list[Round] = []
+        self._outlast(lambda: self._adjust(self._admins))
         with self._budget_held():
-            count = None if self._budget else options.rounds  # A private round counts once it is charged.
-            # How many of a private round's steps came before its version would show, and tell of the records' lengths.
-            overlap = options.overlap and not self._budget
-            turns = self._learner.rounds(count, until=options.until, adjust=self._adjust, overlap=overlap)
-            try:
-                while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
-                    if not round.is_ahead:
-                        self._group.lead("privacy", self._check_privacy)
-                    if self._budget:
-                        self._train_privately(round, self._budget)
-                    else:
-                        self._train(round)
-                    rounds += [] if round.is_put_off else [round]
-            except KeyboardInterrupt:
-                self._learner.call_off()
-                raise
-            finally:
-                turns.close()
+            self._outlast(lambda: self._take_part(rounds))
         if rounds and not any(round.counted for round in rounds[:-1]):
             with contextlib.suppress(Unavailable):
                 rounds[-1].heed(self._group.lead("latest", self._site.latest))
@@ -155,6 +166,86 @@ class Job:
         if latest.receipt is None or latest.set_aside:
             found = "its last upload was set aside" if latest.receipt else "it has no upload in any"
             raise Refused(f"no round is left for this site, and {found}", "round_closed")
+
+    def _take_part(self, rounds: list[Round]) -> None:
+        options, round = self._options, None
+        # A private round counts once it is charged.
+        count = None if self._budget else options.rounds and options.rounds - len(rounds)
+        # How many of a private round's steps came before its version would show, and tell of the records' lengths.
+        overlap = options.overlap and not self._budget
+        turns = self._learner.rounds(count, until=options.until, adjust=self._adjust, overlap=overlap)
+        try:
+            with contextlib.closing(turns), self._guarded():
+                while (self._budget is None or self._budget.rounds_left) and (round := next(turns, None)):
+                    if not round.is_ahead:
+                        self._group.lead("privacy", self._check_privacy)
+                    if self._budget:
+                        self._train_privately(round, self._budget)
+                    else:
+                        with self._stop.deferred():
+                            self._train(round)
+                    rounds += [] if round.is_put_off else [round]
+        except Mendable:
+            if round:
+                round.end()
+            if rounds and _was_refused(rounds[-1]):  # beside the round after it
+                rounds.pop()
+            raise
+
+    @contextlib.contextmanager
+    def _guarded(self) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt:
+            self._learner.call_off()
+            raise
+        except torch.OutOfMemoryError:
+            if self._group.size > 1:  # The others are in the middle of a step.
+                raise
+            advice = "lower the batch size, the length or the rank, or give --gradient-checkpointing"
+            raise Mendable(f"the GPU has run out of memory; {advice}", trouble="out_of_memory") from None
+
+    def _outlast(self, action: Callable[[], None]) -> None:
+        """Repeat it after each refusal that the admin can mend."""
+        while True:
+            try:
+                return action()
+            except Mendable as error:  # A copy, since the traceback holds a step's tensors.
+                refusal = Mendable(str(error), error.code, error.trouble)
+            self._learner.carrier.forget()
+            self._learner.live.model.zero_grad()
+            torch.cuda.empty_cache()
+            with self._stop.deferred(False):
+                self._admins = self._group.lead("mending", functools.partial(self._await_mending, refusal)).settings
+
+    def _await_mending(self, refusal: Mendable) -> Latest:
+        """In the first process. The admin may have acted already, while the round was trained."""
+        options, failed_under = self._options, self._terms(self._admins, self._limits)
+        self._failures += 1
+        retry_s = troubles.retry_s(self._failures)
+        log.warning("%s. Waiting for the admin's change, or for %s", refusal, time_text(retry_s))
+        self._site.transport.presence.say("blocked", _to_tell(refusal, options))
+
+        def is_over(latest: Latest) -> bool:
+            if latest.ended or options.is_over(latest):
+                return True
+            self._limits = Limits.of(latest, payments.standing(self._site, options.epsilon is not None))
+            has_moved_on = self._failures == 1 and latest.manifest != self._learner.held.stamp.manifest
+            return has_moved_on or self._terms(latest.settings, self._limits) != failed_under
+
+        latest = troubles.watch(self._site, is_over, retry_s)
+        # At the programme's end it goes back once, to score the last version.
+        if self._learner.has_ended if latest.ended else options.is_over(latest):
+            raise refusal
+        self._learner.has_ended = latest.ended
+        return latest
+
+    def _terms(self, admins: Mapping[str, Any], limits: Limits) -> str:
+        """Names all that the admin has set and that bears on this site."""
+        return digest(encode([self._follow(admins, lambda _: None), asked_epsilon(admins) is None, limits]))
+
+    def _follow(self, admins: Mapping[str, Any], pass_over: Callable[[str], None]) -> Settings:
+        return follow(self._options.settings, admins, self._learner.layout, self._learner.live.names, pass_over)
 
     def _latest(self) -> Latest:
         return self._group.lead("latest", lambda: patiently(self._site.latest))
@@ -173,6 +264,7 @@ class Job:
 
     def _adjust(self, admins: Mapping[str, Any]) -> None:
         """Before each round."""
+        self._admins, slips = dict(admins), list[str]()
         check_privacy(self._options.epsilon, admins)
         learner, before = self._learner, self._source.records
         self._read()
@@ -180,17 +272,28 @@ class Job:
             learner.settle()
             learner.carrier.forget()
             log.info("records were removed, so no work from before is carried")
-        settings = follow(self._options.settings, admins, learner.layout, learner.live.names)
+        settings = self._follow(admins, slips.append)
+        learner.trouble = "bad_setting" if slips else None
+        for slip in slips:
+            log.warning("%s", slip)
         self._settings, learner.rank, learner.targets = settings, settings.rank, settings.targets
         cut = steps.longest(learner.live.model, settings.length), settings.completions_only
         if cut != self._cut_for:
-            self._pieces, self._cut_for = steps.tokenize(self._source.records, learner.tokenizer, *cut), cut
-            self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces))
-            if self._held_out:
-                pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
-                learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
-                self._score_on(self._held_out.records)
+            own = self._follow({}, slips.append)
+            is_own = (own.length, own.completions_only) == (settings.length, settings.completions_only)
+            with contextlib.nullcontext() if is_own else mendable("bad_setting"):
+                self._tokenize(cut)
         learner.carrier.recipe = digest(encode([self._records_digest, settings]))
+
+    def _tokenize(self, cut: tuple[int, bool]) -> None:
+        learner, self._cut_for = self._learner, None
+        self._pieces = steps.tokenize(self._source.records, learner.tokenizer, *cut)
+        self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces))
+        if self._held_out:
+            pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
+            learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
+            self._score_on(self._held_out.records)
+        self._cut_for = cut
 
     def _score_on(self, records: Sequence[Record]) -> None:
         scorer, tokenizer, chosen = self._learner.scorer, self._learner.tokenizer, self._metrics
@@ -207,7 +310,7 @@ class Job:
         def stop() -> bool:
             nonlocal steps_ahead
             round.progress, steps_ahead = (earlier + batches.taken) / whole, steps_ahead + round.is_ahead
-            return round.time_is_up()
+            return round.time_is_up() or self._is_to_stop()
 
         order = steps.shuffled_batches(self._pieces, settings.step_size, f"{self._options.seed}/{round.number}")
         batches, round.progress = steps.Until(itertools.islice(order, earlier, None), stop), 0.0
@@ -217,20 +320,33 @@ class Job:
             self._learner.carrier.forget()  # Or a restart would resume a run that has diverged.
             raise
         if batches.taken < planned:
-            log.info("round %d: stopped after %d steps, to be in time", round.number, batches.taken)
+            log.info("round %d: stopped after %d steps", round.number, batches.taken)
+        if round.is_ahead or self._is_to_stop():  # A push that waits for its version must hold no unsaved steps.
+            # By the next day the work would be too old to carry, so the end of the hours pushes it.
+            is_late = self._options.hours is not None and not shifts.is_on(self._options.hours)
+            if round.keep() and self._is_to_stop() and not self._group.each("hours", lambda: is_late)[0]:
+                log.info("round %d: the work is saved, and a restart goes on with it", round.number)
+                raise Terminated
         records = len({piece.record for piece in self._pieces})
         round.share = _weight(records, earlier + batches.taken, min(whole, one_pass)) / records
         told = {"steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
-        self._push(round, records, {"loss": loss}, told)
+        with self._stop.deferred(not round.is_ahead):
+            self._push(round, records, {"loss": loss}, told)
+        if self._is_to_stop():
+            self._learner.settle()
+
+    def _is_to_stop(self) -> bool:
+        return any(self._group.each("stop", lambda: self._stop.is_asked))
 
     def _train_privately(self, round: Round, budget: "Budget") -> None:
         """All of the planned steps, or nothing is pushed: how far a round got would tell of the records' lengths."""
         from exactmerge.train import privacy
 
+        self._group.lead("refused", lambda: self._paid_refusal.check(self._terms(self._admins, self._limits)))
         planned = int(min(budget.plan.steps, self._steps_that_fit(budget.goal.batch_size)))
         one_pass = math.ceil(budget.records / budget.goal.batch_size)
         wanted = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
-        if (examples := self._standing().claim(wanted)) < wanted:
+        if (examples := self._claim(wanted)) < wanted:
             log.warning("round %d: its cap lets this site claim %d examples of %d", round.number, examples, wanted)
         epsilon = budget.after_round().spent()  # This is slow, and a close after the charge would waste the round.
         log.info("round %d: training privately for %d steps", round.number, planned)
@@ -249,10 +365,20 @@ class Job:
             if self._group.leads:
                 self._report(_result(round, told, False))
             return
-        examples = self._standing().claim(wanted)  # The admin may have changed the cap meanwhile.
-        self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
-        self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
-        self._push(round, examples, {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}, told)
+        examples = self._claim(wanted)  # The admin may have changed the cap meanwhile.
+        with self._stop.deferred():
+            self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
+            self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
+            try:
+                self._push(round, examples, {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}, told)
+            except Mendable as refusal:
+                if self._group.leads and refusal.code != "wrong_start":  # After a restore, which no setting caused.
+                    self._paid_refusal.note(self._terms(self._admins, self._limits), refusal)
+                raise
+
+    def _claim(self, examples: int) -> int:
+        with mendable():
+            return self._standing().claim(examples)
 
     def _push(self, round: Round, examples: int, metrics: Mapping[str, float], told: Mapping[str, Any]) -> None:
         """The round is reported once the cluster has answered, which may be during the next."""
@@ -265,6 +391,8 @@ class Job:
                     "duplicate",
                 )
             self._report(_result(round, {**metrics, **told, IDLE_SHARE: round.idle_share}, answer.receipt is not None))
+            if answer.code == "outlier":  # If all sites follow one bad setting, no next round would come.
+                raise Mendable(f"round {round.number} refused this site: {MISSED[answer.code]}", answer.code)
 
         if not self._budget:
             round.before_upload = self._check_privacy
@@ -286,15 +414,17 @@ class Job:
     def _check_privacy(self) -> Latest:
         """In the first process, before each round and push: the admin or another `train` can act at any time."""
         path, budget, latest = self._budget_path, self._budget, patiently(self._site.latest)
+        standing = payments.standing(self._site, self._options.epsilon is not None)
+        self._limits = Limits.of(latest, standing)
         if budget:
             from exactmerge.train import privacy
 
-            paid = self._payments.rounds(latest, payments.standing(self._site, True), budget.id)
+            paid = self._payments.rounds(latest, standing, budget.id)
             privacy.check_newest(path, budget, paid)
         elif self._options.epsilon is None:
             if self._has_budget():
                 raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-            if self._payments.rounds(latest, payments.standing(self._site, False)):
+            if self._payments.rounds(latest, standing):
                 raise Refused(
                     f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
@@ -325,6 +455,14 @@ class Job:
             yield
         if not self._budget.rounds_left:
             log.info("the privacy budget is used up, at an epsilon of %.4g", self._budget.spent())
+
+
+def _was_refused(round: Round) -> bool:
+    try:
+        _ = round.receipt
+    except Mendable:
+        return True
+    return False
 
 
 def _takes_upload(latest: Latest, number: int) -> bool:

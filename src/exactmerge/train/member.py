@@ -24,6 +24,7 @@ from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.presence import Trouble
 from exactmerge.train import frozen, incoming, steps
 from exactmerge.train.carrier import Carrier
 from exactmerge.train.deadline import Deadline, Uplink
@@ -92,6 +93,7 @@ class Member(Generic[R]):
         self._files = site.workspace.folder / MODEL_FILES
         self.loaded: Unfolded | None = None  # in the first process
         self._saved_base: SavedBase | None = None
+        self.trouble: Trouble | None = None  # that the admin is to hear of while the rounds go on
         self._loads, self._ready, self.clock = 0, False, IdleClock()
         self.trip: Trip[Arrival | None] | None = None  # from a push until its version is switched in
         self._round: weakref.ref[R] | None = None  # A cycle would keep the model in memory.

@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -10,14 +10,21 @@ from typing import Any
 import msgspec
 
 from exactmerge.checkpoints.base import select
-from exactmerge.client.settings import PRIVACY, Settings, one_setting, plain
+from exactmerge.client.settings import PRIVACY, Settings, one_setting
 from exactmerge.client.site.unfolded import target_list
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.review import asked_epsilon
+from exactmerge.formats.review import asked_epsilon, plain
+from exactmerge.train.hours import Hours
+from exactmerge.train.troubles import Mendable
 
 log = logging.getLogger(__name__)
+
+SHIFT = "EXACTMERGE_SHIFT"  # set by shifts.py, and the same in all the processes that train on one day
+
+Report = Callable[[dict[str, Any]], None]
 
 
 @dataclass(frozen=True)
@@ -25,6 +32,7 @@ class Options:
     settings: Mapping[str, Any]  # those that the site gave itself
     rounds: int | None
     until: int | None
+    hours: Hours | None
     device: str | None
     dtype: str | None
     # Holds a 16-bit base in a half or a quarter of the memory. Off, since the start is then no longer within a unit in
@@ -48,15 +56,20 @@ class Options:
         if (self.epsilon or self.delta or self.budget) and not (self.epsilon and self.delta and self.rounds):
             raise Refused("private training needs --epsilon, --delta and --rounds, over which the budget is spread")
 
+    def is_over(self, latest: Latest) -> bool:
+        """Whether no round is left to take part in."""
+        return self.until is not None and latest.version + (not latest.open) >= self.until
+
 
 def check_privacy(own: float | None, admins: Mapping[str, Any]) -> None:
     """Only the site can set its budget, but it must not train without one where the admin counts on it."""
     if (asked := asked_epsilon(admins)) is None:
         return
     if own is None:
-        raise Refused(
+        raise Mendable(
             f"the admin's settings ask for an epsilon of {quote(asked)}, and nothing is pushed without one; "
-            "give --epsilon, --delta and --rounds"
+            "give --epsilon, --delta and --rounds",
+            trouble="not_private",
         )
     if isinstance(asked, int | float) and own > asked:
         log.warning("the admin's settings ask for an epsilon of %g, and this site's is larger, at %g", asked, own)
@@ -72,7 +85,13 @@ def for_scoring(own: Mapping[str, Any], admins: Mapping[str, Any]) -> dict[str, 
     return {**usable, **own}
 
 
-def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout, loaded: Collection[int]) -> Settings:
+def follow(
+    own: Mapping[str, Any],
+    admins: Mapping[str, Any],
+    layout: Layout,
+    loaded: Collection[int],
+    pass_over: Callable[[str], None] = log.warning,
+) -> Settings:
     """The site's own word comes first. `loaded` are the matrices that its model has."""
     usable: dict[str, Any] = {"rank": min(Settings().rank, layout.max_rank)}
     for name, value in admins.items():
@@ -84,7 +103,7 @@ def follow(own: Mapping[str, Any], admins: Mapping[str, Any], layout: Layout, lo
             if not any(matrix in loaded for matrix in select(layout, target_list(settings.targets))):
                 raise Refused("the language model has none of the layers that it names")
         except Refused as error:  # One slip of the admin's must not stop every site.
-            log.warning("the admin's %s of %s is not used: %s", name, quote(value), error)
+            pass_over(f"the admin's {name} of {quote(value)} is not used: {error}")
         else:
             usable[plain(name)] = value
     return msgspec.convert({**usable, **own}, Settings, strict=False)

@@ -26,6 +26,7 @@ from exactmerge.train.losses import LossMeter
 from exactmerge.train.member import Arrival, Member
 from exactmerge.train.scorer import Measured
 from exactmerge.train.trip import Trip
+from exactmerge.train.troubles import Mendable
 from exactmerge.train.unsent import Claim
 from exactmerge.train.upload import Answer, Timing, Upload, Uploader, last_pushed
 
@@ -136,6 +137,25 @@ class Round:
         is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
         self._stopped_at = self._step_ends[-1] if is_up else None
         return is_up
+
+    def keep(self) -> bool:
+        """Between two steps: save them for a restart, and let the last upload arrive. False if none can resume them."""
+        learner = self._learner
+        can_resume = all(learner.group.each("keep", lambda: self.is_ahead or self._carries))
+
+        def save() -> None:
+            if can_resume and not self.is_put_off and self._may_be_carried():
+                learner.carrier.save(self._done, learner.check)
+                learner.carrier.flush()
+
+        with learner.clock.counting(idle=True):
+            save()
+            if self._awaited:
+                try:
+                    self._awaited.awaiter()()
+                finally:  # As the upload left, it may have saved its own values in their place.
+                    save()
+        return can_resume
 
     def has_ended(self) -> bool:
         """Whether the round has gone on without this site. One that is past its deadline may still wait for it."""
@@ -322,9 +342,10 @@ class Round:
                 "Average their gradients, as Trainer and DistributedDataParallel do"
             )
         if trained == self._untrained:
-            raise Refused(
+            raise Mendable(
                 "the adapter has not changed in this round, so pushing it would only dilute the others. "
-                "Train round.model, with an optimizer made from its parameters"
+                "Train round.model, with an optimizer made from its parameters",
+                trouble="untrained",
             )
         return trained
 

@@ -50,6 +50,7 @@ class Schedule:
                     break
                 if self._overlap and done + 1 != count and not self._is_sampled:
                     round.bring = self._bring
+                self._site.transport.presence.say("training", learner.trouble)
                 try:
                     yield round
                 finally:
@@ -78,7 +79,7 @@ class Schedule:
         """On the trip's thread. None if the next round cannot go on as it has begun."""
         learner = self._learner
         latest = trip.lead("rounds", functools.partial(self._next_open, last, in_turn=False))
-        if latest is None or latest.ended or latest.sampled or latest.settings != last.settings:
+        if latest is None or latest.ended or latest.sampled or latest.paused or latest.settings != last.settings:
             return None
         last.heed(latest)
         prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
@@ -95,6 +96,7 @@ class Schedule:
     def _after(self, last: Round | None) -> Round | None:
         """Wait for the next round, and load its version."""
         learner, passed_over = self._learner, False
+        self._site.transport.presence.say("waiting", learner.trouble)
         learner.settle()
         while latest := self._group.lead("rounds", functools.partial(self._next_open, last)):
             if last:
@@ -108,6 +110,8 @@ class Schedule:
             latest, push_s = learner.timing()
             if not latest.open or latest.version > stamp.version or last_pushed(latest) > stamp.version:
                 continue  # A round ended during the download.
+            if latest.paused:
+                continue
             if self._is_past_the_end(stamp):
                 break
             deadline = Deadline(self._site, stamp.version, latest, time.monotonic(), push_s)
@@ -156,6 +160,8 @@ class Schedule:
 
     def _takes_part(self, latest: Latest) -> bool:
         """Work that missed its round does not wait for the site's next turn, by when it would be too old."""
+        if latest.paused:
+            return False
         return latest.drawn or (self._carries(latest) and self._learner.carrier.has_late_work(latest))
 
     def _carries(self, latest: Latest) -> bool:
@@ -175,6 +181,8 @@ class Schedule:
             last_round = max(left_out, last_pushed(latest), latest.version if latest.open else latest.version + 1)
             if self._until is not None and last_round >= self._until:
                 return None
+            if latest.paused and not in_turn:  # The site must not train ahead all through the pause.
+                return latest
             if last_round <= latest.version:
                 if not in_turn or self._takes_part(latest):
                     return latest
@@ -189,12 +197,15 @@ class Schedule:
                     raise
 
     def _sit_out(self, latest: Latest) -> None:
-        """Until the round is published, or draws this site after all."""
+        """Until the round is published, draws this site after all, or is resumed."""
         site, version = self._site, latest.version
-        log.info("round %d drew other sites; waiting for this site's turn", version + 1)
+        if not latest.paused:
+            log.info("round %d drew other sites; waiting for this site's turn", version + 1)
 
         def is_news(now: Latest) -> bool:
-            return now.drawn or now.ended or now.manifest != latest.manifest
+            return (
+                (now.drawn, now.paused) != (latest.drawn, latest.paused) or now.ended or now.manifest != latest.manifest
+            )
 
         with contextlib.suppress(Unavailable):
             site.run(wait_for_version(site.transport, site.model, version, is_news=is_news))

@@ -9,9 +9,9 @@ from typing import Any
 import torch
 
 from exactmerge.client.settings import Settings
-from exactmerge.errors import Refused
 from exactmerge.train.group import Group
 from exactmerge.train.tokens import IGNORED, Piece, tokenize
+from exactmerge.train.troubles import Mendable
 
 __all__ = ["evaluate", "shuffled_batches", "tokenize", "train"]
 
@@ -99,7 +99,7 @@ def train(
             group.add_up([loss, *gradients(parameters)])
         losses.append(loss.item())
         if not math.isfinite(losses[-1]):
-            raise Refused("the loss is not finite, so nothing was pushed; lower the learning rate")
+            raise Mendable("the loss is not finite, so nothing was pushed; lower the learning rate", trouble="diverged")
         torch.nn.utils.clip_grad_norm_(parameters, 1.0)
         optimizer.step()
         optimizer.zero_grad()

@@ -17,6 +17,7 @@ from exactmerge.train.carrier import Carrier
 from exactmerge.train.deadline import Uplink
 from exactmerge.train.live import LiveModel
 from exactmerge.train.patience import patiently
+from exactmerge.train.troubles import mendable
 from exactmerge.train.unsent import Claim, Values
 from exactmerge.verify.judging import declare
 
@@ -40,6 +41,7 @@ def last_pushed(latest: Latest) -> int:
 class Answer(NamedTuple):
     receipt: Receipt | None = None
     counted: bool = False  # whether the round has an upload from this site
+    code: str = ""  # of the refusal, if there is no receipt
 
 
 class Timing(NamedTuple):
@@ -75,7 +77,8 @@ class Uploader:
         number = upload.stamp.version + 1
         try:
             allow()
-            return Answer(self._send(upload), True)
+            with mendable():
+                return Answer(self._send(upload), True)
         except ExactMergeError as error:
             if isinstance(error, Refused) and error.code != "round_closed":
                 self.carrier.forget()
@@ -84,7 +87,7 @@ class Uploader:
             if error.code not in MISSED or upload.is_second or unfounded:
                 raise
             log.warning("this work is not part of round %d: %s", number, MISSED[error.code])
-            return Answer(None, error.code == "duplicate")
+            return Answer(None, error.code == "duplicate", error.code)
         finally:
             self.carrier.flush()
 

@@ -26,7 +26,7 @@ from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
-from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport
+from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, SettingChanges, Settings
 from exactmerge.formats.scores import BEST, HELD
 
 log = logging.getLogger(__name__)
@@ -264,6 +264,22 @@ class Admin(Oversight, Scores):
         if "max_examples" in changes:
             self._warn_of(model, "over_cap")
         return policy
+
+    def change_settings(self, model: str, changes: Mapping[str, Any], *, site: str | None = None) -> Settings:
+        """Change these of the model's settings, or of one site's own, and return them all. None removes one."""
+        checked = _request(SettingChanges, changes)
+        for remark in remarks({name: value for name, value in checked.items() if value is not None}):
+            log.warning("%s", remark)
+        owner = () if site is None else ("sites", check_site_name(site))
+        return self._change("PATCH", _model(model, *owner, "settings"), Settings, checked)
+
+    def pause(self, model: str) -> None:
+        """The sites push what they have and then wait, and no round closes by itself."""
+        self.set_policy(model, paused=True)
+
+    def resume(self, model: str) -> None:
+        """The open round gets its whole time again."""
+        self.set_policy(model, paused=False)
 
     def add_site(self, model: str, name: str, max_examples: int | None = None) -> str:
         """Enrol a site and return its token, which cannot be shown again."""

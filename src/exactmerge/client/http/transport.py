@@ -24,6 +24,7 @@ from exactmerge.client.http.renewals import Credential
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
 from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
 from exactmerge.formats.documents import encode
+from exactmerge.formats.presence import Announcer
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -92,9 +93,10 @@ class Transport:
         self._ca = Path(ca).expanduser().absolute() if ca else None
         if ca:
             tls_context(ca)  # A file that cannot be used is refused at once.
-        self.links = Links()
+        self.links, self.presence = Links(), Announcer()
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
+        self._was_answered = False
 
     async def __aenter__(self) -> Self:
         return self
@@ -123,6 +125,7 @@ class Transport:
     def _attempt(self, url: str, quiet_s: float, hold_s: float = 0.0, probes: bool = False) -> Attempt:
         attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
         attempt.headers["Authorization"] = self.credential.bearer
+        attempt.headers.update(self.presence.headers)
         return attempt
 
     async def call(
@@ -170,6 +173,7 @@ class Transport:
                 self.nodes.answered(url)
                 if attempt.renewal:
                     await asyncio.to_thread(self.credential.renew, attempt.renewal)
+                self._was_answered = True
                 if NODES_HEADER in attempt.headers and attempt.nodes_named:
                     self.nodes.asking = False
                     with contextlib.suppress(Refused):
@@ -188,7 +192,9 @@ class Transport:
             if isinstance(failure, Unusable):
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
-                    raise ExactMergeError(f"{attempt.link}: {failure}", failure.code) from None
+                    # A certificate that was trusted has expired or been replaced, which its operator will mend.
+                    kind = Unavailable if self._was_answered and failure.code == "certificate" else ExactMergeError
+                    raise kind(f"{attempt.link}: {failure}", failure.code) from None
             asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
             if failure.code == "busy":  # A crowded node may ask for more time than the patience.
                 alive_at = now + max(0.0, asked_s - LONGEST_BACKOFF_S)

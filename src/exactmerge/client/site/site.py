@@ -129,7 +129,7 @@ class Site(Client):
         return self._watch(Watcher.latest)
 
     def settings(self) -> dict[str, Setting]:
-        """What the admin has set for all sites, such as the learning rate."""
+        """What the admin has set for all sites or for this one, such as the learning rate."""
         return self.latest().settings
 
     def refusals(self) -> list[Refusal]:

@@ -38,8 +38,8 @@ class Heard:
 
 
 def has_turn(latest: Latest) -> bool:
-    """Whether the site is to train from this version. Without a sample, it always is."""
-    return latest.drawn and (latest.open or not latest.sampled)
+    """Whether the site is to train from this version. Without a sample or a pause, it always is."""
+    return latest.drawn and (latest.open or not latest.sampled) and not latest.paused
 
 
 def _sit_out(error: Unavailable, deadline: float) -> None:
@@ -141,7 +141,7 @@ class Watcher:
 
         def is_news(answer: Latest) -> bool:
             has_changed = (answer.manifest, answer.drawn) != (latest.manifest, latest.drawn)
-            return has_changed or self._heard.teller.has_news(answer)
+            return has_changed or answer.paused != latest.paused or self._heard.teller.has_news(answer)
 
         while latest.version <= after or (is_wanted and (latest.ended or not is_wanted(latest))):
             if latest.ended:
@@ -149,14 +149,15 @@ class Watcher:
                     f"the programme has ended; `pull --version {latest.version}` fetches its last version",
                     "ended",
                 )
-            if latest.version > after:
+            if latest.version > after and not latest.paused:
                 log.info("round %d goes on without this site; waiting for its turn", latest.version + 1)
             if latest.resend:  # The cluster answers at once for as long as it misses the upload.
                 time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
             left_s = deadline - time.monotonic()
             if left_s <= 0:
                 cause = f"round {latest.version + 1} is waiting for {latest.waiting_for}"
-                lack = "no round drew this site" if latest.version > after else f"version {after + 1} was not published"
+                lack = "the pause did not end" if latest.paused else "no round drew this site"
+                lack = lack if latest.version > after else f"version {after + 1} was not published"
                 raise Unavailable(f"{lack} in the time given: {cause}", "timeout")
             known = max(after, latest.version)
             poll = wait_for_version(self._client.transport, self._model, known, latest.version, left_s, is_news)

@@ -15,6 +15,7 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.presence import PRESENCE_HEADER
 from exactmerge.formats.staging import STAGED_HEADER
 from exactmerge.rounds import placement, trail
 from exactmerge.server import host
@@ -26,6 +27,7 @@ from exactmerge.server.gateway import (
     creating,
     dashboard,
     downloads,
+    fleet,
     internal,
     leaving,
     metrics,
@@ -51,7 +53,7 @@ from exactmerge.wire.transport import Transport
 # The router tries a model's routes in this order, so those of a round come first.
 ROUTES: list[Route] = [
     route
-    for part in (uploads, archive, downloads, cluster, creating, models, multipart, internal)
+    for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, internal)
     for route in part.routes
 ]
 ROUTES += [*reviewing.routes, *recovering.routes]
@@ -144,6 +146,8 @@ def _patience_s(call: Call, route: Route) -> float | None:
 
 async def _answer(call: Call, route: Route) -> web.StreamResponse:
     crowd = call.request.app[CROWD]
+    if call.site and call.generation:
+        call.services.presence.see((call.generation.model_id, call.site), call.request.headers.get(PRESENCE_HEADER))
     async with crowd.requests.claim(1, 0) if call.site else nullcontext():
         with _one_of_a_few(call, route), _using_up_staged(call, route):
             value = await route.handler(call)

@@ -26,7 +26,8 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.cluster import status_of_cluster
 from exactmerge.server.gateway.services import Services
 
-SCRIPTS = ("page", "api", "dom", "plot", "learning", "scores", "sites", "running", "rounds", "actions", "own", "people")
+SCRIPTS = ["page", "api", "dom", "plot", "learning", "scores", "sites", "running", "rounds", "actions", "own"]
+SCRIPTS += ["people", "fleet"]
 ASSETS = {"index.html": "text/html", "page.css": "text/css", **{f"{name}.js": "text/javascript" for name in SCRIPTS}}
 HEADERS = {
     "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds import exposure, placement, rules, sampling, status
+from exactmerge.rounds import exposure, placement, rules, sampling, settings, status
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -102,7 +102,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         set_aside=model.is_set_aside(call.site or ""),
         waiting_for=waiting_for,
         stalled=stalled,
-        settings=model.policy.settings,
+        settings=settings.of(model, call.site),
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
         allow_unverified=model.allows_unverified,
@@ -118,6 +118,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         best=model.best,
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",
+        paused=model.policy.paused,
+        refuse_outliers=model.policy.refuse_outliers,
     )
     if call.response is None:
         return answer

@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, expiry, status, takeover
+from exactmerge.rounds import admin, status, takeover
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -129,15 +129,6 @@ async def take_over_sites(call: Call) -> api.TakenOver:
     left = call.services.view.model(source).sites
     stayed = sorted(site for site, enrolment in left.items() if enrolment.token_hash)
     return api.TakenOver(sum(enrolment.moved_to == name for enrolment in left.values()), stayed)
-
-
-@routes.add("GET", MODEL + "/sites", Access.ADMINS, answer=list[api.SiteStatus])
-async def list_sites(call: Call) -> list[api.SiteStatus]:
-    """Every site, with its latest accepted upload."""
-    now = host.wall()
-    return await call.services.reporter.read_model(
-        call.model, lambda view, model: expiry.with_ends(view, model, status.site_statuses(model), now)
-    )
 
 
 @routes.add(

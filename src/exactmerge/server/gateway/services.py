@@ -19,6 +19,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.company import Company
+from exactmerge.server.gateway.presence import Presence
 from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.scores.desk import Desk
 from exactmerge.server.gateway.staging import Staging
@@ -69,6 +70,10 @@ class Services:
     @cached_property
     def desk(self) -> Desk:
         return Desk(self.store.mirror)
+
+    @cached_property
+    def presence(self) -> Presence:
+        return Presence(self.store)
 
     @property
     def mirror(self) -> Mirror:

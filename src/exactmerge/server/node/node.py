@@ -157,6 +157,7 @@ class Node:
             await cancel_spawned()
             with suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
+                await asyncio.wait_for(services.presence.save(), STOP_S)
             await self.store.peers.close()
 
 
@@ -166,6 +167,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
     for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")
+    await services.presence.load()
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
@@ -178,6 +180,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(tools.store.memory.keep_note, 0, "saving this node's note of the ledger"),
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         forever(lambda: renewing.note_seen(services), renewing.NOTE_EVERY_S, "noting renewals of tokens"),
+        forever(services.presence.keep, 0, "keeping the sites' presence"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

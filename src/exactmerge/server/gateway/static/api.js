@@ -37,7 +37,7 @@ async function receive(url, request) {
 
 // With `change`, which has a body and a key, it is a POST. An error is `refused` only if the request had no effect.
 export async function ask(path, change) {
-  const request = { headers: { Authorization: `Bearer ${sessionStorage.token}` } };
+  const request = { headers: { Authorization: `Bearer ${sessionStorage.token}`, "Exactmerge-Presence": "none" } };
   if (change) {
     Object.assign(request, { method: "POST", body: JSON.stringify(change.body) });
     request.headers["Idempotency-Key"] = change.key;

@@ -3,6 +3,7 @@
 import { allowActions, confirm } from "./actions.js";
 import { SILENT, ask, ofModel, withQuery } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
+import { showFleet } from "./fleet.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
 import { loadPeople, showPeople } from "./people.js";
@@ -42,6 +43,7 @@ function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
   const rounds = model && roundsShown(state, show);
   if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
   if (model) showScores(state, show);
+  if (model) showFleet(model);
   allowActions(state, doubt);
 }
 
@@ -165,7 +167,7 @@ $("report-round").addEventListener("change", () => {
   forgetMetricOrder();
   showPage(0);
 });
-$("metric").addEventListener("input", show);
+for (const id of ["metric", "fleet-search"]) $(id).addEventListener("input", show);
 for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
 $("people").addEventListener("toggle", () => isRefreshing || refresh());
 addEventListener("resize", show);

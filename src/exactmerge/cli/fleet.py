@@ -1,0 +1,73 @@
+"""The commands by which an admin watches and steers a model's sites."""
+
+import argparse
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any
+
+from exactmerge.cli.admin import add_model_command
+from exactmerge.cli.common import Commands, add_group, assignments, open_admin, show, table
+from exactmerge.cli.status import moment
+
+CHANGES_HELP = "such as learning_rate=1e-4; NAME=none removes one"
+
+
+def register(commands: Commands) -> None:
+    models = add_group(commands, "model", "create or delete a model, or change its policy")
+    add_model_command(models, "pause", "have the sites stop training, and close no round", _pause)
+    add_model_command(models, "resume", "go on after a pause; the round gets its whole time again", _resume)
+    central = add_model_command(models, "set", "change some settings for all sites, and keep the others", _set)
+    central.set_defaults(site=None)
+    sites = add_group(commands, "site", "enrol sites and manage their tokens")
+    add_model_command(sites, "list", "list the sites, with their states, errors and last uploads", _list)
+    own = add_model_command(sites, "set", "give one site settings in place of the model's", _set)
+    own.add_argument("site", help="the site's name")
+    for parser in (central, own):
+        parser.add_argument("changes", nargs="+", type=_changes, metavar="NAME=VALUE", help=CHANGES_HELP)
+
+
+def _changes(text: str) -> dict[str, Any]:
+    if not (given := assignments(text)):
+        raise argparse.ArgumentTypeError("give NAME=VALUE, or NAME=none to remove one")
+    return {name: None if str(value).lower() in ("none", "") else value for name, value in given.items()}
+
+
+def _settings_text(settings: Mapping[str, object]) -> str:
+    return " ".join(f"{name}={value}" for name, value in settings.items())
+
+
+def _pause(args: argparse.Namespace) -> None:
+    open_admin(args).pause(args.model)
+    text = f"{args.model} is paused. Its sites push what they have, and wait for `exactmerge model resume`."
+    show(args, {"model": args.model, "paused": True}, text)
+
+
+def _resume(args: argparse.Namespace) -> None:
+    open_admin(args).resume(args.model)
+    show(args, {"model": args.model, "paused": False}, f"{args.model} is running.")
+
+
+def _set(args: argparse.Namespace) -> None:
+    changes = {name: value for given in args.changes for name, value in given.items()}
+    now = open_admin(args).change_settings(args.model, changes, site=args.site)
+    whose = f"{args.site}'s own settings" if args.site else f"The settings of {args.model}"
+    show(args, now, f"{whose}: {_settings_text(now) or 'none'}")
+
+
+def _list(args: argparse.Namespace) -> None:
+    if not (sites := open_admin(args).sites(args.model)):
+        return show(args, sites, f"{args.model} has no sites; enrol one with `exactmerge site add`.")
+    uploads = ("expires", "cap", "last round", "examples", "accepted")
+    rows: list[tuple[object, ...]] = [("site", "token", *uploads, "state", "last seen", "counted in", "settings")]
+    for site in sites:
+        last = (site.receipt.round, site.receipt.examples) if site.receipt else ("-", "-")
+        upload = (moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
+        presence = (site.state, moment(site.last_seen), f"{site.counted} of {site.recent_rounds}")
+        token = "revoked" if site.revoked else "expired" if site.expired else "valid"
+        token = f"moved to {site.moved_to}" if site.moved_to else token
+        rows.append((site.name, token, *upload, *presence, _settings_text(site.settings) or "-"))
+    states = Counter("revoked" if site.revoked else site.state for site in sites)
+    parts = [table(rows), ", ".join(f"{count:,} {state}" for state, count in states.most_common())]
+    if errors := [(site.name, moment(site.last_error_at), site.last_error) for site in sites if site.last_error]:
+        parts.insert(1, table([("site", "when", "last error"), *errors]))
+    show(args, sites, "\n\n".join(parts))
