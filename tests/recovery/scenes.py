@@ -116,6 +116,14 @@ class OneMachine(Scene):
     def data(self, node=0):
         return Path(self.cluster.nodes[node].dir, "data")
 
+    def wait_until_noted(self, node, condition):
+        """`condition` is given the model, as the note that the node has saved has it."""
+
+        def holds():
+            return (view := noted(self.data(node))) and (model := view.models.get(self.model)) and condition(model)
+
+        until(holds, f"the note of node {node}")
+
     def blobs(self, round):
         return {path.name for path in Path(self.cluster.dir).glob(f"node*/data/blobs/*.{round}.*")}
 

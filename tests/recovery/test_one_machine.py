@@ -14,7 +14,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.drivers import programs
 from tests.ops.tools import logs_of, request, until
-from tests.recovery.scenes import EXACTMERGE, copy_database, noted, recover
+from tests.recovery.scenes import EXACTMERGE, copy_database, recover
 
 
 def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_loss(one_machine):
@@ -72,8 +72,8 @@ def test_a_file_that_is_rolled_back_under_running_nodes_is_refused_though_anothe
     copy = scene.copy_ledger()
     receipt = scene.push("a")
     revision = scene.admin.status().ledger_revision
-    for node in scene.cluster.nodes[:2]:
-        until(lambda node=node: noted(Path(node.dir, "data")).models[scene.model].accepted, "the upload to be seen")
+    for number, node in enumerate(scene.cluster.nodes[:2]):
+        scene.wait_until_noted(number, lambda model: model.accepted)
         os.kill(node.pid, signal.SIGSTOP)
     copy_database(copy, scene.ledger)
     (unaware := scene.node(2)).start()
@@ -187,7 +187,7 @@ def test_a_node_that_was_away_keeps_what_only_it_knows_and_undoes_nothing(one_ma
     scene.admin.revoke_token(scene.model, "leaver")
     until(lambda: not scene.admin.status().blobs_short_of_copies and not scene.blobs(1), "the disks to settle")
     lost = scene.state()
-    until(lambda: not noted(scene.data(2)).models[scene.model].sites["leaver"].token_hash, "the note")
+    scene.wait_until_noted(2, lambda model: "leaver" in model.sites and not model.sites["leaver"].token_hash)
     scene.roll_back(copy)
     for number in range(2):
         shutil.rmtree(scene.data(number))

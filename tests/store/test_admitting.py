@@ -29,7 +29,9 @@ def gate_for(nodes="abc"):
 
 
 @pytest.mark.parametrize(("fit", "is_evicted"), [("abc", True), ("ab", False)])
-async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_needed(monkeypatch, fit, is_evicted):
+async def test_uploads_under_way_and_waiting_leave_a_slow_node_unless_it_is_needed(
+    steady_clock, monkeypatch, fit, is_evicted
+):
     monkeypatch.setattr(admission, "TICK_S", 0.01)
     gate, health = gate_for(fit)
 

@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -15,6 +14,7 @@ from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
+from exactmerge.deploy.ports import take_ports
 from exactmerge.train import steps
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation
@@ -105,7 +105,7 @@ def test_a_learner_in_two_processes_holds_each_version_in_both(launcher, cluster
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=1)
     # accelerate starts processes on a CPU only through MPI, or when it is told that there are GPUs.
     accelerate = [BIN / "python", "-m", "accelerate.commands.launch", "--multi_gpu", "--num_processes", 2]
-    command = TORCHRUN if launcher == "torchrun" else [*accelerate, "--main_process_port", free_port()]
+    command = TORCHRUN if launcher == "torchrun" else [*accelerate, "--main_process_port", *take_ports(1)]
     process = launch(
         federation.token("two"), *command, Path(__file__).with_name("two_processes.py"), tmp_path / "two", 3
     )
@@ -143,11 +143,6 @@ def test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model(c
     assert "refused: the processes hold different adapters" not in output
     if process.returncode or "refused" in output:
         pytest.fail(output)
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model, tmp_path, capsys):
