@@ -99,7 +99,7 @@ test-sanitized: dist $(VENV)/.installed-for-tests
 		$(PIP) --no-deps --no-cache-dir --target build/sanitized dist/*.tar.gz
 	LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so.6)" ASAN_OPTIONS=detect_leaks=0 \
 		PYTHONMALLOC=malloc PYTHONPATH=$(abspath build/sanitized) \
-		$(PYTEST) -n $(call workers,1) --capture=sys tests/arithmetic tests/codec tests/wire
+		$(PYTEST) -n $(call workers,1) --capture=sys tests/arithmetic tests/codec tests/wire tests/store/test_batch.py
 
 clean:
 	rm -rf $(VENV) build dist src/*.egg-info

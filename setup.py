@@ -13,8 +13,8 @@ if sys.platform == "win32":
         "Linux that it installs, and install exactmerge there. Keep its folders under ~, not under /mnt/c."
     )
 
-# Only nodes need it, so a site can install without Linux or OpenSSL's headers.
-PUMP = Path("src/exactmerge/wire/_pump.c")
+# Only nodes need these, so a site can install without Linux or OpenSSL's headers.
+PUMP, BATCH = Path("src/exactmerge/wire/_pump.c"), Path("src/exactmerge/server/_batch.c")
 STABLE_ABI = "src/exactmerge/_stable_abi.h"
 # A free-threaded Python does not have the stable ABI of the others, so it gets a wheel of its own.
 IS_STABLE = not sysconfig.get_config_var("Py_GIL_DISABLED")
@@ -39,7 +39,7 @@ setup(
             define_macros=[("Py_LIMITED_API", "0x030B0000")] if IS_STABLE else [],
             py_limited_api=IS_STABLE,
             libraries=["ssl", "crypto"] if source == PUMP else [],
-            optional=source == PUMP,
+            optional=source in (PUMP, BATCH),
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ],

@@ -142,6 +142,14 @@ class Disk(Files):
         self._folder(path.parent)[path.name] = Inode()
         return self.open(path)
 
+    def create_synced(self, contents) -> None:
+        files = []
+        for path, data in contents.items():
+            files.append(self.create(path))
+            files[-1].append([data])
+        for file in files:
+            file.sync()
+
     def read_whole(self, path: Path) -> bytes:
         return bytes(self._inode(path).data)
 

@@ -74,6 +74,7 @@ class Load(Struct, frozen=True):
     backlog_bytes: float  # still to take in: the rest of what is arriving, and slices of accepted uploads
     core_flops: float | None = None  # just now
     busy_share: float = 0.0  # of its cores
+    has_queue: bool = False  # of uploads
 
 
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:

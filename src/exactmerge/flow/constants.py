@@ -48,24 +48,32 @@ MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands
 
 # Crowds. See journal/overload.md.
 SITES_A_TURN = 32  # requests that begin, or polls that wake, in one turn of the loop. They take about 15 ms.
+NEWS_PER_S = 800  # at most, to polls. A node serves fewer of their fetches, and would hear of that only once they came.
 LONGEST_TURN_WAIT_S = 1.0  # after which further requests are turned away. At 2.5 s their sites would begin to probe.
 RETURNS_PER_S = 100  # at least, of sites that were turned away. Refusing them all takes a few hundredths of the loop.
 RETURNS_TIMES = 2  # of the rate at which the node can serve them, if that is more. Some go to other nodes instead.
 NODES_TRIED = 3  # by a site that is turned away, before it pauses
 REFUSAL_SHARE = 1 / 25  # of a small upload's time goes into a refusal. In a rush that is all that shows a node's speed.
 ANSWERS_PER_S = 500  # to sites that have no place to wait, or that a fault has sent away: about a quarter of the loop
-FETCH_TIMES = 1.25  # as long as an answer takes a site that then fetches the version. See journal/overload.md.
+FETCH_TIMES = 1.1  # as long as an answer takes a site that then fetches the version. See journal/overload.md.
 LONGEST_RETURN_S = 120  # that a site is asked to stay away
 EARLY_RETURN_S = 2  # by which a client cuts its pause short at random. One that comes earlier still keeps its place.
 POLLS_PER_S = 100  # of sites that wait for a version. If they would make more, the node holds their polls,
 HELD_POLL_S = 120.0  # for so long. The answer's words on what the round waits for grow no older.
 SHORTEST_HELD_S = 5.0  # A poll that asks for less is not held, since its caller must be in a hurry.
 
+# The line at the door. See journal/upload-line.md.
+NOTICES_PER_S = 100  # to those who wait, as far as these bounds on the time between two allow:
+SHORTEST_NOTICE_S, LONGEST_NOTICE_S = 2, 18  # The manual asks a proxy to allow 20 s of silence.
+EARLY_SHARE = 0.75  # of the time that the line should still take, for which those who find no place stay away
+MOVED_A_TICK = 128  # from the end of the line, while a peer has no queue. They fill one.
+
 # Batches. See journal/upload-batches.md.
 SMALL_UPLOAD_BYTES = 128 << 10  # Up to here, a request or a trip to a thread costs more than an upload's bytes do.
 CROWD_PER_S = 4  # of such uploads at one node, from which they go in batches. Fewer would only wait in vain.
 COMPANY_S = 0.05  # for which the first of a batch waits for others
 BATCH_UPLOADS = 24  # Their accepts fit in one transaction, and the least admission window lets them all in.
+BATCH_STEPS = 3  # A batch is gathered, checked and stored.
 
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.

@@ -14,6 +14,8 @@ from exactmerge.formats.scores import GoalText, ScoreRequest
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
 REQUEST_HEADER = "Idempotency-Key"  # the same in every attempt of one call
+# In `Connection`, it says that the caller understands `102 Processing`. A proxy does not pass that header on.
+WAITS_IN_LINE = "wait-in-line"
 
 Positive = Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]

@@ -425,13 +425,14 @@ class View:
                 self.raw[change.key] = change
             self.revision = max(self.revision, change.revision)
         if tables & {"cluster", "node", "alive", "drain"}:
-            self.losses += 1
+            reachable = self.live - self.cut_off
             self.copies = self.copies_with(len(self.members.keys() - self.draining))
             present = self.presence.items()
             self.live = frozenset(node for node, presence in present if presence.incarnation == self.incarnation(node))
             self.fit = frozenset(node for node in self.live - self.draining if not self.presence[node].slow)
             apart = frozenset(node for node in self.live if self.presence[node].cut_off)
             self.cut_off = apart if 2 * len(apart) < len(self.live) else frozenset()
+            self.losses += reachable != self.live - self.cut_off
             self.weights = capacity.weights({node: self.presence[node].capacity for node in self.live})
         if tables & {"model", "deleted"}:
             self.gone = frozenset(self.deletions).difference(model.round.model_id for model in self.models.values())

@@ -4,7 +4,7 @@ import fcntl
 import os
 import shutil
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
@@ -58,6 +58,12 @@ class Files:
 
     def create(self, path: Path) -> File:
         return File(path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
+
+    def create_synced(self, contents: Mapping[Path, Buffer]) -> None:
+        """New small files, each with its bytes durable. After a failure, any of them may exist."""
+        from exactmerge.server import _batch  # A site imports this module, and may lack that one.
+
+        _batch.create_synced(tuple((os.fsencode(path), bytes(data)) for path, data in contents.items()))
 
     def read_whole(self, path: Path) -> bytes:
         return path.read_bytes()

@@ -23,7 +23,7 @@ BACKLOG = 4096
 MOST_A_TURN = 16  # half of the sites that a turn serves, so that those who are connected already get theirs
 LINED_UP_A_TURN = 256
 OLDEST_EVERY = 4  # connections of a long line, so that a patient caller, such as a peer, gets in too
-HANDSHAKE_S = 0.001  # left to the others, after each
+HANDSHAKE_S = 0.001  # left to the others, after each turn's
 FULL_S = 0.02  # between looks, while as many connections are open as may be, or the pumps are behind
 TCP_ESTABLISHED = 1
 
@@ -78,7 +78,7 @@ class Listener:
         if not taken and (self._line or not has_room):
             self._rest(FULL_S)
         elif tls:
-            self._rest(taken * HANDSHAKE_S)
+            self._rest(HANDSHAKE_S)
 
     def _line_up(self) -> bool:
         """Whether there is room for more. Otherwise the kernel's backlog holds them."""

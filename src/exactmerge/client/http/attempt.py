@@ -12,7 +12,9 @@ from yarl import URL
 
 from exactmerge import limits
 from exactmerge.client.http.links import EXPECT_AGAIN_S, Links
+from exactmerge.client.http.notices import waiting_in_line
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
+from exactmerge.flow.constants import LONGEST_NOTICE_S, LONGEST_RETURN_S
 from exactmerge.formats.api import NODES_HEADER, Problem
 from exactmerge.formats.documents import decode
 from exactmerge.formats.renewals import RENEWAL_HEADER
@@ -28,6 +30,7 @@ PASSING_STATUSES = frozenset({202, 408, 425, 429, *range(500, 600)})
 PENDING_S, SHORT_PENDING_S = 10, 1
 LONGEST_PAUSE_S = 8.0  # between probes
 DOUBT_S = 0.5  # without an answer to a probe, after which other nodes may be asked about this one
+STALL_S = 0.5  # A timer that is so late shows that this process has stood still, and an answer may lie unread.
 
 
 class Unusable(ExactMergeError):
@@ -63,6 +66,7 @@ class Attempt:
     With `may_move` it is left unasked, since a failing link can still carry a probe's few bytes.
 
     A connection that is being made is its own probe. A second handshake could only slow a crowded node further.
+    With `may_wait` the node can keep a request in its line. The silence that it then announces does not count.
     """
 
     def __init__(
@@ -80,12 +84,13 @@ class Attempt:
         self._is_slow = hold_s > limits.IDLE_S
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
-        self._heard_at = self._loop.time()
+        self._began_at = self._heard_at = self._loop.time()
         self.may_move = False  # to another node, without loss
-        self._is_uninvited = self._is_connecting = False
+        self.may_wait = self.has_waited = False  # in a node's line
+        self._is_uninvited = self._is_connecting = self._is_in_line = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
-        self._watcher: asyncio.TimerHandle | asyncio.Task[None] | None = None
+        self._watchers: list[asyncio.TimerHandle | asyncio.Task[None]] = []  # All but the last are over.
 
     def fork(self) -> Self:
         """For a request beside this one's, whose progress counts as this one's."""
@@ -103,6 +108,16 @@ class Attempt:
         """The same, for bytes of the request's body."""
         self._is_uninvited = False
         self.touch(advanced)
+        if self._is_in_line:
+            self._is_in_line = False
+            self._watch_after(self._quiet_s)
+
+    def _note_in_line(self, silence_s: int) -> None:
+        now, silence_s = self._loop.time(), min(max(0, silence_s), LONGEST_NOTICE_S)
+        if now < self._began_at + 2 * LONGEST_RETURN_S:  # No node keeps one for so long.
+            self._heard_at = now + silence_s
+            self._is_in_line = self.has_waited = True
+            self._watch_after(silence_s + self._quiet_s)
 
     def note_connecting(self) -> None:
         self._is_connecting = True
@@ -128,9 +143,11 @@ class Attempt:
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """A response that succeeded; any other raises its error. `path` is already percent-encoded."""
         self.touch()
-        # A task for each request would cost more than most requests do, so a timer comes first.
-        self._watcher = self._loop.call_later(self._quiet_s if self._probes else self._longest_s, self._start_watch)
+        self._watchers = []
+        self._watch_after(self._quiet_s if self._probes else self._longest_s)
         self._is_uninvited, self._is_connecting = options.get("expect100", False), False
+        if self.may_wait and (self._is_uninvited or method == "GET"):
+            options["middlewares"] = (waiting_in_line(self._note_in_line),)
         url = URL(self.url + path, encoded=True)
         options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, **self.link.options)
         try:
@@ -146,10 +163,11 @@ class Attempt:
                 self.renewal = response.headers.get(RENEWAL_HEADER) or self.renewal
                 yield response
         finally:
-            self._timeout = None
-            self._watcher.cancel()
-            if isinstance(self._watcher, asyncio.Task):  # Left to end by itself, it could open a closed client again.
-                await asyncio.gather(self._watcher, return_exceptions=True)
+            self._timeout, self._is_in_line = None, False
+            self._watchers[-1].cancel()
+            # Left to end by itself, one could open a closed client again.
+            if tasks := [watcher for watcher in self._watchers if isinstance(watcher, asyncio.Task)]:
+                await asyncio.gather(*tasks, return_exceptions=True)
 
     async def read(self, method: str, path: str, headers: Mapping[str, str] | None = None, **options: Any) -> bytes:
         """The answer's body. A slow request is followed by short ones for its answer, so no proxy sees it as idle."""
@@ -170,24 +188,34 @@ class Attempt:
             path = f"{PENDING}{job}?wait={SHORT_PENDING_S if self.link.is_impatient else PENDING_S}"
             method, headers, options = "GET", None, {}
 
-    def _start_watch(self) -> None:
-        self._watcher = self._loop.create_task(self._watch())
+    def _watch_after(self, seconds: float) -> None:
+        """A task for each request would cost more than most requests do, so a timer comes first."""
+        if self._watchers:
+            self._watchers[-1].cancel()
+        self._watchers.append(self._loop.call_later(seconds, self._start_watch, self._loop.time() + seconds))
 
-    async def _watch(self) -> None:
+    def _start_watch(self, due_at: float) -> None:
+        self._watchers.append(self._loop.create_task(self._watch(due_at)))
+
+    async def _watch(self, due_at: float) -> None:
         # The same sum as in the last pause, or rounding could leave a silence that is not over and has no time left.
         while (asked_at := self._loop.time()) < self._heard_at + self._longest_s:
             heard_at, silent_s = self._heard_at, asked_at - self._heard_at
-            is_silent = silent_s > 0.9 * self._quiet_s
+            has_listened = asked_at < due_at + STALL_S
+            is_silent = has_listened and silent_s > 0.9 * self._quiet_s
             if is_silent and self.may_move:
                 break
-            if self._probes and (is_silent or self.is_called_down) and not await self._lives():
-                if is_silent and heard_at == self._heard_at:
+            is_sending = has_listened and self.is_called_down and not self._is_uninvited
+            if self._probes and (is_silent or is_sending) and not await self._lives():
+                due_at = asked_at + self._quiet_s + self._connecting_s
+                if is_silent and heard_at == self._heard_at and self._loop.time() < due_at + STALL_S:
                     break
                 await asyncio.sleep(asked_at + self._quiet_s - self._loop.time())
                 continue
             # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
-            pause_s = self._quiet_s if is_silent else self._quiet_s - silent_s
+            pause_s = self._quiet_s if is_silent or not has_listened else self._quiet_s - silent_s
             pause_s = max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s
+            due_at = self._loop.time() + pause_s
             await asyncio.sleep(min(pause_s, self._heard_at + self._longest_s - self._loop.time()))
         self.abandon()
 

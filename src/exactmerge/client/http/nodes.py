@@ -53,6 +53,9 @@ class Nodes:
             self._penalty_s[url] = min(2 * self._penalty_s.get(url, FIRST_PENALTY_S / 2), LONGEST_PENALTY_S)
         self._avoided_until[url] = now + self._penalty_s[url]
 
+    def prefer_the_next(self) -> None:
+        self.urls = [*self.urls[1:], self.urls[0]]
+
     def heed(self, down: Sequence[str], now: float) -> None:
         """The cluster's word on which nodes are down spares each lane from finding out by silence."""
         for url in {*self.urls, *self.spares}.intersection(down):

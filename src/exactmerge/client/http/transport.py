@@ -184,6 +184,8 @@ class Transport:
             if attempt.advanced or not tried:  # One long attempt must not use up the time that is meant for retries.
                 stuck_at = alive_at = now
                 backoff_s = FIRST_BACKOFF_S
+            elif attempt.has_waited:
+                alive_at = now
             tried = [*(other for other in tried if other != url), url]
             if failure.code != "resume":
                 self.nodes.avoid(url, now)

@@ -54,6 +54,7 @@ async def send_upload(
         nonlocal known_offset
         offset = again = 0
         attempt.is_called_down = partial(is_called_down, transport, model, attempt.url)
+        attempt.may_wait = True
         if tried_before or refused_before or body.furthest:
             state = parse(await attempt.read("GET", f"{path}?adapter={adapter}"), UploadState)
             if state.receipt is not None:
@@ -77,6 +78,8 @@ async def send_upload(
             if refusal.code == "refused_before":  # That ended the earlier attempts. This push is to be judged afresh.
                 refused_before = True
                 raise Unavailable(str(refusal), "resume") from None
+            if refusal.code == "round_closed":  # A node can be slow and still answer, and nothing else would leave it.
+                transport.nodes.prefer_the_next()
             raise (in_doubt(refusal) if unsure else refusal) from None
 
     return await transport.call(_unless_lost(judged), hold_s=HOLD_S)

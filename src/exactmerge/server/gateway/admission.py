@@ -2,14 +2,14 @@
 
 import asyncio
 import socket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Hashable
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.admission import IntakeMeter, Reading, Window, redirect_after_s
-from exactmerge.flow.constants import LEAST_SLOT_BYTES, MOST_QUEUED, TICK_S
+from exactmerge.flow.constants import LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
 from exactmerge.server.store.health import Health
@@ -28,25 +28,33 @@ class Admission:
         self._window = Window(memory_bytes)
         self._budget = Budget(self._window.size, "uploads", MOST_QUEUED)
         self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
-        self._began = Signal()
+        self._began, self._expected = Signal(), dict[Hashable, float]()
+        self.moved = Signal()  # when an upload ends
         health.evict, health.hang_up = self._evict, self._hang_up
 
-    @property
-    def has_enough_waiting(self) -> bool:
-        """To keep the node busy. The rest of the queue is for those that are on their way to it."""
-        return 2 * self._budget.waiting >= MOST_QUEUED
+    def has_enough_waiting(self, further_on: int = 0) -> bool:
+        """To keep the node busy. The rest of the queue is for those that pass no door."""
+        while self._expected and self._expected[oldest := next(iter(self._expected))] < host.now():
+            del self._expected[oldest]  # Its request has ended on the way.
+        return 2 * (self._budget.waiting + len(self._expected) + further_on) >= MOST_QUEUED
+
+    def expect(self, site: Hashable) -> None:
+        """Counts an upload that is on its way to `slot`. Thousands can pass the door in one turn of the loop."""
+        self._expected.setdefault(site, host.now() + LONGEST_TURN_WAIT_S)
 
     @asynccontextmanager
     async def slot(
-        self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None
+        self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None, site: Hashable = None
     ) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
+        self._expected.pop(site, None)
         self._health.check_not_degraded()
         buffer_bytes = max(buffer_bytes, LEAST_SLOT_BYTES)
         try:
             async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
                 self._under_way[eviction] = sender.get_extra_info("socket") if sender else None
                 stack.callback(self._under_way.pop, eviction)
+                stack.callback(self.moved.fire)
                 self._began.fire()
                 await self._wait(stack, size, buffer_bytes)
                 self._intake.hold(host.now(), buffer_bytes)

@@ -11,7 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import BATCH_UPLOADS, COMPANY_S, CROWD_PER_S
+from exactmerge.flow.constants import BATCH_STEPS, BATCH_UPLOADS, COMPANY_S, CROWD_PER_S
 from exactmerge.rounds.facts import BlobId, Placed
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
@@ -43,10 +43,16 @@ class Company:
         self._arrivals = deque[float](maxlen=CROWD_PER_S)
         self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
         self._filled = Signal()
+        self._size = 0
 
     @property
     def has_a_crowd(self) -> bool:
         return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < 1
+
+    @property
+    def backlog(self) -> int:
+        """Uploads that have come whole, beyond those that keep each step busy."""
+        return max(0, self._size - BATCH_STEPS * BATCH_UPLOADS)
 
     def note_arrival(self) -> bool:
         """Of a small upload. Returns whether it is one of a crowd."""
@@ -62,7 +68,11 @@ class Company:
         if len(self._gathering[key]) == BATCH_UPLOADS:
             del self._gathering[key]
             self._filled.fire()
-        return await upload.placed
+        self._size += 1
+        try:
+            return await upload.placed
+        finally:
+            self._size -= 1
 
     async def _run(self, key: tuple[str, int], batch: list[_Upload]) -> None:
         error: Exception = Unavailable("the node is stopping")

@@ -49,17 +49,19 @@ class Crowd:
     def note_served(self, site: Hashable, route: str) -> None:
         self._by_route[route].note_served(host.now(), site)
 
-    def has_sent_away(self, route: str) -> bool:
-        return self._by_route[route].away > 0
+    def has_a_place_in_line(self, length: int) -> bool:
+        """Each upload will want a place for its poll. Once those are gone, a short line still keeps the node busy."""
+        files, callers = self._files, length + self.requests.lent
+        return callers < (files.sites if length < files.uploads else files.waits)
 
-    def pause_s(self, site: Hashable, route: str, is_busy: bool, is_poll: bool) -> int:
+    def pause_s(self, site: Hashable, route: str, is_busy: bool, is_poll: bool, line_s: float = 0.0) -> int:
         """For which a site that is turned away should stay away. News would reach a poll only after those that wait."""
         if not is_busy:
             return self._after_a_fault.pause_s(host.now(), site)
         if is_poll:
             ahead = self.waits.lent + self._for_a_place.away
             return self._for_a_place.pause_s(host.now(), site, FETCH_TIMES * ahead / ANSWERS_PER_S)
-        return self._by_route[route].pause_s(host.now(), site, nodes=self._bookings())
+        return self._by_route[route].pause_s(host.now(), site, line_s, self._bookings())
 
     @property
     def poll_s(self) -> float:

@@ -1,49 +1,63 @@
-"""Where polls wait. Each costs a timer there, and news wakes only a few in each turn of the loop."""
+"""Where polls wait. Those that are due a look together share a timer, and news wakes only a few at once."""
 
 import asyncio
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 
+from exactmerge.flow.constants import LOOK_S
 from exactmerge.server.gateway.turns import Turns
 from exactmerge.server.store.waiting import Signal
 
 
+@dataclass(eq=False, slots=True)
 class _Seat:
-    def __init__(self, turns: Turns, timeout_s: float, look: Callable[[], bool], look_s: float) -> None:
-        self._loop, self._turns, self._look, self._look_s = asyncio.get_running_loop(), turns, look, look_s
-        self._until = self._loop.time() + timeout_s
-        self.woken: asyncio.Future[None] = self._loop.create_future()
-        self.timer = self._next_timer()
-
-    def _next_timer(self) -> asyncio.TimerHandle:
-        left_s = self._until - self._loop.time()
-        if left_s <= self._look_s:
-            return self._loop.call_later(left_s, self._turns.give, self.woken)
-        return self._loop.call_later(self._look_s, self._take_a_look)
-
-    def _take_a_look(self) -> None:
-        self.timer = self._next_timer()
-        if self._look():
-            self._turns.give_when_spare([self.woken])
+    woken: "asyncio.Future[None]"
+    until: float
+    look: Callable[[], bool]
+    look_s: float
+    row: int = 0  # the time of its next look, in LOOK_S
+    last_timer: asyncio.TimerHandle | None = None
 
 
 class Lobby:
     def __init__(self, turns: Turns) -> None:
         self._turns = turns
         self._waiting: dict[Signal, dict[asyncio.Future[None], None]] = {}
+        self._rows: dict[int, dict[_Seat, None]] = {}
 
     async def wait(self, signal: Signal, timeout_s: float, look: Callable[[], bool], look_s: float) -> None:
         """Until the time is up, or until there is a turn to spare after `signal` has fired or `look` has said so."""
         if signal not in self._waiting:
             self._waiting[signal] = {}
             signal.once(partial(self._wake, signal))
-        waiting, seat = self._waiting[signal], _Seat(self._turns, timeout_s, look, look_s)
+        loop = asyncio.get_running_loop()
+        waiting, seat = self._waiting[signal], _Seat(loop.create_future(), loop.time() + timeout_s, look, look_s)
         waiting[seat.woken] = None
+        self._plan(loop, seat)
         try:
             await seat.woken
         finally:
-            seat.timer.cancel()
+            if seat.last_timer:
+                seat.last_timer.cancel()
+            self._rows.get(seat.row, {}).pop(seat, None)
             del waiting[seat.woken]
+
+    def _plan(self, loop: asyncio.AbstractEventLoop, seat: _Seat) -> None:
+        look_at = loop.time() + seat.look_s
+        if seat.until <= look_at:
+            seat.last_timer = loop.call_at(seat.until, self._turns.give, seat.woken)
+            return
+        seat.row = int(look_at / LOOK_S)
+        if seat.row not in self._rows:
+            loop.call_at(seat.row * LOOK_S, self._take_looks, loop, seat.row)
+        self._rows.setdefault(seat.row, {})[seat] = None
+
+    def _take_looks(self, loop: asyncio.AbstractEventLoop, row: int) -> None:
+        seats = self._rows.pop(row)
+        for seat in seats:
+            self._plan(loop, seat)
+        self._turns.give_when_spare([seat.woken for seat in seats if seat.look()])
 
     def _wake(self, signal: Signal) -> None:
         self._turns.give_when_spare(self._waiting.pop(signal))

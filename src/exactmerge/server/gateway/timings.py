@@ -1,5 +1,7 @@
 """What a node notes, in memory, about the requests that it serves."""
 
+from functools import cache
+
 from prometheus_client import CollectorRegistry, Counter, Histogram, disable_created_metrics
 
 from exactmerge.rounds.history import Steps
@@ -14,17 +16,16 @@ class Timings:
         disable_created_metrics()  # type: ignore[no-untyped-call]
         self.registry = CollectorRegistry()
         labels = ("method", "route")
-        self._answers = Counter(
-            "exactmerge_requests", "Requests answered.", (*labels, "status"), registry=self.registry
-        )
-        self._seconds = Histogram(
+        answers = Counter("exactmerge_requests", "Requests answered.", (*labels, "status"), registry=self.registry)
+        seconds = Histogram(
             "exactmerge_request_seconds", "Time to answer.", labels, buckets=BUCKETS_S, registry=self.registry
         )
+        self._answers, self._seconds = cache(answers.labels), cache(seconds.labels)
         self._rounds: dict[str, dict[int, Steps]] = {}
 
     def answered(self, method: str, route: str, status: int, seconds: float) -> None:
-        self._answers.labels(method, route, status).inc()
-        self._seconds.labels(method, route).observe(seconds)
+        self._answers(method, route, status).inc()
+        self._seconds(method, route).observe(seconds)
 
     def note(self, model: str, number: int, step: str, site: str, at: float | None = None) -> None:
         rounds = self._rounds.setdefault(model, {})

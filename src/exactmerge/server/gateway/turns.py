@@ -8,7 +8,8 @@ import asyncio
 from collections import deque
 from collections.abc import Iterable
 
-from exactmerge.flow.constants import SITES_A_TURN
+from exactmerge.flow.constants import NEWS_PER_S, SITES_A_TURN
+from exactmerge.flow.retrying import Allowance
 from exactmerge.server import host
 
 
@@ -20,6 +21,8 @@ class Turns:
         self._is_refilling = False
         self._calling: deque[tuple[float, asyncio.Future[None]]] = deque()  # each with the time that it came
         self._idle: deque[asyncio.Future[None]] = deque()
+        self._news = Allowance(2 * SITES_A_TURN, 0, NEWS_PER_S)
+        self._more_news: asyncio.TimerHandle | None = None
 
     @property
     def delay_s(self) -> float:
@@ -55,7 +58,14 @@ class Turns:
             self._is_refilling = True
             asyncio.get_running_loop().call_soon(self._refill)
 
+    def _may_tell(self) -> bool:
+        return bool(self._idle) and (self._idle[0].done() or self._news.spend(host.now()))
+
     def _refill(self) -> None:
         self._left, self._is_refilling = SITES_A_TURN, False
-        while self._left and (self._calling or self._idle):
+        while self._left and (self._calling or self._may_tell()):
             self._grant(self._calling.popleft()[1] if self._calling else self._idle.popleft())
+        if self._more_news:
+            self._more_news.cancel()
+        if self._left and self._idle:
+            self._more_news = asyncio.get_running_loop().call_later(SITES_A_TURN / NEWS_PER_S, self._refill_soon)

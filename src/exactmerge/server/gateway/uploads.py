@@ -113,7 +113,7 @@ async def put_upload(call: Call) -> Receipt:
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport),
+        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller),
         aclosing(_resumed(call, blob, offset)) as chunks,
     ):
         try:

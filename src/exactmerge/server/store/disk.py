@@ -516,20 +516,18 @@ class Partial:
             for offset in range(0, len(buffer), COLD_SYNC_BYTES):
                 await self.append(lambda: [memoryview(buffer)[offset : offset + COLD_SYNC_BYTES]])  # noqa: B023
 
-    def _write_whole(self, data: Buffer) -> None:
-        self._file, self.written = self._disk.files.create(self.path), len(data)
-        self._file.append([data])
-
     @staticmethod
     async def _sync_all(partials: Sequence["Partial"], then: Callable[[], None], packs: Sequence[Buffer] = ()) -> None:
         """In one trip to a thread. `packs` has their bytes, if those are not written yet."""
         disk = partials[0]._disk
 
         def work() -> None:
-            for partial, data in zip(partials, packs, strict=False):
-                partial._write_whole(data)
+            if packs:
+                disk.files.create_synced({partial.path: data for partial, data in zip(partials, packs, strict=True)})
             for partial in partials:
-                if partial._file:
+                if packs:
+                    partial.written = partial.size
+                elif partial._file:
                     partial._file.sync()
                     if partial._is_cold:
                         partial._file.uncache()

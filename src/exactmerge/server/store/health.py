@@ -39,6 +39,7 @@ class Health:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
         self.has_queue = False  # of uploads
+        self.in_line: Callable[[], int] = int  # for a place in that queue
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
         self.evict: Callable[[], object] = bool  # the uploads under way
@@ -151,13 +152,16 @@ class Health:
         if size > TRIFLE_BYTES:
             self._downloads_by = host.now() + DOWNLOADS_FIRST_S
 
+    def _keeps_uploads_waiting(self) -> bool:
+        return self.has_queue or self.in_line() > 0
+
     def has_room(self) -> bool:
         """For work that no site waits for."""
         meter = self._meters.for_sites
         rate = meter.rate.so_far(meter.bytes)
         is_behind = background.is_moving(rate, self._busy.per_s) and self.merge_backlog() > TRIFLE_BYTES
         expects_sites = host.now() < self._downloads_by
-        return background.has_room(rate, meter.rate.peak, self.has_queue or is_behind or expects_sites)
+        return background.has_room(rate, meter.rate.peak, self._keeps_uploads_waiting() or is_behind or expects_sites)
 
     async def wait_for_room(self, is_due: Callable[[], object] = bool) -> None:
         while not (is_due() or self.has_room()):
@@ -176,7 +180,11 @@ class Health:
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
         backlog_bytes = self._disk.awaited_bytes + self.merge_backlog()
         core_flops = self._capacity.core_flops and min(self._capacity.core_flops, self._retiming.core_flops)
-        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s)
+        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s, self._keeps_uploads_waiting())
+
+    def knows_a_peer_without_a_queue(self) -> bool:
+        loads = self._probes.poll.loads if self._probes.poll else {}
+        return any(node in self._mirror.view.fit and not load.has_queue for node, load in loads.items())
 
     async def probe(self) -> None:
         await self._poll()

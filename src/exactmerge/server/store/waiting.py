@@ -3,13 +3,13 @@
 import asyncio
 import logging
 from bisect import insort
-from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.flow.retrying import Backoff
@@ -52,11 +52,22 @@ class Signal:
 
 @dataclass(eq=False, slots=True)
 class Claim:
+    """For `async with`."""
+
+    budget: "Budget"
     amount: int
-    granted: "asyncio.Future[None]"
+    timeout_s: float | None
     priority: int
     party: str
-    number: int  # in the order of arrival
+    granted: "asyncio.Future[None]" = field(init=False, repr=False)  # only of one that has had to queue,
+    number: int = field(init=False, repr=False)  # like this, which is in the order of arrival
+
+    async def __aenter__(self) -> Self:
+        await self.budget.take(self)
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.budget.shrink(self, 0)
 
 
 class Budget:
@@ -68,7 +79,7 @@ class Budget:
     def __init__(self, total: int, what: str, most_waiting: int = 20_000, spare: int = 0) -> None:
         self._total, self._spare, self._what, self._most_waiting = total, spare, what, most_waiting
         self.lent = self.waiting = 0
-        self._held, self._numbers = Counter[str](), count()
+        self._held, self._numbers = defaultdict[str, int](int), count()
         self._queues: dict[str, deque[Claim]] = {}  # by party
 
     def resize(self, total: int) -> None:
@@ -76,31 +87,33 @@ class Budget:
         self._total = total
         self._grant()
 
-    @asynccontextmanager
-    async def claim(
-        self, amount: int, timeout_s: float | None, priority: int = 0, party: str = ""
-    ) -> AsyncIterator[Claim]:
+    def claim(self, amount: int, timeout_s: float | None, priority: int = 0, party: str = "") -> Claim:
+        return Claim(self, amount, timeout_s, priority, party)
+
+    async def take(self, claim: Claim) -> None:
         if self.waiting >= self._most_waiting:
             raise self._busy()
-        granted = asyncio.get_running_loop().create_future()
-        claim = Claim(amount, granted, priority, party, next(self._numbers))
-        insort(self._queues.setdefault(party, deque()), claim, key=lambda other: -other.priority)
+        if not self._queues and self._fits(claim):
+            return self._lend(claim.party, claim.amount)
+        claim.granted, claim.number = asyncio.get_running_loop().create_future(), next(self._numbers)
+        insort(self._queues.setdefault(claim.party, deque()), claim, key=lambda other: -other.priority)
         self.waiting += 1
         self._grant()
         try:
-            if not granted.done():
-                try:
-                    async with asyncio.timeout(timeout_s):
-                        await granted
-                except TimeoutError:
-                    raise self._busy() from None
-            yield claim
-        finally:
-            if not granted.cancel() and not granted.cancelled():
-                self._lend(party, -claim.amount)
-            elif claim in self._queues.get(party, ()):
-                self._unqueue(claim)
-            self._grant()
+            async with asyncio.timeout(claim.timeout_s):
+                await claim.granted
+        except BaseException as error:
+            self._withdraw(claim)
+            if isinstance(error, TimeoutError):
+                raise self._busy() from None
+            raise
+
+    def _withdraw(self, claim: Claim) -> None:
+        if not claim.granted.cancel() and not claim.granted.cancelled():
+            self._lend(claim.party, -claim.amount)
+        elif claim in self._queues.get(claim.party, ()):
+            self._unqueue(claim)
+        self._grant()
 
     def shrink(self, claim: Claim, amount: int) -> None:
         """Takes back all of a granted claim that is over this amount."""
@@ -125,13 +138,16 @@ class Budget:
             del self._queues[claim.party]
 
     def _fits(self, claim: Claim) -> bool:
-        spare = self._spare if self._held[claim.party] + claim.amount <= self._spare else 0
+        spare = self._spare if self._held.get(claim.party, 0) + claim.amount <= self._spare else 0
         return not self.lent or self.lent + claim.amount <= self._total + spare
+
+    def _rank(self, queue: deque[Claim]) -> tuple[int, int, int]:
+        first = queue[0]
+        return -first.priority, self._held.get(first.party, 0), first.number
 
     def _grant(self) -> None:
         while self._queues:
-            firsts = (queue[0] for queue in self._queues.values())
-            claim = min(firsts, key=lambda first: (-first.priority, self._held[first.party], first.number))
+            claim = min(self._queues.values(), key=self._rank)[0]
             if not claim.granted.cancelled():
                 if not self._fits(claim):
                     return

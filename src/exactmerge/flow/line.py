@@ -1,0 +1,61 @@
+"""The line of uploads that wait, unread, for a place in a crowded node's queue. See journal/upload-line.md."""
+
+import math
+from bisect import bisect_left, insort
+from collections.abc import Hashable
+from itertools import count
+from typing import Generic, TypeVar
+
+from exactmerge.flow.constants import (
+    ANSWERS_PER_S,
+    EARLY_SHARE,
+    LATELY_S,
+    LONGEST_NOTICE_S,
+    LONGEST_RETURN_S,
+    NOTICES_PER_S,
+    SHORTEST_NOTICE_S,
+)
+
+T = TypeVar("T", bound=Hashable)
+
+
+class Line(Generic[T]):
+    """In the queue's own order: the largest first, and equals as they came."""
+
+    def __init__(self) -> None:
+        self._order: list[tuple[float, int, T]] = []  # The first in line is at the end.
+        self._places: dict[T, tuple[float, int, T]] = {}
+        self._numbers = count()
+        self._began_at, self._gone = -math.inf, 0
+
+    def __len__(self) -> int:
+        return len(self._order)
+
+    @property
+    def first(self) -> T:
+        return self._order[-1][2]
+
+    @property
+    def last(self) -> T:
+        return self._order[0][2]
+
+    @property
+    def notice_s(self) -> int:
+        """After which one who waits is told again. A site cannot tell a paused node from a busy one in less."""
+        return min(LONGEST_NOTICE_S, SHORTEST_NOTICE_S + len(self) // NOTICES_PER_S)
+
+    def early_end_s(self, now: float) -> float:
+        """A site with no place should stay away for so long. If it came after the end, the node would have idled."""
+        # Until it has shown its pace, the line counts as quick.
+        per_s = (self._gone + ANSWERS_PER_S * LATELY_S) / (now - self._began_at + LATELY_S)
+        return min(EARLY_SHARE * len(self) / per_s, LONGEST_RETURN_S / 2) if self else 0.0
+
+    def join(self, now: float, who: T, size: float) -> None:
+        if not self:
+            self._began_at, self._gone = now, 0
+        self._places[who] = place = (size, -next(self._numbers), who)
+        insort(self._order, place)
+
+    def leave(self, who: T) -> None:
+        self._gone += 1
+        del self._order[bisect_left(self._order, self._places.pop(who))]
