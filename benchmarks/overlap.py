@@ -2,6 +2,7 @@
 
     python -m benchmarks.overlap busy     rounds by the clock that are half transfer, and a node is killed meanwhile
     python -m benchmarks.overlap race     five sites with --close-at 3: one computes slowly, and one has a slow link too
+    python -m benchmarks.overlap learn    as busy, with no kill: the loss of the model in --small by the wall clock
 
 Options that it does not know go to `train`, such as --no-overlap. Each step is a real one of a small model, and then
 a wait that stands in for a GPU's work on a large one. With --calls it also makes that many tiny calls of torch, as a
@@ -15,6 +16,7 @@ import json
 import os
 import pickle
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -38,7 +40,7 @@ MODEL, RANK = "notes", 16
 UP_SHARE, DOWN_SHARE = 0.3, 0.2  # of a round
 PATCHES = 4  # times the usual estimate, since so small a model moves further in a round
 # How many times slower each site's steps and link are.
-SITES = {"busy": [(1, 1)] * 3, "race": [(1, 0.2), (1, 0.2), (1, 0.2), (3, 0.2), (2, 0.8)]}
+SITES = {"busy": [(1, 1)] * 3, "learn": [(1, 1)] * 3, "race": [(1, 0.2), (1, 0.2), (1, 0.2), (3, 0.2), (2, 0.8)]}
 
 
 def off_the_core_s():
@@ -145,6 +147,31 @@ def show(folder, names, reports, first_at, last_at):
     print(f"a round took {(last_at - first_at) / (len(reports) - 2):.1f} s")
 
 
+def take_small_model(small, base, sites):
+    """Gives it a tokenizer. Returns each site's records, and the held-out pieces."""
+    import tokenizers
+    import transformers
+
+    from examples.small_model import holders
+
+    letters = tokenizers.Tokenizer(tokenizers.models.BPE({chr(byte): byte for byte in range(256)}, []))
+    transformers.PreTrainedTokenizerFast(tokenizer_object=letters).save_pretrained(shutil.copytree(small, base))
+    found = holders(sites)
+    records = [[json.dumps({"text": bytes(it.tokens).decode("latin-1")}) for it in each.training] for each in found]
+    return records, [piece for each in found for piece in each.held_out]
+
+
+def show_losses(admin, folder, held_out, seconds):
+    from transformers import AutoModelForCausalLM
+
+    from exactmerge.train import steps
+
+    for version, second in enumerate([0, *seconds]):
+        admin.export(MODEL, folder / "scored", version=version, dtype="float32")
+        loss = steps.evaluate(AutoModelForCausalLM.from_pretrained(folder / "scored"), held_out)
+        print(f"version {version} was published after {second:.1f} s, with a held-out loss of {loss:.4f}")
+
+
 def main():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
@@ -155,6 +182,7 @@ def main():
     parser.add_argument("--step-s", type=float, default=0.5, help="the wait in each step")
     parser.add_argument("--calls", type=int, default=0)
     parser.add_argument("--width", type=int, default=128, help="of the model")
+    parser.add_argument("--small", type=Path, help="for learn: what `python -m examples.small_model` has made")
     parser.add_argument("--sites", type=int, help="take only the first few")
     parser.add_argument("--upload-tolerance", type=float, default=0.0)
     parser.add_argument("--site", type=json.loads, help=argparse.SUPPRESS)
@@ -164,12 +192,17 @@ def main():
     is_race, processes = args.case == "race", {}
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        make_base(folder / "base", args.width)
+        if args.case == "learn":
+            notes, held_out = take_small_model(args.small or parser.error("give --small"), folder / "base", 3)
+        else:
+            make_base(folder / "base", args.width)
+            notes = [random.Random(at).choices(training_notes(clinic), k=2000) for at, clinic in enumerate(CLINICS)]
         stack.callback(down, folder / "cluster")
         cluster = up(folder / "cluster", nodes=3)
         urls = [node.url for node in cluster.nodes]
         admin = Admin(urls, cluster.admin_token, patience_s=300)
         policy = {"keep_versions": 5, "max_update": 10, "min_sites": 1, "upload_tolerance": args.upload_tolerance}
+        policy |= {"keep_versions": args.rounds} if args.case == "learn" else {}
         closing = {"close_at": 3} if is_race else {"round_every_s": 1e6}
         admin.create_model(MODEL, folder / "base", max_rank=RANK, **policy, **closing)
         created_at = time.monotonic()
@@ -180,8 +213,7 @@ def main():
         options = ["--rank", RANK, "--until", args.rounds, "--batch-size", 1, "--steps", steps, *options]
         for number, (slower, thinner) in enumerate(SITES[args.case][: args.sites]):
             (own := folder / f"site-{number}").mkdir()
-            notes = random.Random(number).choices(training_notes(CLINICS[number]), k=2000)
-            (own / "notes.txt").write_text("\n".join(notes))
+            (own / "notes.txt").write_text("\n".join(notes[number]))
             plan = {"folder": str(own), "urls": urls, "token": admin.add_site(MODEL, own.name), "options": options}
             plan["link"] = down_mbit / args.round_s / thinner, up_mbit / args.round_s / thinner, 0.04
             plan |= {"step_s": slower * args.step_s, "calls": args.calls}
@@ -192,11 +224,11 @@ def main():
             processes[own.name] = process
         wait_until(lambda: all((folder / name / "ready").exists() for name in processes), processes)
         (folder / "go").touch()
-        published_at, reports = [], []
+        began_at, published_at, reports = time.monotonic(), [], []
         for number in range(1, args.rounds + 1):
             if number <= 2 and not is_race:  # The first round has been open while the sites started.
                 admin.set_policy(MODEL, round_every_s=args.round_s + (number == 1) * (time.monotonic() - created_at))
-            if number == args.rounds // 2 and not is_race:
+            if number == args.rounds // 2 and args.case == "busy":
                 time.sleep((1 - UP_SHARE) * args.round_s)  # The uploads are on their way by then.
                 os.kill(cluster.nodes[0].pid, signal.SIGKILL)
                 print(f"round {number}: killed {cluster.nodes[0].name}")
@@ -204,6 +236,8 @@ def main():
             published_at.append(time.monotonic())
             reports.append(admin.round_report(MODEL, round=number))
         show(folder, processes, reports, published_at[0], published_at[-2])
+        if args.case == "learn":
+            show_losses(admin, folder, held_out, [at - began_at for at in published_at])
         error = export_error(admin, folder, layout, reports)
         print(f"the export is within {error:.1e} of the mean of what was sent")
         sys.exit(bool(error > 1e-6))

@@ -13,6 +13,7 @@ from exactmerge.cli.common import exit_code, report
 # Modules of this package, in the order of the help. Each has `register(commands)` and imports little until it runs.
 MODULES: tuple[str, ...] = (
     "demo",
+    "simulate",
     "cluster",
     "recover",
     "admin",

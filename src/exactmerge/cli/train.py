@@ -27,8 +27,7 @@ def register(commands: Commands) -> None:
     parser = add_command(commands, "train", "train on a local file and push, round after round", run, connects=True)
     add, count, amount = parser.add_argument, above(0, int), above(0, float)
     add("file", type=Path, help="UTF-8 text with a record on each line, or JSON Lines; it never leaves this machine")
-    add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
-    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
+    add_reading(add)
     add("--held-out", type=Path, metavar="FILE", help="records on which each version is scored")
     add("--metric", dest="metrics", action="extend", type=names, metavar="NAME", help=METRIC_HELP)
     add("--dir", type=Path, default=Path("work"), help="this site's folder (default: work)")
@@ -36,10 +35,7 @@ def register(commands: Commands) -> None:
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
     add("--until", type=count, metavar="ROUND", help="stop after this round, however often the command is restarted")
     add("--hours", type=_hours, metavar="FROM-TO", help="train only then, such as 20:00-06:00; else free the GPU")
-    add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
-    add("--dtype", choices=("float32", "bfloat16"), help="default: float32 on a CPU, otherwise bfloat16")
-    add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
-    add("--gradient-checkpointing", action="store_true", help="recompute activations, to save memory")
+    add_holding(add)
     add("--exact", action="store_true", help="never round an upload, whatever the model's upload tolerance")
     add("--no-overlap", dest="overlap", action="store_false", help="wait for each version, and carry no work")
     add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
@@ -51,6 +47,18 @@ def register(commands: Commands) -> None:
     add("--delta", type=amount, metavar="D", help="far below 1 over the number of records, such as 1e-6")
     add("--budget", type=Path, metavar="FILE", help="where the spent budget is kept (default: privacy.json in --dir)")
     add("--new-records", action="store_true", help="none of the file's records was in this site's earlier uploads")
+
+
+def add_reading(add: Callable[..., object]) -> None:
+    add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
+    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
+
+
+def add_holding(add: Callable[..., object]) -> None:
+    add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
+    add("--dtype", choices=("float32", "bfloat16"), help="default: float32 on a CPU, otherwise bfloat16")
+    add("--quantize", choices=("4bit", "8bit"), help="hold the base in fewer bits, with bitsandbytes")
+    add("--gradient-checkpointing", action="store_true", help="recompute activations, to save memory")
 
 
 def add_settings(add: Callable[..., object]) -> None:

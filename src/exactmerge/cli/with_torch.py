@@ -25,13 +25,13 @@ def needing_torch() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def telling_progress() -> Iterator[None]:
+def telling_progress(part: str = "train") -> Iterator[None]:
     notes, ours = logging.StreamHandler(), logging.getLogger("exactmerge")
     notes.setFormatter(logging.Formatter("exactmerge: %(message)s"))
-    logs = [log for log in map(ours.getChild, ("train", "client")) if not log.handlers]
+    logs = [log for log in map(ours.getChild, (part, "client")) if not log.handlers]
     for log in logs:
         log.addHandler(notes)
-    ours.getChild("train").setLevel(logging.INFO)
+    ours.getChild(part).setLevel(logging.INFO)
     ours.propagate = False  # Opacus gives the root logger a handler, which would print each line again.
     try:
         yield

@@ -7,7 +7,6 @@ import itertools
 import logging
 import math
 import os
-import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -31,7 +30,7 @@ from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked
 from exactmerge.train import payments, shifts, steps, troubles
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
-from exactmerge.train.loading import language_loader
+from exactmerge.train.loading import language_loader, recompute_activations
 from exactmerge.train.metrics import measure, named
 from exactmerge.train.options import Options, Report, check_privacy, follow
 from exactmerge.train.patience import patiently
@@ -146,8 +145,7 @@ class Job:
         )
         self._learner.scorer.may_file = options.epsilon is None
         if options.gradient_checkpointing:
-            with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
-                self._learner.live.model.gradient_checkpointing_enable({"use_reentrant": False})
+            recompute_activations(self._learner.live.model)
 
     def run(self) -> None:
         rounds: list[Round] = []

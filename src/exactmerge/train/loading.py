@@ -1,6 +1,7 @@
 """Makes a model from a folder, in the class that its checkpoint was made for."""
 
 import functools
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -80,6 +81,11 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
         return model
 
     return load
+
+
+def recompute_activations(model: Any) -> None:
+    with warnings.catch_warnings(action="ignore", category=FutureWarning):  # Its new name is not in 5.0.
+        model.gradient_checkpointing_enable({"use_reentrant": False})
 
 
 def _language_models() -> tuple[Any, ...]:

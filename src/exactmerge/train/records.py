@@ -65,19 +65,20 @@ BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
 
 def read_records(path: Path, field: str | None = None, ignore: Collection[str] = ()) -> list[Record]:
     """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out."""
-    ignore = {_plain(name) for name in ignore}
-    if path.suffix.lower() in TABLE_SUFFIXES:
-        raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
-    text = _read_text(path)
-    looks_like_json = re.match(r'\s*(\[\s*)?\{\s*"', text)
-    if field or path.suffix.lower() in JSON_SUFFIXES or looks_like_json:
-        values = _json_values(text, path.name)
-        records = [_record(value, field, ignore, f"{path.name}, {place}") for place, value in values]
-    else:
-        records = [line.lstrip("\ufeff").strip() for line in text.split("\n")]
+    records = [record_of(value, field, ignore, where) for where, value in read_values(path, bool(field))]
     if not any(records):
         raise Refused(f"{path.name} has no text to train on")
     return [record for record in records if record]
+
+
+def read_values(path: Path, is_json: bool = False) -> Iterator[tuple[str, Any]]:
+    """Each JSON value or line of text, after its place in the file."""
+    if path.suffix.lower() in TABLE_SUFFIXES:
+        raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
+    text, name = _read_text(path), path.name
+    if is_json or path.suffix.lower() in JSON_SUFFIXES or re.match(r'\s*(\[\s*)?\{\s*"', text):
+        return ((f"{name}, {place}", value) for place, value in _json_values(text, name))
+    return ((f"{name}, line {number}", line.lstrip("\ufeff")) for number, line in enumerate(text.split("\n"), 1))
 
 
 def _read_text(path: Path) -> str:
@@ -148,12 +149,19 @@ def _plain(name: str) -> str:
     return name.strip().lower()
 
 
-def _record(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
+def key_in(value: Any, field: str) -> str | None:
+    """As a JSON object spells this field."""
+    if not isinstance(value, dict):
+        return None
+    return field if field in value else next((key for key in value if _plain(key) == _plain(field)), None)
+
+
+def record_of(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
+    ignore = {_plain(name) for name in ignore}
     if not isinstance(value, dict):
         content = _content(value, ignore, where)
     elif field:
-        key = field if field in value else next((key for key in value if _plain(key) == _plain(field)), None)
-        if key is None:
+        if (key := key_in(value, field)) is None:
             raise _lacks(f"field {quote(field)}", value, where)
         content = _field(key, value[key], ignore, where)
         _check_marks({name: item for name, item in value.items() if name != key}, ignore, where)

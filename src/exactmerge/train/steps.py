@@ -119,6 +119,16 @@ def evaluate(model: Any, pieces: Sequence[Piece], batch_size: int = 16, group: G
     return total.item() / _predicted(pieces)
 
 
+@torch.no_grad()
+def summed_losses(model: Any, pieces: Sequence[Piece], batch_size: int) -> Iterator[float]:
+    """Each piece's, over its tokens."""
+    model.eval()
+    for batch in (pieces[start : start + batch_size] for start in range(0, len(pieces), batch_size)):
+        for piece, logits in zip(batch, _forward(model, batch, with_loss=False).logits, strict=True):
+            wanted = torch.tensor(piece.labels[1:], device=logits.device)
+            yield torch.nn.functional.cross_entropy(logits[: len(wanted)].float(), wanted, reduction="sum").item()
+
+
 def own_part(items: Sequence[Any], group: Group | None) -> Sequence[Any]:
     return items[group.position :: group.size] if group else items
 
@@ -132,6 +142,10 @@ def gradients(parameters: Sequence[torch.Tensor]) -> list[torch.Tensor]:
 
 
 def mean_loss(model: Any, batch: Sequence[Piece]) -> Any:
+    return _forward(model, batch).loss
+
+
+def _forward(model: Any, batch: Sequence[Piece], with_loss: bool = True) -> Any:
     width = max(len(piece.tokens) for piece in batch)
 
     def padded(rows: Iterable[list[int]], filler: int) -> torch.Tensor:
@@ -140,7 +154,7 @@ def mean_loss(model: Any, batch: Sequence[Piece]) -> Any:
     tokens, labels = padded((piece.tokens for piece in batch), 0), padded((piece.labels for piece in batch), IGNORED)
     # Padding is on the right, where causal attention already hides it, so no mask and no pad token are needed.
     with torch.autocast(model.device.type, torch.bfloat16, enabled=model.dtype == torch.bfloat16):
-        return model(input_ids=tokens, labels=labels, use_cache=False).loss
+        return model(input_ids=tokens, labels=labels if with_loss else None, use_cache=False)
 
 
 def _predicted(pieces: Sequence[Piece]) -> int:

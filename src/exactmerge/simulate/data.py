@@ -1,0 +1,71 @@
+"""The records of a simulation, each with the label by which they are split."""
+
+import json
+import logging
+from collections.abc import Collection, Hashable, Iterable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from exactmerge.errors import Refused, quote
+from exactmerge.simulate.splits import Split
+from exactmerge.simulate.topics import topics
+from exactmerge.train.records import (
+    SYSTEM_FIELDS,
+    TEXT_FIELDS,
+    TURNS_FIELDS,
+    Record,
+    key_in,
+    read_values,
+    record_of,
+    texts_in,
+)
+
+log = logging.getLogger(__name__)
+
+LABEL_FIELDS = ("label", "category", "class", "topic")
+
+Data = str | Path | Iterable[Any]  # a file, or the values that its lines would hold
+
+
+def read(
+    data: Data, field: str | None, ignore: Collection[str], split: Split, draw: np.random.Generator
+) -> tuple[list[Record], list[Hashable]]:
+    if isinstance(data, str | Path):
+        values = list(read_values(Path(data).expanduser(), bool(field)))
+    else:
+        values = [(f"record {number}", value) for number, value in enumerate(data, 1)]
+    label = split.field
+    if split.kind == "dirichlet" and not label:
+        label = next((name for name in LABEL_FIELDS if all(key_in(value, name) for _, value in values)), None)
+    if label and (outer := label.partition(".")[0]).lower() not in (*TEXT_FIELDS, *TURNS_FIELDS, *SYSTEM_FIELDS):
+        ignore = [*ignore, label, outer]
+    kept = [(record, where, value) for where, value in values if (record := record_of(value, field, ignore, where))]
+    if not (records := [record for record, _, _ in kept]):
+        raise Refused("the data has no text to train on")
+    if label:
+        labels: list[Hashable] = [_label(value, label, where) for _, where, value in kept]
+        log.info("splitting by the field %s, which has %d values", quote(label), len(set(labels)))
+    elif split.kind == "dirichlet":
+        labels = list(topics(list(map(_text, records)), draw))
+        log.info("the records have no label, so they are split by %d topics, found from their words", len(set(labels)))
+    else:
+        labels = [None] * len(records)
+    return records, labels
+
+
+def _label(value: Any, name: str, where: str) -> str:
+    """A name such as meta.hospital leads into an object."""
+    for step in [name] if key_in(value, name) else name.split("."):
+        if (key := key_in(value, step)) is None:
+            fields = f"Its fields are {quote(list(value))}" if isinstance(value, dict) else "It has no fields"
+            raise Refused(f"{where}: the record has no field {quote(name)} to split by. {fields}")
+        value = value[key]
+    if isinstance(value, str) and value.strip():
+        return value.strip().encode(errors="replace").decode()
+    return json.dumps(value, sort_keys=True, default=str)
+
+
+def _text(record: Record) -> str:
+    return record if isinstance(record, str) else " ".join(texts_in([turn["content"] for turn in record.messages]))

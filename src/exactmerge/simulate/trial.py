@@ -1,0 +1,97 @@
+"""Sets up the node, the model and the sites that a plan asks for, and runs its comparison."""
+
+import contextlib
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import asdict
+from tqdm import tqdm
+
+from exactmerge.errors import Refused, quote
+from exactmerge.simulate import splits
+from exactmerge.simulate.comparing import Comparison, Player, steps_of
+from exactmerge.simulate.plan import Plan
+from exactmerge.simulate.results import Results, SiteRow
+from exactmerge.simulate.stage import Stage, open_stage
+from exactmerge.train import metrics, steps
+from exactmerge.train.loading import language_loader, recompute_activations
+from exactmerge.train.records import Record
+from exactmerge.train.tokens import Piece
+
+log = logging.getLogger(__name__)
+
+HEAD_RANK = 64  # as `model create` has by default
+
+
+def run(
+    plan: Plan, base: Path, records: Sequence[Record], labels: Sequence[Hashable], export: Path | None, progress: bool
+) -> Results:
+    began_at, chosen, count = time.monotonic(), _chosen(plan), len(plan.deal(labels))
+    load, max_rank = language_loader(plan.device, plan.dtype, plan.quantize), max(HEAD_RANK, plan.rank, *plan.ranks)
+    model = {"targets": plan.targets, "extras": plan.extras, "upload_tolerance": plan.upload_tolerance}
+    log.info("starting a node, and loading the model")
+    with open_stage(base, count, load, max_rank=max_rank, max_update=plan.max_update, **model) as stage:
+        if plan.gradient_checkpointing:
+            recompute_activations(stage.body)
+        sites = _players(plan, stage, records, labels)
+        taken = [steps_of(site, plan) * len(site.rounds) for site in sites]
+        sizes = {site.number: site.records for site in sites if site.rounds}
+        alone = splits.spread_over(sizes, plan.alone_sites) if "alone" in plan.baselines else []
+        further = sum(taken) * ("pooled" in plan.baselines) + sum(taken[site] for site in alone)
+        log.info(
+            "%d sites take %d steps in %d rounds, and the baselines %d, on %s",
+            *(len(sites), sum(taken), plan.rounds, further, stage.body.device),
+        )
+        with _bar(sum(taken) + further, progress) as tick:
+            comparison = Comparison(stage, sites, plan, chosen, plan.seed, tick)
+            comparison.seconds["starting"] = time.monotonic() - began_at
+            comparison.federated()
+            if export:
+                stage.export(export)
+            if plan.baselines:
+                comparison.rewind()
+            if "pooled" in plan.baselines:
+                comparison.pooled()
+            comparison.alone([sites[site] for site in alone])
+    rows = [SiteRow(it.name, it.rank, it.records, len(it.held_out), len(it.rounds), taken[it.number]) for it in sites]
+    options = asdict(plan) | {"metrics": list(chosen)}
+    return Results(options, plan.rounds, rows, comparison.scores, dict(comparison.seconds))
+
+
+def _chosen(plan: Plan) -> dict[str, metrics.Metric]:
+    specs = [str(each) for each in plan.metrics if not callable(each) and each != "loss"]
+    found: dict[str, Any] = metrics.named(specs, batch_size=plan.batch_size)
+    for function in filter(callable, plan.metrics):
+        if (name := getattr(function, "__name__", "metric").strip("<>_")) in found:
+            raise Refused(f"two metrics have the name {quote(name)}; rename one of the functions")
+        found[name] = function
+    return found
+
+
+def _players(plan: Plan, stage: Stage, records: Sequence[Record], labels: Sequence[Hashable]) -> list[Player]:
+    pieces, length = defaultdict[int, list[Piece]](list), steps.longest(stage.body, plan.length)
+    for piece in steps.tokenize(records, stage.tokenizer, length, plan.completions_only):
+        pieces[piece.record].append(piece)
+    if len(usable := list(pieces)) < len(records):
+        log.warning("%d of the records have no token to predict, and are left out", len(records) - len(usable))
+    parts, sites = plan.deal([labels[record] for record in usable]), []
+    for number, (part, rounds) in enumerate(zip(parts, plan.rounds_by_site(len(parts)), strict=True)):
+        own = [piece for at in part.training for piece in pieces[usable[at]]]
+        held = {usable[at]: records[usable[at]] for at in part.held_out}
+        tested = [piece for record in held for piece in pieces[record]]
+        sites.append(Player(number, part.name, plan.rank_of(number), len(part.training), own, held, tested, rounds))
+    return sites
+
+
+@contextlib.contextmanager
+def _bar(total: int, is_shown: bool) -> Iterator[Callable[[str], None]]:
+    def tick(purpose: str) -> None:
+        bar.set_description(purpose, refresh=False)
+        bar.update()
+
+    with tqdm(total=total, unit="step", smoothing=0.01, leave=False, disable=not is_shown) as bar:
+        yield tick
