@@ -27,11 +27,12 @@ async def test_the_party_that_holds_least_goes_first():
     assert order == ["small", "small", "large", "large"] and (budget.lent, budget.waiting) == (0, 0)
 
 
-async def test_only_a_party_that_wants_little_gets_the_spare():
+@pytest.mark.parametrize("priority", [0, 1])
+async def test_only_a_party_that_wants_little_gets_the_spare(priority):
     budget = Budget(10, "things", spare=2)
     async with AsyncExitStack() as stack:
         large = await stack.enter_async_context(budget.claim(10, 0, party="large"))
-        further = asyncio.create_task(stack.enter_async_context(budget.claim(1, None, party="large")))
+        further = asyncio.create_task(stack.enter_async_context(budget.claim(1, None, priority, "large")))
         await asyncio.sleep(0)
         await stack.enter_async_context(budget.claim(2, 0, party="small"))
         assert (budget.lent, budget.waiting) == (12, 1)

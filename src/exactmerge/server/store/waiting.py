@@ -137,17 +137,27 @@ class Budget:
         if not self._queues[claim.party]:
             del self._queues[claim.party]
 
+    def _is_small(self, claim: Claim) -> bool:
+        return self._held.get(claim.party, 0) + claim.amount <= self._spare
+
     def _fits(self, claim: Claim) -> bool:
-        spare = self._spare if self._held.get(claim.party, 0) + claim.amount <= self._spare else 0
-        return not self.lent or self.lent + claim.amount <= self._total + spare
+        return not self.lent or self.lent + claim.amount <= self._total + self._spare * self._is_small(claim)
 
     def _rank(self, queue: deque[Claim]) -> tuple[int, int, int]:
         first = queue[0]
         return -first.priority, self._held.get(first.party, 0), first.number
 
+    def _next(self) -> Claim:
+        """No party's priority keeps the spare from one that holds less."""
+        if self._spare:
+            neediest = min(self._queues.values(), key=lambda queue: self._rank(queue)[1:])[0]
+            if self._is_small(neediest):
+                return neediest
+        return min(self._queues.values(), key=self._rank)[0]
+
     def _grant(self) -> None:
         while self._queues:
-            claim = min(self._queues.values(), key=self._rank)[0]
+            claim = self._next()
             if not claim.granted.cancelled():
                 if not self._fits(claim):
                     return
