@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from exactmerge.arithmetic.closing import TileSum
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.repeating import Pace
 from exactmerge.rounds.dealing import Deal
@@ -106,6 +107,25 @@ def with_stuck_heads_and_little_room():
 
 def test_a_node_whose_further_tiles_wait_for_memory_still_repeats_the_heads_of_a_stuck_one():
     assert simulate(checked_round, with_stuck_heads_and_little_room) < 60
+
+
+def with_heads_that_wait_for_a_tiles_sum():
+    make, make_mean, summed = Finisher._make, TileSum._make_mean, []
+
+    async def after_a_tile(finisher, shard, *arguments):
+        while shard.heads and not summed:
+            await asyncio.sleep(0.1)
+        return await make(finisher, shard, *arguments)
+
+    def noting(tile, spread):
+        summed.append(tile.rows)
+        return make_mean(tile, spread)
+
+    Finisher._make, TileSum._make_mean = after_a_tile, noting
+
+
+def test_tiles_complete_their_sums_before_their_heads_are_made():
+    assert simulate(checked_round, with_heads_that_wait_for_a_tiles_sum) < 30
 
 
 def pieces_read_again(cluster):

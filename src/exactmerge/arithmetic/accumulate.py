@@ -171,6 +171,10 @@ class Accumulator:
 
         return self._next_head.get(make)
 
+    def complete(self, tile: range, spread: Spread = map) -> None:
+        """Does the work of `mean` ahead of it. The next head can still use the tile."""
+        self._tiles[tile].mean(spread)
+
     def mean(self, tile: range, spread: Spread = map) -> Mean:
         """Once for each tile, whose memory then belongs to its mean."""
         return self._tiles.pop(tile).mean(spread)

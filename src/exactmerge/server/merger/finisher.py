@@ -48,10 +48,18 @@ class Finisher:
     async def finish(self, number: int, totals: list[Accumulator]) -> None:
         """Uses up the sums of the shard's matrices. The shard stays wanted if they cannot be trusted, or are wasted."""
         shard = self._layout.shards[number]
+        if totals and not shard.heads:
+            # Other matrices' last uploads come first, since their heads wait for those.
+            await self._tools.summers.run(self._name, partial(self._complete_sum, shard, *totals), priority=-1)
         head = None if shard.heads else await persist(partial(self._head_of, shard), "reading a new head", self._note)
         # Between attempts the room is free, so a model whose data is lost holds up no other.
         await persist(partial(self._attempt, shard, totals, head), "reading the previous version", self._note)
         totals.clear()
+
+    def _complete_sum(self, shard: Shard, total: Accumulator) -> None:
+        """This needs no head, so it fills the cores while heads are made and recorded."""
+        if shard.number in self._wanted:
+            total.complete(shard.tiles[0].rows, self._tools.summers.spread)
 
     async def _head_of(self, shard: Shard) -> results.RecordedHead | None:
         """Waits until some node has recorded it, or the tile is no longer wanted."""
