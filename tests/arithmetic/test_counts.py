@@ -92,12 +92,12 @@ def test_components_that_wait_for_a_later_product_count_once(kernel, request):
     rng = np.random.default_rng(5)
     head = twin.random_head(rng, (1100, 200))
     sites = [counted(rng, head, 64, int(rng.lognormal(7, 0.5))) for _ in range(150)]
-    total, depths = Accumulator(head, 1), []
-    for one, weight in sites:
+    for one, _ in sites:
         one.b[:], one.a[:] = one.b // 4, one.a // 4
-        total.add(one, weight)
-        depths.append(total._batches[batches.IntegerBatch].depth)
-    assert min(depths[50:]) > 64, "no component had to wait"
+    total = Accumulator(head, 1)
+    total.add_all(sites[:49])
+    assert total._batches[batches.IntegerBatch].depth > 64, "no component had to wait"
+    total.add_all(sites[49:])  # which fill the batch twice more
     total.close(10**5)
     result = total.mean(total.rows)
     assert result.trusted and error(result, sites, head, 10**5) < 1e-11

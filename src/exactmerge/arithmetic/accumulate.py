@@ -105,7 +105,7 @@ class Accumulator:
                 if factors.rank > room:
                     self._stack(batch, fitting)
                     self._empty(batch, spread)
-                    fitting, room = [], batch.capacity
+                    fitting, room = [], batch.capacity - batch.depth
                 fitting.append((factors, weight))
                 room -= factors.rank
             self._stack(batch, fitting)
