@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge.deploy.member.config import Charter
 from exactmerge.deploy.member.data import Data
-from exactmerge.deploy.member.log import Log
+from exactmerge.deploy.member.log import Log, LogReader
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
 from tests.ledger.members import CRASHING, Scene, eventually, files_in, read_log
@@ -189,7 +189,7 @@ def test_writes_go_on_after_history_has_filled_the_quota(scene):
 def test_the_log_reader_agrees_with_etcd_also_across_files(scene):
     def at_rest():
         """An election or a repeated write may yet add to the log."""
-        log = read_log(scene.data(0) / "etcd")
+        log = reader.read()
         for status in (
             each["Status"] for each in json.loads(scene.etcdctl(0, "endpoint", "status", "-w=json") or "[]")
         ):
@@ -198,6 +198,7 @@ def test_the_log_reader_agrees_with_etcd_also_across_files(scene):
 
     scene.write(count=70, size=1_000_000)
     scene.wait(0)
+    reader = LogReader(scene.data(0) / "etcd")
     log = eventually(at_rest)
     assert len(list(scene.data(0).glob("etcd/member/wal/*.wal"))) > 1
     assert log.voters == set(scene.voters(0).values())
