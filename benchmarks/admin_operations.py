@@ -6,6 +6,7 @@ python benchmarks/admin_operations.py --shapes 14336x4096,4096x14336 --repeat 2
 import argparse
 import multiprocessing
 import resource
+import secrets
 import shutil
 import tempfile
 import time
@@ -42,6 +43,7 @@ def write_base(folder: Path, shapes: list[tuple[int, ...]]) -> None:
 class Operations:
     def __init__(self, url: str, token: str, folder: Path) -> None:
         self.url, self.folder, self.admin = url, folder, Admin(url, token, progress=False)
+        self.auditor = Admin(url, self.admin.add_admin(f"auditor-{secrets.token_hex(4)}", "auditor"), progress=False)
 
     def create(self) -> None:
         self.admin.create_model("m", self.folder / "base", ["up_proj"])
@@ -63,7 +65,7 @@ class Operations:
         self.admin.close_round("m", wait=True, timeout=3600)
 
     def audit(self) -> None:
-        if (report := audit(self.admin, "m")).verdict != "passed":
+        if (report := audit(self.auditor, "m")).verdict != "passed":
             raise SystemExit(report.problems)
 
     def status(self) -> None:
@@ -73,7 +75,7 @@ class Operations:
         self.admin.rollback("m", 1, wait=True)
 
     def backup(self) -> None:
-        back_up(self.admin, self.folder / "backup")
+        back_up(self.auditor, self.folder / "backup")
 
     def restore(self) -> None:
         restore(self.admin, self.folder / "backup")

@@ -14,6 +14,7 @@ import functools
 import json
 import logging
 import os
+import secrets
 import shutil
 import socket
 import statistics
@@ -80,6 +81,8 @@ class Operations:
     def __init__(self, cluster, folder, truth, times):
         self.cluster, self.folder, self.truth, self.times = cluster, folder, truth, times
         self.admin = Admin(cluster.url, cluster.admin_token, ca=cluster.ca, progress=False)
+        self.auditor_token = self.admin.add_admin(f"auditor-{secrets.token_hex(4)}", "auditor")
+        self.auditor = Admin(cluster.url, self.auditor_token, ca=cluster.ca, progress=False)
         tls = load_config(Path(cluster.nodes[0].dir, "node.toml")).tls
         self.link = max(link_rate(tls) for _ in range(3))
         self.disk = max(disk_rate(folder) for _ in range(3))
@@ -211,15 +214,17 @@ class Operations:
         """A new backup, a run that finds nothing new, a check, and a restore in the model's place."""
         out, status = self.folder / "backup", self.admin.model_status("m")
         for name, words, call in (
-            ("backup", ["backup", "--out", out], lambda: back_up(self.admin, out)),
-            ("backup again", ["backup", "--out", out], lambda: back_up(self.admin, out)),
+            ("backup", ["backup", "--out", out], lambda: back_up(self.auditor, out)),
+            ("backup again", ["backup", "--out", out], lambda: back_up(self.auditor, out)),
             ("check backup", ["restore", "--from", out, "--check"], lambda: verify(out)),
             ("restore", ["restore", "--from", out], lambda: restore(self.admin, out)),
         ):
             if name == "restore":
                 self.admin.delete_model("m", status.id)
             actions = {
-                "command": functools.partial(self.command, *words),
+                "command": functools.partial(
+                    self.command, *words, token=None if name == "restore" else self.auditor_token
+                ),
                 "Python": lambda call=call: msgspec.structs.asdict(call()),
             }
             summary = self.timed(name, way, actions, lambda summary: (summary["bytes"], summary["moved_bytes"]))
@@ -257,8 +262,8 @@ class Operations:
 
     def audit(self, way, number):
         actions = {
-            "command": lambda: self.command("audit", "m")["verdict"],
-            "Python": lambda: audit(self.admin, "m").verdict,
+            "command": lambda: self.command("audit", "m", token=self.auditor_token)["verdict"],
+            "Python": lambda: audit(self.auditor, "m").verdict,
         }
         # For each entry: this version's residual and base and the original, then the last version's two.
         sent = self.truth.entries * (12 if number == 1 else 22) + len(WAYS) * folder_bytes(self.folder / "trained")

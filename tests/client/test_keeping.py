@@ -14,6 +14,7 @@ from exactmerge.client.site import sending
 from exactmerge.client.site.check import check
 from exactmerge.deploy.local import down, up
 from tests.client.federation import WEIGHTS, Federation, contents
+from tests.client.roles import auditor
 from tests.client.test_push import counted, kept
 from tests.drivers.programs import wait_until
 
@@ -232,7 +233,7 @@ def test_two_models_in_one_folder_keep_their_own_versions(federation, cluster):
 
 def test_a_model_is_still_known_to_be_behind_after_the_folder_was_used_for_another(federation, cluster):
     site = federation.site(patience_s=0.2)
-    back_up(federation.admin, federation.folder / "backup")
+    back_up(auditor(federation.admin), federation.folder / "backup")
     federation.advance()
     site.latest()
     Federation(cluster, federation.folder).site().latest()

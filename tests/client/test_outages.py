@@ -22,6 +22,7 @@ from exactmerge.client.http.transport import QUIET_S
 from exactmerge.client.site import watching
 from exactmerge.client.site.rebuilding import Rebuilder
 from tests.client.federation import Federation
+from tests.client.roles import auditor
 from tests.ops.test_backup import replace_with_backup
 
 FORK = multiprocessing.get_context("fork")
@@ -90,7 +91,7 @@ def test_a_waiting_site_is_told_of_a_restore(start_cluster, tmp_path, monkeypatc
     federation = Federation(start_cluster(nodes=1), tmp_path)
     site, wait_for_version = federation.site(), watching.wait_for_version
     federation.advance()
-    back_up(federation.admin, tmp_path / "backup")
+    back_up(auditor(federation.admin), tmp_path / "backup")
     federation.advance()
     site.pull(rank=4)
 

@@ -11,6 +11,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.formats import upload
 from exactmerge.formats.documents import encode
 from tests.client.federation import WEIGHTS, Federation, weights, with_adapter
+from tests.client.roles import auditor
 from tests.drivers.programs import wait_until
 
 
@@ -42,7 +43,7 @@ def test_receipts_and_versions_state_the_true_errors_and_the_merge_stays_exact(c
     error = norm(after[key] - before[key] - exact[key] for key in after) / norm(exact.values())
     stated = federation.admin.model_status(federation.model).versions[-1].rounding_error
     assert stated == pytest.approx(error, rel=0.03)
-    audited = audit(federation.admin, federation.model)
+    audited = audit(auditor(federation.admin), federation.model)
     assert (audited.verdict, audited.rounding_error) == ("passed", stated)
 
 
@@ -103,7 +104,7 @@ def test_the_version_that_kept_uploads_are_coded_against_is_kept(cluster, tmp_pa
     federation = Federation(cluster, tmp_path, keep_versions=1, keep_uploads=1)
     federation.advance(4)
     wait_until(lambda: federation.admin.latest(federation.model).kept == [0, 3, 4], 60)
-    assert audit(federation.admin, federation.model).verdict == "passed"
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
 
 
 @pytest.mark.parametrize(

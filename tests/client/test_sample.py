@@ -14,6 +14,7 @@ from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
 from exactmerge.limits import CARRIED_VERSIONS
 from tests.client.federation import Federation, distance, weights, with_adapter
+from tests.client.roles import auditor
 from tests.client.test_carry import step
 from tests.ops.tools import until
 from tests.recovery.scenes import OneMachine
@@ -106,7 +107,7 @@ def test_a_restored_model_goes_on_with_the_same_turns(cluster, tmp_path):
             federation.advance()
 
     federation.advance()
-    back_up(admin, tmp_path / "backup")
+    back_up(auditor(admin), tmp_path / "backup")
     before = list(next_draws())
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
     restore(admin, tmp_path / "backup", [federation.model])

@@ -15,6 +15,7 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import CONFIG, WEIGHTS, Federation, contents, weights
+from tests.client.roles import auditor
 from tests.ops.tools import logs_of, request
 
 EMBEDDING, LARGE = "model.embed_tokens", "model.layers.0.mlp.up_proj"
@@ -97,7 +98,7 @@ class Model:
         with tarfile.open(fileobj=io.BytesIO(request(self.cluster.url, "GET", path, self.tokens["a"]).body)) as archive:
             by_curl = archive.extractfile("base/model.safetensors").read()
         assert contents(start.base) == contents(new.base) and contents(new.base)["model.safetensors"] == by_curl
-        report = audit(self.admin, self.name)
+        report = audit(auditor(self.admin), self.name)
         assert (report.problems, report.verdict, len(report.matrices)) == ([], "passed", len(SHAPES))
         assert "Traceback" not in logs_of(self.cluster)
         return self.site("a").fetch()
@@ -200,7 +201,7 @@ def test_a_form_counts_as_the_same_upload_as_the_clients_pack(cluster, tmp_path)
     receipt = request(cluster.url, "POST", path, federation.tokens["a"], form, {"Content-Type": kind}).json
     assert site.push(trained, examples=1).upload == receipt["upload"]
     federation.close()
-    assert len(site.fetch().layout.parts) < 4 and audit(federation.admin, federation.model).verdict == "passed"
+    assert len(site.fetch().layout.parts) < 4 and audit(auditor(federation.admin), federation.model).verdict == "passed"
 
 
 def test_updates_that_cancel_are_summed_again_in_float64(cluster, tmp_path):
@@ -213,7 +214,7 @@ def test_a_backup_is_restored_and_goes_on(cluster, start_cluster, tmp_path):
     model = Model(other := start_cluster(nodes=1), tmp_path)
     model.round(model.noise(), model.noise())
     assert model.admin.status().blobs < 40  # for 200 fixed tensors too
-    back_up(model.admin, tmp_path / "backup")
+    back_up(auditor(model.admin), tmp_path / "backup")
     model.cluster, model.admin = cluster, Admin(cluster.url, cluster.admin_token)
     restore(model.admin, tmp_path / "backup")
     model.admin.confirm_sites(model.name)

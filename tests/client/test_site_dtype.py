@@ -12,6 +12,7 @@ from exactmerge.cli.main import run
 from exactmerge.client.admin.audit import audit
 from tests.arithmetic.twin import units_off
 from tests.client.federation import contents, make_base, weights, with_adapter
+from tests.client.roles import auditor
 from tests.ops.tools import request
 from tests.upgrade.earlier import train
 
@@ -36,7 +37,7 @@ def test_sites_get_bfloat16_and_the_merge_stays_exact(cluster, tmp_path, capsys,
         admin.export(name, tmp_path / "export", dtype="float64")
         exports[name], results = weights(tmp_path / "export"), sites[0].fetch().published.manifest.shards
         patch_bytes[name] = sum(result.patch.size for result in results)
-        assert audit(admin, name).verdict == "passed"
+        assert audit(auditor(admin), name).verdict == "passed"
     assert patch_bytes[name] < patch_bytes[f"own-{dtype}"] / 2
 
     start = sites[0].pull(rank=2)
@@ -72,6 +73,6 @@ def test_a_site_follows_through_new_steps_and_a_new_base(cluster, tmp_path):
         version, start = site.fetch(), site.pull(rank=0)
         admin.export("erased", tmp_path / "export", dtype="float64")
         assert units_off(weights(start.base)[spec.key], weights(tmp_path / "export")[spec.key], np.float32) <= 1
-        assert audit(admin, "erased").verdict == "passed"
+        assert audit(auditor(admin), "erased").verdict == "passed"
         updates.append(version.published.manifest.shards[0].update[1:])
     assert updates == [("grid",), ("patch",), ("grid",), ("base", "grid"), ("base", "grid")]

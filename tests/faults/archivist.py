@@ -10,6 +10,7 @@ import numpy as np
 
 from exactmerge import Admin, Site
 from exactmerge.client.admin.backup import back_up, restore
+from tests.client.roles import auditor
 from tests.faults import model, stewards
 from tests.faults.cluster import is_whole
 from tests.faults.model import Adapter
@@ -133,7 +134,7 @@ class Archivist:
         def attempt() -> None:
             start, outcome = time.monotonic(), "unknown"
             try:
-                back_up(self.admin, self.folder / "backup")
+                back_up(auditor(self.admin), self.folder / "backup")
                 outcome = "done"
             finally:
                 backups, snapshots = self.load.record.backups, read_backup(self.folder / "backup")

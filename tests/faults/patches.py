@@ -181,8 +181,8 @@ def back_up_no_uploads() -> None:
     """A backup lists each upload of the round under way as lost."""
     saved = backup._saved
 
-    def giving_up(view, model):
-        whole = saved(view, model)
+    def giving_up(view, model, with_uploads):
+        whole = saved(view, model, with_uploads)
         blobs = [blob for blob in whole.blobs if blob.kind != "upload"]
         return replace(whole, blobs=blobs, lost=[receipt.site for receipt in model.counted])
 

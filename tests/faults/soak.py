@@ -26,7 +26,7 @@ class Sample(NamedTuple):
     round: int
     memory: float  # of the one node that is never killed and of its workers, so that no restart hides a leak
     disk: float  # of all nodes
-    ledger: float  # keys and values, apart from the admin log
+    ledger: float  # keys and values, apart from the last rows of the log and of other books
     log: float  # It gains a line for each close by command, up to a fixed number of lines.
     etcd: float  # the part of a member's database that is in use, history included
 
@@ -43,6 +43,7 @@ def run(folder: Path, seed: int, rounds: int, shards: bool) -> tuple[Record, lis
                 if not wait_until(lambda: load.newest > version, DEADLINE_S):
                     return False
                 ledger, log = cluster.ledger_sizes(), cluster.ledger_sizes("log/")
+                log = log and [*log, *(cluster.ledger_sizes("row/") or ())]
                 member = fetch(f"{rng.choice(cluster.members).url}/v3/maintenance/status", {})
                 if ledger and log and member:
                     memory = _memory(psutil.Process(survivor.process.pid))
@@ -132,7 +133,7 @@ def plot(record: Record, samples: list[Sample], path: Path) -> None:
     ):
         axes.plot(sampled.round, values / MB, label="without the admin log")
         axes.set(title=title, ylabel="MB")
-    ledger.plot(sampled.round, sampled.log / MB, label="admin log, kept to 10,000 lines")
+    ledger.plot(sampled.round, sampled.log / MB, label="log and history, 200 rows each")
     ledger.legend(loc="upper left")
     for axes in (memory, disk, ledger, etcd):
         axes.set_ylim(0, 1.2 * axes.get_ylim()[1])

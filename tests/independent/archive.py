@@ -25,7 +25,14 @@ def state_of(admin, model):
 
 
 def _command(load, event, *words):
-    options = ["--json", "--url", ",".join(load.urls), "--token", load.token, *["--ca", load.ca] * bool(load.ca)]
+    options = [
+        "--json",
+        "--url",
+        ",".join(load.urls),
+        "--token",
+        load.auditor_token,
+        *["--ca", load.ca] * bool(load.ca),
+    ]
     result = subprocess.run([*EXACTMERGE, *words, *options], capture_output=True, text=True)
     event.update(status=result.returncode, output=result.stdout[:600] + result.stderr[-600:])
     return json.loads(result.stdout)

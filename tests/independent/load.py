@@ -46,6 +46,7 @@ class Load:
         self.model = f"{self.name}-{secrets.token_hex(4)}"
         self.path = f"/v1/models/{self.model}"
         self.admin = Admin(urls, token, ca=ca, patience_s=PATIENCE_S, progress=False)
+        self.auditor_token = self.admin.add_admin(f"auditor-{self.model}", "auditor")
         self.events, self.threads, self.held = [], [], {}
         self.spill = Spill(folder / "arrays")
         self.newest = self.closed = self.examined = 0

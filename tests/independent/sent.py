@@ -11,6 +11,10 @@ from exactmerge.formats.pack import Header
 from exactmerge.formats.upload import parse_record, records_in
 
 
+def _as_auditor(load):
+    return {"Authorization": f"Bearer {load.auditor_token}"}
+
+
 def read_uploads(load, receipts, event):
     """Records the factors of each rounded upload by key, with the scale in B, and how many records were int8."""
     admin, number, line = load.admin, event["version"], next(load.lines)
@@ -23,7 +27,7 @@ def read_uploads(load, receipts, event):
     event.update(tensors={}, int8=0)
     for receipt in receipts:
         path = f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts={','.join(map(str, parts))}"
-        pack = memoryview(line.ask(path))
+        pack = memoryview(line.ask(path, headers=_as_auditor(load)))
         header, found = Header.parse(pack, receipt["upload"]), event["tensors"].setdefault(receipt["examples"], {})
         bundles = enumerate(header.split(pack[len(header.raw) :], parts), 1)
         for matrix, record in (each for part, one in bundles for each in records_in(one, layout, part).items()):
@@ -38,7 +42,9 @@ def read_sizes(load, event):
     number, line = event["version"], next(load.lines)
     event["sizes"] = []
     for receipt in json.loads(line.ask(f"{load.path}/versions/{number}/receipts"))["counted"]:
-        pack = line.ask(f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts=0")
+        pack = line.ask(
+            f"{load.path}/rounds/{number}/uploads/{receipt['upload']}/pack?parts=0", headers=_as_auditor(load)
+        )
         event["sizes"].append(
             (sum(Header.parse(memoryview(pack), receipt["upload"]).sizes), bool(receipt["rounding_error"]))
         )

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from exactmerge.formats.people import NO_CHANGES
 from exactmerge.server.gateway.app import ROUTES
 from tests.client.federation import Federation
 from tests.ops.tools import connect, logs_of, recorded_sites, request
@@ -34,8 +35,8 @@ TABLE = [
     ({"another site"}, "PUT M/versions/{version}/score"),
     (ADMINS, "GET M/scores, GET M/scores.csv, GET M/scores/report"),
     ({"approver", "owner"}, "POST M/scores/requests, DELETE M/scores/requests"),
-    ({"auditor", "owner"}, "GET R/uploads/{name}/pack"),
-    ({"auditor", "owner"}, "GET /v1/backup, GET /v1/backup/blobs/{blob}, POST M/versions/{version}/check"),
+    ({"auditor"}, "GET R/uploads/{name}/pack, GET /v1/backup/blobs/{blob}"),
+    ({"auditor", "owner"}, "GET /v1/backup, POST M/versions/{version}/check"),
     ({"owner"}, "POST /v1/admins, POST /v1/admins/{admin}/token, DELETE /v1/admins/{admin}/token"),
     ({"owner"}, "POST /v1/models, PUT M/chunks/{number}, POST M/ready, DELETE M, PATCH M/policy, DELETE M/lock"),
     ({"owner"}, "POST M/sites, POST M/sites/{site}/token, DELETE M/sites/{site}/token, PUT M/sites/{site}/cap"),
@@ -43,6 +44,7 @@ TABLE = [
     ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
     ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
     ({"owner"}, "POST M/takeover"),
+    ({"owner"}, "DELETE M/sites/{site}"),
     ({"owner"}, "POST /v1/restore/log, POST /v1/restore/admins"),
 ]
 CALLERS = {
@@ -116,7 +118,8 @@ class World:
 
     def state(self):
         admin, model = self.federation.admin, self.federation.model
-        return admin.log(), recorded_sites(admin, model), admin.model_status(model)
+        changes = [line for line in admin.log() if line.action not in NO_CHANGES]
+        return changes, recorded_sites(admin, model), admin.model_status(model)
 
 
 @pytest.fixture(scope="module")
@@ -154,7 +157,7 @@ def test_a_caller_gets_nothing_that_is_not_its_own(world, caller):
 
 
 def test_no_site_can_read_or_take_over_an_upload(world):
-    pack = world.call(f"GET {UPLOAD}/pack", "admin").body
+    pack = world.call(f"GET {UPLOAD}/pack", "auditor").body
     assert pack.startswith(b"EMPK")
     path = UPLOAD.format(model=world.federation.model, round=2, name=world.upload)
     assert request(world.cluster.url, "GET", f"{path}/pack", world.federation.tokens["owner"]).status == 403

@@ -19,6 +19,7 @@ from exactmerge import Admin, Factors, Refused
 from exactmerge.deploy.local import down
 from exactmerge.limits import MIB
 from tests.client.federation import Federation, make_base
+from tests.client.roles import auditor
 from tests.ops.tools import connect, fresh_factors, head, layout_of, packed_upload, request, until
 
 
@@ -28,7 +29,7 @@ def test_no_answer_may_be_kept_by_a_shared_cache(federation):
     path, pack = packed_upload(federation, "a", fresh_factors(layout_of(federation)))
     assert request(cluster.url, "PUT", path, federation.tokens["a"], pack).status == 200
     for each in (f"{path}/pack", f"{model}/versions/0/pull.tar?rank=4", f"{model}/versions/0/base", "/metrics"):
-        answer = request(cluster.url, "GET", each, cluster.admin_token)
+        answer = request(cluster.url, "GET", each, auditor(federation.admin).transport.token)
         assert answer.status == 200 and answer.headers.get("Cache-Control", "").startswith(("no-store", "private"))
 
 

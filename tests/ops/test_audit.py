@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.admin.audit import audit, comparing, recomputing
 from tests.client.federation import Federation
+from tests.client.roles import as_auditor, auditor
 from tests.ops.tools import until
 
 
@@ -20,7 +21,7 @@ def mixed_round(federation):
 def test_it_lists_the_weights_and_recomputes_the_version(federation, command, monkeypatch):
     mixed_round(federation)
     mixed_round(federation)
-    report = command(federation.cluster, "audit", federation.model, "--json")
+    report = command(federation.cluster, "audit", federation.model, "--json", *as_auditor(federation.admin))
     assert (report["version"], report["verdict"]) == (2, "passed")
     assert {item["site"]: item["weight"] for item in report["counted"]} == {"a": 0.1, "b": 0.3, "c": 0.6}
     assert {copy["state"] for copy in report["copies"]} == {"good"}
@@ -28,7 +29,9 @@ def test_it_lists_the_weights_and_recomputes_the_version(federation, command, mo
     monkeypatch.setattr(recomputing, "BATCH_BYTES", 1)
     monkeypatch.setattr(comparing, "STACK_COLUMNS", 4)
     for version in (0, 1, 2):
-        assert "The audit passed" in command(federation.cluster, "audit", federation.model, "--version", version)
+        assert "The audit passed" in command(
+            federation.cluster, "audit", federation.model, "--version", version, *as_auditor(federation.admin)
+        )
 
 
 @pytest.mark.parametrize("factor", [0.0, 2.0, 1.0001])
@@ -40,20 +43,22 @@ def test_it_fails_if_one_site_was_merged_at_another_weight(federation, command, 
         return run(job, [replace(counted[0], weight=factor * counted[0].weight), *counted[1:]], progress)
 
     monkeypatch.setattr(recomputing.Recomputation, "run", with_another_weight)
-    assert "q_proj is off by" in command(federation.cluster, "audit", federation.model, code=1)
+    assert "q_proj is off by" in command(
+        federation.cluster, "audit", federation.model, *as_auditor(federation.admin), code=1
+    )
 
 
 @pytest.mark.parametrize("apply", ["apply_patch", "patched_heads"])
 def test_it_fails_if_a_patch_does_not_lead_to_its_piece(federation, monkeypatch, apply):
     federation.advance(2, step=0.01)
     monkeypatch.setattr(comparing, apply, lambda old, *_: old)
-    assert "the patches do not lead to" in audit(federation.admin, federation.model).problems[0]
+    assert "the patches do not lead to" in audit(auditor(federation.admin), federation.model).problems[0]
 
 
 def test_it_fails_if_the_base_is_further_from_the_weights_than_rounding_allows(federation, monkeypatch):
     mixed_round(federation)
     monkeypatch.setattr(comparing, "finfo", lambda _: np.finfo(np.float64))
-    assert "is not the merged weights, rounded" in audit(federation.admin, federation.model).problems[0]
+    assert "is not the merged weights, rounded" in audit(auditor(federation.admin), federation.model).problems[0]
 
 
 def test_it_names_a_damaged_copy(federation):
@@ -63,7 +68,7 @@ def test_it_names_a_damaged_copy(federation):
     model_id = federation.site("a").fetch().origin.model_id
     path = Path(folder, f"data/blobs/{model_id}.1.{copy.blob}")
     path.write_bytes(path.read_bytes()[:-1] + bytes([path.read_bytes()[-1] ^ 1]))
-    report = audit(federation.admin, federation.model)
+    report = audit(auditor(federation.admin), federation.model)
     assert report.verdict == "failed"
     assert copy.blob in report.problems[0]
     assert all(matrix.exact for matrix in report.matrices)
@@ -72,7 +77,7 @@ def test_it_names_a_damaged_copy(federation):
 def test_a_rollback_has_the_weights_of_the_version_that_it_restores(federation):
     federation.advance(2)
     federation.admin.rollback(federation.model, 1)
-    report = audit(federation.admin, federation.model)
+    report = audit(auditor(federation.admin), federation.model)
     assert (report.version, report.restores, report.verdict, len(report.matrices)) == (3, 1, "passed", 4)
 
 
@@ -80,8 +85,12 @@ def test_it_does_not_pass_what_it_cannot_recompute(cluster, tmp_path, command):
     federation = Federation(cluster, tmp_path, keep_uploads=0)
     federation.advance()
     until(lambda: not federation.admin.model_status(federation.model).versions[-1].uploads_kept, "the deletion")
-    assert "uploads have been deleted" in command(cluster, "audit", federation.model, code=5)
-    assert "no version 7" in command(cluster, "audit", federation.model, "--version", 7, code=3)
+    assert "uploads have been deleted" in command(
+        cluster, "audit", federation.model, *as_auditor(federation.admin), code=5
+    )
+    assert "no version 7" in command(
+        cluster, "audit", federation.model, "--version", 7, *as_auditor(federation.admin), code=3
+    )
 
 
 def test_it_asks_for_many_uploads_in_one_request(federation, monkeypatch):
@@ -89,5 +98,5 @@ def test_it_asks_for_many_uploads_in_one_request(federation, monkeypatch):
     asked, read = [], recomputing.Attempt.read
     monkeypatch.setattr(recomputing.Attempt, "read", lambda *call, **more: asked.append(call[2]) or read(*call, **more))
     monkeypatch.setattr(recomputing, "PARTS_AT_ONCE", 3)
-    assert audit(federation.admin, federation.model).verdict == "passed"
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
     assert sum("/pack" in path for path in asked) == 2

@@ -14,6 +14,7 @@ from exactmerge.client.admin.audit import audit, recomputing
 from exactmerge.rounds.facts import Copies
 from exactmerge.server.gateway.models import check_copies
 from tests.client.federation import Federation
+from tests.client.roles import auditor
 from tests.ops.test_backup_faults import copies, spoil
 from tests.ops.tools import until
 from tests.rounds.toy import Toy
@@ -24,9 +25,9 @@ def test_a_version_of_which_a_part_is_lost_fails_every_audit(start_cluster, tmp_
     federation.advance()
     table = load_file(federation.base / "model.safetensors")["model.embed_tokens.weight"].tobytes()
     spoil(*(path for path in copies(federation, "*.0.*") if table in path.read_bytes()))
-    assert "was damaged" in audit(federation.admin, federation.model, 0).problems[0]
+    assert "was damaged" in audit(auditor(federation.admin), federation.model, 0).problems[0]
     for version in (0, 1):
-        assert "no node has a good copy" in audit(federation.admin, federation.model, version).problems[0]
+        assert "no node has a good copy" in audit(auditor(federation.admin), federation.model, version).problems[0]
 
 
 def test_damage_is_reported_even_if_it_stops_the_recomputation(start_cluster, tmp_path):
@@ -34,7 +35,7 @@ def test_damage_is_reported_even_if_it_stops_the_recomputation(start_cluster, tm
     federation.advance()
     for path in copies(federation, "*.1.*"):
         path.write_bytes(bytes(path.stat().st_size))
-    found = audit(Admin(federation.urls, federation.cluster.admin_token, patience_s=1), federation.model)
+    found = audit(auditor(Admin(federation.urls, federation.cluster.admin_token, patience_s=1)), federation.model)
     assert found.verdict == "failed" and found.not_recomputed
 
 
@@ -48,7 +49,7 @@ def test_inputs_that_expire_during_the_audit_leave_it_incomplete(federation, mon
         begin(*args)
 
     monkeypatch.setattr(recomputing.Recomputation, "__init__", after_they_expire)
-    assert audit(admin, model).verdict == "incomplete"
+    assert audit(auditor(admin), model).verdict == "incomplete"
 
 
 def test_a_copy_that_moves_during_the_check_is_read_where_it_went():
@@ -98,7 +99,7 @@ def test_a_tensor_below_the_sites_least_normal_number_is_no_mismatch(cluster, tm
     admin, model, (site,) = small_model(cluster, tmp_path, tensors, "a", extras=["bias"], site_dtype="float16")
     push_step(site, 1e-3, 1, [None])
     admin.close_round(model, wait=True)
-    assert audit(admin, model).problems == []
+    assert audit(auditor(admin), model).problems == []
 
 
 @pytest.mark.parametrize("case", ["uneven weights", "an odd scale"])
@@ -114,7 +115,7 @@ def test_a_mean_update_far_below_the_head_is_no_mismatch(cluster, tmp_path, case
     else:
         push_step(small, 1e-7, 1, scale=1.5)
     admin.close_round(model, wait=True)
-    assert audit(admin, model).problems == []
+    assert audit(auditor(admin), model).problems == []
 
 
 # Nodes load this as they start, and then measure an update from the head, as releases up to 0.5.0 did.
@@ -140,4 +141,4 @@ def test_only_an_earlier_release_may_measure_from_the_head(start_cluster, tmp_pa
     for step in (1e-2, 1e-6):  # Beside the second, the rounding of B over a scale of 3 is large.
         site.push(federation.train(site.pull(rank=4, alpha=12), step=step), examples=1)
         federation.close()
-    assert audit(federation.admin, federation.model).verdict == verdict
+    assert audit(auditor(federation.admin), federation.model).verdict == verdict

@@ -11,6 +11,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
 from exactmerge.client.admin.backup.store import Folder
 from tests.client.federation import Federation, contents
+from tests.client.roles import as_auditor, auditor
 from tests.ops.tools import logs_of, recorded_sites, until
 from tests.test_unseen_files import failing
 
@@ -44,7 +45,7 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
     federation.site("gone")
     federation.admin.revoke_token(model, "gone")
     push(federation, "zz", "a", "mmm")
-    taken = command(federation.cluster, "backup", "--out", folder, "--json")
+    taken = command(federation.cluster, "backup", "--out", folder, "--json", *as_auditor(federation.admin))
     assert stat.S_IMODE(folder.stat().st_mode) == 0o700
     assert "Nothing is wrong" in command(None, "restore", "--from", folder, "--check")
 
@@ -67,7 +68,7 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
         Site(cluster.url, federation.tokens["gone"], ca=cluster.ca).whoami()
     assert federation.close() == admin.close_round(model, wait=True, timeout=120)
     assert versions(admin) == versions(federation.admin)
-    assert audit(admin, model).verdict == "passed"
+    assert audit(auditor(admin), model).verdict == "passed"
     site = Site(cluster.url, federation.tokens["a"], federation.folder / "a", ca=cluster.ca)
     assert site.push(federation.train(site.pull(rank=4)), examples=1).round == 5
     admin.export(model, federation.folder / "restored")
@@ -83,9 +84,9 @@ def test_sites_are_locked_after_a_restore_on_empty_disks_until_the_admin_confirm
     for name in ("known", "unknown", "kept"):
         federation.site(name)
     trained = federation.train(federation.site("kept").pull(rank=4))
-    first = back_up(federation.admin, folder).snapshot
+    first = back_up(auditor(federation.admin), folder).snapshot
     federation.admin.revoke_token(model, "known")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.admin.revoke_token(model, "unknown")
 
     def pull(name, code):
@@ -112,11 +113,11 @@ def test_a_later_backup_copies_only_what_is_new_and_reads_no_old_blob(federation
     folder, read, get = federation.folder / "backup", [], Folder.get
     monkeypatch.setattr(Folder, "get", lambda self, name: read.append(name) or get(self, name))
     push(federation, "a")
-    first = back_up(federation.admin, folder)
+    first = back_up(auditor(federation.admin), folder)
     assert first.moved_bytes == first.bytes
-    assert back_up(federation.admin, folder).moved_bytes == 0
+    assert back_up(auditor(federation.admin), folder).moved_bytes == 0
     federation.close()
-    second = back_up(federation.admin, folder)
+    second = back_up(auditor(federation.admin), folder)
     assert 0 < second.moved_bytes < second.bytes
     assert set(read) == {"backup.json"}
 
@@ -125,9 +126,9 @@ def test_each_snapshot_can_be_restored_until_it_is_pruned(federation, command):
     cluster, model, folder = federation.cluster, federation.model, federation.folder / "backup"
     push(federation, "a")
     upload = federation.admin.sites(model)[0].receipt.upload
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.close()
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     first, second = command(None, "snapshot", "list", "--from", folder, "--json")
     assert [(each["versions"][model], each["newest"]) for each in (first, second)] == [(0, False), (1, True)]
     federation.admin.delete_model(model, federation.admin.model_status(model).id)
@@ -164,7 +165,7 @@ def test_a_version_that_expires_during_the_backup_is_left_out(federation, monkey
             until(lambda: federation.admin.latest(federation.model).kept == [0, 2], "version 1 to expire")
 
     monkeypatch.setattr(files, "need_space", rounds_go_on)
-    back_up(federation.admin, federation.folder / "backup")
+    back_up(auditor(federation.admin), federation.folder / "backup")
     assert verify(federation.folder / "backup").versions == {federation.model: 2}
 
 
@@ -174,7 +175,7 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
     admin, send = admin_of(cluster), restoring._send
     federation.advance()
     push(federation, "a")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
 
     async def half(transport, folder, model, blobs, progress):
         await send(transport, folder, model, blobs[::2], progress)
@@ -191,7 +192,7 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
     else:
         if then == "a newer backup":
             push(federation, "b")
-            back_up(federation.admin, folder)
+            back_up(auditor(federation.admin), folder)
         restored = restore(admin, folder)
         assert (restored.moved_bytes < restored.bytes) == (then == "the same backup")
         assert admin.close_round(model, wait=True, timeout=120) == federation.close()
@@ -202,11 +203,11 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
 
 def test_nothing_is_overwritten(federation, start_cluster):
     folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
-    taken = back_up(federation.admin, folder)
+    taken = back_up(auditor(federation.admin), folder)
     back_up(other, folder)  # A nightly job meets the empty cluster that is to be restored.
     assert taken.snapshot in prune(folder, keep=1).kept
     with pytest.raises(Refused, match="holds other files"):
-        back_up(federation.admin, federation.base)
+        back_up(auditor(federation.admin), federation.base)
     other.create_model(federation.model, federation.base)
     with pytest.raises(Refused, match="already has another model"):
         restore(other, folder)
@@ -215,9 +216,9 @@ def test_nothing_is_overwritten(federation, start_cluster):
 
 def test_a_snapshot_that_cannot_be_read_is_never_passed_over_and_stops_no_other(federation):
     folder = federation.folder / "backup"
-    good = back_up(federation.admin, folder).snapshot
+    good = back_up(auditor(federation.admin), folder).snapshot
     federation.advance()
-    bad = back_up(federation.admin, folder).snapshot
+    bad = back_up(auditor(federation.admin), folder).snapshot
     text = (path := folder / f"snapshots/{bad}.json").read_text()
     for spoilt, cause in (
         (text.replace('"min_sites":1', '"min_sites":2'), "does not match its hash"),
@@ -227,27 +228,31 @@ def test_a_snapshot_that_cannot_be_read_is_never_passed_over_and_stops_no_other(
         for job in (verify, lambda _: restore(federation.admin, folder), lambda _: prune(folder, keep=1)):
             with pytest.raises(Refused, match=cause):
                 job(folder)
-    last = back_up(federation.admin, folder).snapshot
+    last = back_up(auditor(federation.admin), folder).snapshot
     replace_with_backup(federation, folder, good)
     assert prune(folder, drop=[bad]).kept == [each.id for each in snapshots(folder)] == [good, last]
     (folder / "backup.json").write_text('{"format": 3}')
     with pytest.raises(Refused, match="upgrade exactmerge"):
-        back_up(federation.admin, folder)
+        back_up(auditor(federation.admin), folder)
 
 
-def test_a_restore_whose_model_the_nodes_refuse_leaves_no_line_in_the_log(federation, start_cluster, monkeypatch):
+def test_a_restore_whose_model_the_nodes_refuse_leaves_none_of_its_lines_in_the_log(
+    federation, start_cluster, monkeypatch
+):
     folder, other = federation.folder / "backup", admin_of(start_cluster(nodes=1))
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     ((_, saved),) = snapshots(folder)
     force_setattr(saved.models[0], "format", saved.models[0].NEWEST + 1)
     monkeypatch.setattr(restoring, "_with_ended_tokens", lambda *_: saved.models[0])
     with pytest.raises(Refused, match="upgrade exactmerge"):
         restore(other, folder)
-    assert saved.log and not other.log()
+    assert saved.log and not [
+        line for line in other.log() if line.action not in ("read_facts", "refused", "without_quorum")
+    ]
 
 
 def test_an_index_that_cannot_be_looked_at_is_not_taken_for_none(federation):
     folder = federation.folder / "backup"
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     with failing("stat", folder / "backup.json"), pytest.raises(ExactMergeError, match="Input/output"):
-        back_up(federation.admin, folder)
+        back_up(auditor(federation.admin), folder)

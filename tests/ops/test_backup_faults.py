@@ -14,6 +14,7 @@ from exactmerge.client.admin.backup import back_up, prune, restore, restoring, s
 from exactmerge.deploy.local import down, up
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
+from tests.client.roles import as_auditor, auditor
 from tests.ops.test_backup import admin_of, push, replace_with_backup
 from tests.ops.tools import recorded_sites, until
 
@@ -49,11 +50,14 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     until(lambda: not admin.model_status(model).versions[-1].uploads_kept, "the round's uploads to expire")
     push(federation, "a")
     federation.site("b")
-    back_up(admin, federation.folder / "early")
+    back_up(auditor(admin), federation.folder / "early")
     push(federation, "b")
     admin.pin(model, 1), admin.cap_site(model, "a", 500), admin.rotate_token(model, "a"), admin.exclude(model, ["a"])
     admin.set_policy(model, hold=True)
-    nightly, before = back_up(admin, folder).snapshot, (admin.model_status(model), recorded_sites(admin, model))
+    nightly, before = (
+        back_up(auditor(admin), folder).snapshot,
+        (admin.model_status(model), recorded_sites(admin, model)),
+    )
 
     if where == "in place":
         admin.delete_model(model, before[0].id)
@@ -63,7 +67,7 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     restore(admin, federation.folder / "early")
     admin.close_round(model, wait=True, timeout=120)
     until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
-    later = back_up(admin, folder).snapshot
+    later = back_up(auditor(admin), folder).snapshot
     assert prune(folder, keep=1).kept == [nightly, later]
     with pytest.raises(Refused, match="does not descend from the snapshot"):
         restore(admin, folder, snapshot=nightly)
@@ -82,9 +86,9 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
 
 def test_a_backup_goes_on_from_a_cluster_that_was_restored_from_it(federation, folder, start_cluster):
     other = admin_of(start_cluster(nodes=1))
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.advance()
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     restore(other, folder)
     last = back_up(other, folder)
     assert last.moved_bytes == 0 and restore(other, folder).snapshot == last.snapshot
@@ -93,18 +97,18 @@ def test_a_backup_goes_on_from_a_cluster_that_was_restored_from_it(federation, f
 
 def test_a_revoked_token_stays_dead_when_its_model_is_restored_in_place(federation, folder, caplog):
     gone, kept = federation.site("gone"), federation.site("kept")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.admin.revoke_token(federation.model, "gone")
     replace_with_backup(federation, folder)
     with pytest.raises(Refused):
         gone.whoami()
     assert kept.whoami() and "stay dead" in caplog.text
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
 
 
 def test_a_faulty_snapshot_does_not_replace_the_last_backup(federation, folder, monkeypatch):
     federation.advance()
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     get = federation.admin.transport.get
 
     async def without_version_0(path, kind):
@@ -121,14 +125,14 @@ def test_a_faulty_snapshot_does_not_replace_the_last_backup(federation, folder, 
 
 def test_all_else_is_saved_if_an_upload_is_lost_during_the_run_or_in_both_places(federation, folder):
     push(federation, "a")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     push(federation, "b", "c")
     a, b, _ = (site.receipt.upload for site in federation.admin.sites(federation.model))
     for path in (*copies(federation, f"*.{a}"), *folder.glob(f"blobs/*.{a}"), *copies(federation, f"*.{b}")):
         spoil(path)
     with pytest.raises(Refused, match=a):
         verify(folder)
-    taken = back_up(hasty(federation), folder)
+    taken = back_up(auditor(hasty(federation)), folder)
     assert taken.lost == verify(folder, taken.snapshot).lost == {federation.model: ["a", "b"]}
     assert list(snapshots(folder)[-1].backup.models[0].uploads) == ["a", "b", "c"]
 
@@ -137,7 +141,7 @@ def test_all_else_is_saved_if_an_upload_is_lost_during_the_run_or_in_both_places
 def test_a_lost_version_does_not_keep_the_rest_from_being_saved(federation, folder, version):
     admin, model = federation.admin, federation.model
     push(federation, "a")
-    back_up(admin, folder)
+    back_up(auditor(admin), folder)
     admin.rotate_token(model, "a")
     federation.advance(2)
     admin.create_model("spare", federation.base)
@@ -145,13 +149,13 @@ def test_a_lost_version_does_not_keep_the_rest_from_being_saved(federation, fold
     spoil(*copies(federation, f"*.{saved.versions[version].blob}"))
     for _ in range(2):
         with pytest.raises(Unavailable, match=f"lacks version {version} of model {model}"):
-            back_up(hasty(federation), folder)
+            back_up(auditor(hasty(federation)), folder)
         assert verify(folder).versions == {model: 2 if version == 1 else 0, "spare": 0}
 
 
 @pytest.mark.parametrize("harm", ["a flipped bit", "a bad sector", "a lost end", "a lost file"])
 def test_a_blob_that_a_check_finds_damaged_is_copied_again(federation, folder, monkeypatch, harm):
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     victim, read_whole = next(folder.glob("blobs/*")), files.read_whole
     data = victim.read_bytes()
 
@@ -169,8 +173,8 @@ def test_a_blob_that_a_check_finds_damaged_is_copied_again(federation, folder, m
         }[harm]()
         with pytest.raises(Refused, match=victim.name):
             verify(folder)
-        assert back_up(federation.admin, folder).moved_bytes == len(data)
-    assert back_up(federation.admin, folder).moved_bytes == 0
+        assert back_up(auditor(federation.admin), folder).moved_bytes == len(data)
+    assert back_up(auditor(federation.admin), folder).moved_bytes == 0
     assert verify(folder).versions == {federation.model: 0}
 
 
@@ -179,14 +183,16 @@ def test_a_backup_keeps_an_upload_that_the_cluster_lost_and_fails_for_one_that_i
 ):
     folder, node = federation.folder / "backup", federation.cluster.nodes[0]
     push(federation, "a")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     push(federation, "b")
     down(federation.cluster.dir)
     for upload in Path(node.dir, "data/blobs").glob("*.1.*"):
         upload.unlink()
     up(federation.cluster.dir)
     assert federation.admin.model_status(federation.model).lost == ["a", "b"]
-    assert command(federation.cluster, "backup", "--out", folder, "--json", code=4)["lost"] == {federation.model: ["b"]}
+    assert command(federation.cluster, "backup", "--out", folder, "--json", *as_auditor(federation.admin), code=4)[
+        "lost"
+    ] == {federation.model: ["b"]}
     other = admin_of(start_cluster(nodes=1))
     restore(other, folder)
     assert other.model_status(federation.model).lost == ["b"]
@@ -197,7 +203,7 @@ def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has
     admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     federation.advance()
     spare = admin.create_model("spare", federation.base)
-    back_up(admin, folder)
+    back_up(auditor(admin), folder)
     admin.delete_model("spare", spare.id)
     federation.advance(2)
     until(lambda: 1 not in admin.latest(federation.model).kept, "version 1 to expire")
@@ -209,17 +215,17 @@ def test_a_deleted_model_stays_in_the_backup_and_is_restored_beside_one_that_has
         assert spare.id in command(cluster, "backup", "--out", folder)
     assert restore(admin, folder).restored == ()
     with pytest.raises(Refused, match="no deleted model"):
-        back_up(admin, folder, forget=[admin.model_status(federation.model).id])
+        back_up(auditor(admin), folder, forget=[admin.model_status(federation.model).id])
     with pytest.raises(Refused, match="has no model 'spar'"):
         restore(admin, folder, ["spar"])
     assert "Restored spare" in command(cluster, "restore", "--from", folder, "--model", "spare")
     assert admin.latest("spare").manifest == spare.versions[0].manifest
-    assert back_up(admin, folder).versions == {federation.model: 3, "spare": 0}
+    assert back_up(auditor(admin), folder).versions == {federation.model: 3, "spare": 0}
 
 
 def test_all_else_is_saved_if_the_holders_of_an_upload_have_just_died(start_cluster, tmp_path, folder):
     federation = Federation(cluster := start_cluster(nodes=6), tmp_path)
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     push(federation, *"abcd")
     upload = federation.admin.sites(federation.model)[0].receipt.upload
     until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
@@ -227,25 +233,28 @@ def test_all_else_is_saved_if_the_holders_of_an_upload_have_just_died(start_clus
     for node in (node for node in cluster.nodes if node.name in holders):
         os.kill(node.pid, signal.SIGKILL)
         federation.urls.remove(node.url)
-    assert "a" in back_up(Admin(federation.urls, cluster.admin_token, patience_s=3), folder).lost[federation.model]
+    assert (
+        "a"
+        in back_up(auditor(Admin(federation.urls, cluster.admin_token, patience_s=3)), folder).lost[federation.model]
+    )
     assert list(snapshots(folder)[-1].backup.models[0].uploads) == list("abcd") and verify(folder)
 
 
 def test_a_deleted_model_that_was_restored_cannot_be_forgotten(federation, folder):
     admin, model_id = federation.admin, federation.admin.model_status(federation.model).id
-    back_up(admin, folder)
+    back_up(auditor(admin), folder)
     admin.delete_model(federation.model, model_id)
-    assert model_id in back_up(admin, folder).deleted
+    assert model_id in back_up(auditor(admin), folder).deleted
     restore(admin, folder, [model_id])
     with pytest.raises(Refused, match="no deleted model"):
-        back_up(admin, folder, forget=[model_id])
+        back_up(auditor(admin), folder, forget=[model_id])
     assert snapshots(folder)[0].backup.model(model_id) and verify(folder)
 
 
 def test_a_rounds_time_does_not_run_while_its_sites_are_locked(federation, folder, start_cluster):
     model, other = federation.model, admin_of(start_cluster(nodes=1))
     push(federation, "a")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     restore(other, folder)
     other.set_policy(model, round_every=0.01)
     assert other.model_status(model).deadline is None and other.latest(model).open
@@ -262,12 +271,12 @@ def test_a_restore_beside_a_backup_is_whole_and_one_whose_snapshot_is_pruned_sho
 ):
     model, other, check_blobs = federation.model, admin_of(start_cluster(nodes=1)), restoring.check_blobs
     push(federation, "a")
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.close()
 
     def meanwhile(*args):
         check_blobs(*args)
-        back_up(federation.admin, folder)
+        back_up(auditor(federation.admin), folder)
         prune(folder, keep=1 if is_pruned else 2)
 
     monkeypatch.setattr(restoring, "check_blobs", meanwhile)

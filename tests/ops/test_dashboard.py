@@ -658,6 +658,9 @@ def test_each_role_sees_who_it_is_and_only_its_own_buttons(cluster, tmp_path, pa
     expect(page.locator("#admins")).to_contain_text("the-viewer")
     expect(page.locator("#log tr", has_text="discard").first).to_contain_text("the-approver")
     expect(page.locator("#log")).to_contain_text(MARKUP)
+    page.locator("#history-site").fill("a")
+    page.get_by_role("button", name="Show its history").click()
+    expect(page.locator("#history")).to_contain_text("set aside in round 1")
     picture(page, "people")
 
 

@@ -13,6 +13,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.api import NewModel
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, make_base, weights
+from tests.client.roles import auditor
 from tests.ops.test_corners import cut_upload
 from tests.ops.tools import connect, fresh_factors, layout_of, logs_of, packed_upload, request, until
 
@@ -55,7 +56,7 @@ def test_the_command_takes_the_id_and_then_leaves_nothing(federation, command):
         assert request(node.url, "GET", "/v1/me", federation.tokens["a"]).status == 401
     until(lambda: not files_of(cluster, model_id), "the files to go")
     neighbour.advance()
-    assert audit(admin, neighbour.model).verdict == "passed"
+    assert audit(auditor(admin), neighbour.model).verdict == "passed"
 
 
 def test_a_successor_of_the_same_name_inherits_nothing(federation):
@@ -77,7 +78,7 @@ def test_a_successor_of_the_same_name_inherits_nothing(federation):
     federation.advance()  # in the old site's workspace
     with pytest.raises(Refused, match="token"):
         old_site.pull(rank=4)
-    assert audit(onlooker, model).verdict == "passed"
+    assert audit(auditor(onlooker), model).verdict == "passed"
 
 
 def test_an_upload_that_outlasts_its_model_does_not_count_for_the_next(federation):
@@ -136,7 +137,7 @@ def test_deletions_at_any_moment_of_busy_rounds_leave_nothing_behind(start_clust
             create_again(federation)
             list(working)
     federation.advance()
-    assert audit(federation.admin, federation.model).verdict == "passed"
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
     ids.append(delete(federation))
     until(lambda: not any(files_of(cluster, model_id) for model_id in ids), "the files to go")
     status = federation.admin.status()
@@ -148,7 +149,7 @@ def test_a_backup_undoes_a_deletion_until_it_is_told_to_forget(start_cluster, tm
     cluster, folder = start_cluster(nodes=3), tmp_path / "backup"
     federation = Federation(cluster, tmp_path)
     federation.advance()
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.advance()
     delete(federation)
     restore(federation.admin, folder)
@@ -156,8 +157,8 @@ def test_a_backup_undoes_a_deletion_until_it_is_told_to_forget(start_cluster, tm
     site.push(federation.train(site.pull(rank=4)), examples=1)
     assert federation.close().round == 2
     until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
-    assert audit(federation.admin, federation.model).verdict == "passed"
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
     model_id = delete(federation)
-    assert back_up(federation.admin, folder).deleted == {model_id: federation.model}
-    assert back_up(federation.admin, folder, forget=[model_id]).deleted == {}
+    assert back_up(auditor(federation.admin), folder).deleted == {model_id: federation.model}
+    assert back_up(auditor(federation.admin), folder, forget=[model_id]).deleted == {}
     assert list((folder / "blobs").iterdir()) == []

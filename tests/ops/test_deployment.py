@@ -16,6 +16,7 @@ from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import processes
 from tests.client.federation import Federation, weights
+from tests.client.roles import auditor
 from tests.ops.proxies import example, haproxy, nginx
 from tests.ops.tools import fresh_factors, layout_of, request, until
 
@@ -46,7 +47,7 @@ def steady_uploads(federation, urls):
     for job in jobs:
         job.result()
     federation.close()
-    report = audit(federation.admin, federation.model)
+    report = audit(auditor(federation.admin), federation.model)
     assert report.verdict == "passed"
     assert sorted(item.upload for item in report.counted) == sorted(receipt.upload for receipt in receipts)
 
@@ -147,9 +148,9 @@ def test_a_rollback_moves_sites_forward_to_the_earlier_weights(federation):
     assert start.version == 3
     np.testing.assert_equal(weights(start.base), good_base)
     np.testing.assert_equal(weights(federation.export(dtype="float64")), good)
-    assert [receipt.site for receipt in audit(federation.admin, federation.model).dropped] == ["a"]
+    assert [receipt.site for receipt in audit(auditor(federation.admin), federation.model).dropped] == ["a"]
     federation.advance()
-    assert audit(federation.admin, federation.model).verdict == "passed"
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
 
 
 def test_nginx_serves_versions_from_its_cache_and_access_is_still_checked(start_cluster, tmp_path):

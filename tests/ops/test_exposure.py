@@ -4,6 +4,7 @@ import pytest
 
 from exactmerge import Refused
 from tests.client.federation import Federation
+from tests.client.roles import as_auditor
 from tests.ops.test_backup import push
 
 
@@ -11,7 +12,7 @@ def test_a_restore_says_what_it_may_give_away(start_cluster, tmp_path, command):
     federation = Federation(cluster := start_cluster(nodes=1), tmp_path)
     admin, model = federation.admin, federation.model
     push(federation, "a")
-    command(cluster, "backup", "--out", tmp_path / "backup")
+    command(cluster, "backup", "--out", tmp_path / "backup", *as_auditor(admin))
     assert "give away" not in command(cluster, "restore", "--from", tmp_path / "backup")
     admin.delete_model(model, admin.model_status(model).id)
     said = command(cluster, "restore", "--from", tmp_path / "backup")

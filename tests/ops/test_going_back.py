@@ -8,6 +8,7 @@ from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up
 from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
+from tests.client.roles import auditor
 from tests.ops.test_backup import replace_with_backup
 from tests.ops.tools import until
 
@@ -20,7 +21,7 @@ def federation(start_cluster, tmp_path):
 def test_a_site_is_never_given_other_weights_under_a_number_that_it_has_seen(federation, caplog):
     folder, sites = federation.folder / "backup", [federation.site(name) for name in "abc"]
     federation.advance()
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     federation.advance()
     held = [contents(site.pull(rank=4).adapter) for site in sites]
     replace_with_backup(federation, folder)
@@ -43,7 +44,7 @@ def test_a_site_is_told_of_a_restore_that_undid_its_version_however_long_ago(fed
     admin.set_policy(federation.model, keep_versions=1, keep_uploads=0)
     before, undone, after = (federation.site(name) for name in "abc")
     federation.advance()
-    back_up(admin, folder)
+    back_up(auditor(admin), folder)
     before.latest()
     federation.advance()
     undone.latest()
@@ -64,7 +65,7 @@ def test_a_site_is_told_of_a_restore_that_undid_its_version_however_long_ago(fed
 
 def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation):
     federation.advance()
-    back_up(federation.admin, federation.folder / "backup")
+    back_up(auditor(federation.admin), federation.folder / "backup")
     down(federation.cluster.dir)
     for blob in Path(federation.cluster.dir).glob("node*/data/blobs/*.1.*"):
         blob.unlink()

@@ -24,6 +24,7 @@ from exactmerge.server.gateway.app import ROUTES
 from exactmerge.server.gateway.call import Access
 from exactmerge.server.store import intake
 from tests.client.federation import Federation
+from tests.client.roles import auditor
 from tests.ops.tools import connect, fresh_factors, head, layout_of, logs_of, packed_upload, request
 
 SEED = int(os.environ.get("FUZZ_SEED", 0))
@@ -125,7 +126,7 @@ def test_stalled_connections_are_dropped_and_cost_little_while_a_round_goes_on(s
         thread.join()
         for link in links:
             link.close()
-    assert [item.site for item in audit(federation.admin, federation.model).counted] == ["busy", "other"]
+    assert [item.site for item in audit(auditor(federation.admin), federation.model).counted] == ["busy", "other"]
 
 
 def mutated(generator, data):
@@ -206,7 +207,7 @@ def test_whatever_mutated_upload_is_accepted_merges_exactly(start_cluster, tmp_p
         assert answer.status < 500 or answer.json["code"] in ("damaged", "cut"), logs_of(cluster)[-3000:]
         statuses.append(answer.status)
     assert federation.close().sites == statuses.count(200) < len(statuses) / 2
-    assert audit(federation.admin, federation.model).problems == []
+    assert audit(auditor(federation.admin), federation.model).problems == []
 
 
 TEXTS = [
@@ -237,7 +238,7 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
     federation.advance()
     usual = {"model": federation.model, "site": "other", "version": "1", "round": "2", "file": "head", "name": "f" * 64}
     usual |= {"blob": f"a.0.{'f' * 64}"}
-    site = federation.admin.add_site(federation.model, "a")
+    site = federation.admin.add_sites(federation.model, ["a", "spare"])["a"]
 
     def text():
         return quote(generator.choice(TEXTS), safe="", errors="surrogatepass")
@@ -253,6 +254,7 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
         body = json.dumps({generator.choice(keys): generator.choice(VALUES)}).encode()
         body = None if route.method == "GET" else generator.choice([body, body, mutated(generator, body)])
         path = re.sub(r"\{(\w+)[^}]*\}", fill, route.path) + "?" + query
+        path = path.replace("/sites/other?", "/sites/spare?")  # Erasing `other` would leave nothing to audit.
         headers = {generator.choice(["Range", "If-Range", "Content-Type"]): f"bytes={text()}-{text()}"}
         token = site if route.access is Access.SITE else cluster.admin_token
         answer = request(
@@ -261,4 +263,4 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
         expected = answer.status < 500 or answer.json["code"] in ("damaged", "cut", "resume", "behind")
         assert expected, (route.method, path, body, answer.body, logs_of(cluster)[-3000:])
     assert "Traceback" not in logs_of(cluster)
-    assert audit(federation.admin, federation.model).problems == []
+    assert audit(auditor(federation.admin), federation.model).problems == []

@@ -1,14 +1,31 @@
 """The log on real clusters."""
 
 import json
+import time
+from contextlib import suppress
+from pathlib import Path
 
+import psutil
 import pytest
 
 from exactmerge import Admin, ExactMergeError
 from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
+from exactmerge.flow.rationing import BURST, EVERY_S
+from exactmerge.formats.people import NO_CHANGES
 from exactmerge.rounds import books
+from exactmerge.server.gateway.clerk import UNLOGGED
 from tests.client.federation import Federation
 from tests.ops.tools import logs_of, request, until
+
+
+def kill_with_children(pid):
+    doomed = [process := psutil.Process(pid), *process.children(recursive=True)]
+    for each in doomed:
+        with suppress(psutil.NoSuchProcess):
+            each.kill()
+            until(
+                lambda each=each: each.status() == psutil.STATUS_ZOMBIE and each.num_threads() == 1, "a process to end"
+            )
 
 
 def test_the_log_leaves_the_ledger_and_outlives_its_model_and_its_cluster(start_cluster, tmp_path, command):
@@ -19,9 +36,9 @@ def test_the_log_leaves_the_ledger_and_outlives_its_model_and_its_cluster(start_
     admin.delete_model(model, admin.model_status(model).id)
     until(lambda: admin.status().ledger_keys < books.LOOSE_ROWS + 30, "the lines to leave the ledger")
     (copy := tmp_path / "log.jsonl").write_text(text := command(cluster, "log", "--jsonl"))
-    assert request(cluster.url, "GET", "/v1/log.jsonl", cluster.admin_token).body.decode() == text
+    assert request(cluster.url, "GET", "/v1/log.jsonl", cluster.admin_token).body.decode().startswith(text)
     assert [line["time"] for line in map(json.loads, text.splitlines()) if line["action"] == "pin"] == [*range(5000)]
-    assert command(cluster, "log", "--jsonl", "--after", 4000).splitlines() == text.splitlines()[4000:]
+    assert command(cluster, "log", "--jsonl", "--after", 4000).startswith("".join(text.splitlines(True)[4000:]))
     head = command(cluster, "log", "--verify", "--json")["head"]
     assert head in command(None, "log", "--file", copy, "--head", head)
     copy.write_text(text.replace("version 77", "version 78", 1))
@@ -35,7 +52,7 @@ def test_the_log_leaves_the_ledger_and_outlives_its_model_and_its_cluster(start_
     own = other.verify_log().head
     restore(other, folder)
     restore(other, folder)
-    assert other.verify_log(head) == other.verify_log(own)
+    assert other.verify_log(head) and other.verify_log(own)
     assert sum(line.action == "pin" for line in other.log()) == 5000
     assert "Traceback" not in logs_of(cluster) + logs_of(fresh)
 
@@ -45,8 +62,40 @@ def test_a_follower_gets_each_line_once_and_is_told_of_another_log(federation, s
     lines = admin.log_lines(len(admin.log()), follow=True)
     for action in ("pin", "unpin"):
         getattr(admin, action)(federation.model, 0)
-        assert next(line for line in lines if line.action != "refused").action == action
+        assert next(line for line in lines if line.action not in NO_CHANGES).action == action
     other = Admin((fresh := start_cluster(nodes=1)).url, fresh.admin_token)
     admin._transports = other._transports
     with pytest.raises(ExactMergeError, match="has changed"):
         list(lines)
+
+
+def test_a_flood_of_refused_calls_adds_few_lines(cluster, federation):
+    began = time.monotonic()
+    for _ in range(5 * BURST):
+        assert request(cluster.url, "GET", "/v1/status", "wrong").status == 401
+    lines = until(lambda: [line for line in federation.admin.log() if line.actor == "(unknown)"], "the refusals")
+    assert len(lines) <= BURST + 1 + (time.monotonic() - began) / EVERY_S
+
+
+def test_without_a_quorum_no_upload_is_read_and_the_first_token_is_logged_later(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1, ledger="etcd"), tmp_path, width=16)
+    site, token = federation.site(), federation.admin.add_admin("ann", "auditor")
+    upload = site.push(federation.train(site.pull(rank=4)), examples=1).upload
+    for member in cluster.ledger:
+        kill_with_children(psutil.Process(member.pid).ppid())  # Its supervisor would start it again.
+    assert (
+        request(cluster.url, "GET", f"/v1/models/{federation.model}/rounds/1/uploads/{upload}/pack", token).status
+        == 503
+    )
+    waiting = Path(cluster.nodes[0].dir, "data", UNLOGGED)
+
+    def is_noted():
+        assert request(cluster.url, "GET", "/v1/status", cluster.admin_token).json["problem"]
+        return waiting.exists() and b"/v1/status" in waiting.read_bytes()
+
+    until(is_noted, "the line to reach the node's disk")
+    kill_with_children(cluster.nodes[0].pid)
+    start_cluster(dir=cluster.dir)
+    line = until(lambda: [line for line in federation.admin.log() if "/v1/status" in line.detail], "the line")[0]
+    assert (line.actor, line.address, line.action) == ("root", "127.0.0.1", "without_quorum")
+    assert federation.admin.verify_log() and "read_uploads" not in {line.action for line in federation.admin.log()}

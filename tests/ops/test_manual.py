@@ -146,7 +146,9 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
             shell(line, **as_site if " push " in line else as_admin)
     *review, approve = block("docs/reviewing.md", "--hold").splitlines()
     admin(approve.replace("MANIFEST", re.findall(r"\b[0-9a-f]{64}\b", admin("\n".join(review)))[-1]))
-    admin(block("docs/admin.md", "exactmerge audit").replace("[--version V]", "--version 2"))
+    admin(block("docs/security.md", "admin add"))
+    as_auditor = as_admin | {"EXACTMERGE_TOKEN": admin("exactmerge admin rotate privacy-office").strip()}
+    shell(block("docs/admin.md", "exactmerge audit").replace("[--version V]", "--version 2"), **as_auditor)
     admin("exactmerge model policy notes --no-hold")
     admin(block("docs/admin.md", "version list").replace("41", "1"))
     backup = "\n".join(

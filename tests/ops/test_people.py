@@ -7,6 +7,7 @@ import pytest
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats import chain
+from exactmerge.formats.people import NO_CHANGES
 from tests.ops.tools import request
 
 
@@ -27,7 +28,7 @@ def test_an_admin_is_added_rotated_and_revoked_and_the_log_says_by_whom(cluster,
         each["name"]: (each["revoked"], each["issued_by"]) for each in command(cluster, "admin", "list", "--json")
     }
     assert listed.items() >= {"ops": (False, "root"), "lead": (True, "lead")}.items()
-    lines = [line for line in federation.admin.log() if line.action != "refused"][-5:]
+    lines = [line for line in federation.admin.log() if line.action not in NO_CHANGES][-5:]
     assert [(line.actor, line.action, line.address, line.forwarded_for) for line in lines] == [
         ("root", "add_admin", "127.0.0.1", ""),
         ("ops", "add_admin", "127.0.0.1", ""),

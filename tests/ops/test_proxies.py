@@ -23,6 +23,7 @@ from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.staging import STAGED_HEADER, gaps
 from tests.client.federation import Federation, make_base
+from tests.client.roles import auditor
 from tests.ops.tools import request, until
 
 
@@ -87,9 +88,9 @@ def test_a_model_is_created_and_trained_behind_a_limit_on_bodies(cluster, tmp_pa
         site = federation.site("a", url)
         receipt = site.push(federation.train(site.pull(rank=64)), examples=5)
     federation.close()
-    report = audit(federation.admin, federation.model)
+    report = audit(auditor(federation.admin), federation.model)
     assert (report.verdict, [item.upload for item in report.counted]) == ("passed", [receipt.upload])
-    assert audit(federation.admin, f"limited{status}").verdict == "passed"
+    assert audit(auditor(federation.admin), f"limited{status}").verdict == "passed"
 
 
 def test_a_push_in_pieces_needs_proof_under_the_policy_that_holds_as_it_ends(cluster, tmp_path):
@@ -161,7 +162,7 @@ def test_an_audit_holds_no_request_open_once_a_proxy_has_given_up_on_one(federat
         return request.path.endswith("/check") and not request.headers["Prefer"].endswith("wait=0") and 504
 
     with balancer(federation.cluster, objection) as url:
-        report = audit(Admin(url, federation.cluster.admin_token), federation.model)
+        report = audit(auditor(Admin(url, federation.cluster.admin_token)), federation.model)
     assert (report.verdict, {copy.state for copy in report.copies}) == ("passed", {"good"})
     assert any(path.startswith("/v1/pending/") for path in paths)
 

@@ -11,6 +11,7 @@ import pytest
 from exactmerge.client import files
 from exactmerge.client.admin.backup import archive, back_up, prune, snapshots, taking, verify
 from tests.client.federation import Federation
+from tests.client.roles import auditor
 from tests.ops.test_backup import push
 
 
@@ -51,11 +52,11 @@ def scene(start_cluster, tmp_path, monkeypatch):
     federation, objects, own = Federation(start_cluster(nodes=1), tmp_path, width=16), {}, threading.local()
     monkeypatch.setattr(archive, "Folder", lambda _: getattr(own, "store", Memory(objects)))
     push(federation, "a")
-    back_up(federation.admin, tmp_path)
+    back_up(auditor(federation.admin), tmp_path)
     federation.close()
-    back_up(federation.admin, tmp_path)
+    back_up(auditor(federation.admin), tmp_path)
     push(federation, "a")
-    del objects[f"snapshots/{back_up(federation.admin, tmp_path).snapshot}.json"]
+    del objects[f"snapshots/{back_up(auditor(federation.admin), tmp_path).snapshot}.json"]
     start, stores = dict(objects), []
 
     def reset():
@@ -94,7 +95,7 @@ def test_a_backup_is_whole_however_it_interleaves_with_a_prune(
     scene, tmp_path, monkeypatch, first_to_begin, first_to_end
 ):
     monkeypatch.setattr(archive.Archive, "begin_run", lambda *_: None)  # Another backup may erase what this notes.
-    jobs = [(back_up, scene.admin, tmp_path), (prune, tmp_path, 1)]
+    jobs = [(back_up, auditor(scene.admin), tmp_path), (prune, tmp_path, 1)]
     for stops in product(*(scene.steps(*job) for job in jobs)):
         scene.reset()
         finish = {n: scene.run_until(stops[n], *jobs[n])[1] for n in (first_to_begin, 1 - first_to_begin)}
@@ -104,14 +105,14 @@ def test_a_backup_is_whole_however_it_interleaves_with_a_prune(
 
 @pytest.mark.parametrize("cut", ["backup", "prune"])
 def test_a_run_that_is_cut_anywhere_harms_nothing_and_holds_up_no_other(scene, tmp_path, cut):
-    job = (back_up, scene.admin, tmp_path) if cut == "backup" else (prune, tmp_path, 1)
+    job = (back_up, auditor(scene.admin), tmp_path) if cut == "backup" else (prune, tmp_path, 1)
     for at in scene.steps(*job):
         scene.reset()
         _, finish = scene.run_until(at, *job)
         left = dict(scene.objects)
         finish(), scene.objects.clear(), scene.objects.update(left)
         verify(tmp_path)
-        last = back_up(scene.admin, tmp_path)
+        last = back_up(auditor(scene.admin), tmp_path)
         assert prune(tmp_path, 1).kept == [verify(tmp_path).snapshot] == [last.snapshot]
         assert len({name.partition("~")[0] for name in scene.objects if name.startswith("blobs/")}) == last.blobs
 
@@ -120,24 +121,24 @@ def test_a_check_beside_a_backup_and_a_prune_finds_no_damage(scene, tmp_path):
     for at in scene.steps(verify, tmp_path):
         scene.reset()
         _, finish = scene.run_until(at, verify, tmp_path)
-        back_up(scene.admin, tmp_path), prune(tmp_path, 1)
+        back_up(auditor(scene.admin), tmp_path), prune(tmp_path, 1)
         assert finish().versions
 
 
 def test_what_a_cut_run_left_is_deleted_before_room_is_asked_for(start_cluster, tmp_path, monkeypatch):
     federation, folder = Federation(start_cluster(nodes=1), tmp_path), tmp_path / "backup"
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     held = set(folder.glob("blobs/*"))
     push(federation, "a")
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
         patch.setattr(archive.Archive, "add", lambda *_: 1 / 0)
-        back_up(federation.admin, folder)
+        back_up(auditor(federation.admin), folder)
     (left,) = set(folder.glob("blobs/*")) - held
     shutil.copy(left, folder / "blobs/0.draft")
     federation.close()
     found = []
     monkeypatch.setattr(files, "need_space", lambda *_: found.append(set(folder.glob("blobs/*"))))
-    back_up(federation.admin, folder)
+    back_up(auditor(federation.admin), folder)
     assert found == [held] and len(snapshots(folder)) == 2
 
 
@@ -166,5 +167,5 @@ def test_no_prune_relies_on_a_snapshot_that_may_not_last(scene, tmp_path, monkey
 
     monkeypatch.setattr(archive.Archive, "add", add_condemned)
     with pytest.raises(ZeroDivisionError):
-        back_up(scene.admin, tmp_path)
+        back_up(auditor(scene.admin), tmp_path)
     assert verify(tmp_path, snapshots(tmp_path)[0].id).versions

@@ -9,6 +9,7 @@ from exactmerge.formats import api
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin as rules
 from tests.client.federation import Federation
+from tests.client.roles import auditor
 from tests.ops.test_backup import push
 from tests.ops.test_late_changes import asker
 from tests.ops.test_roster import tokens_in
@@ -116,7 +117,7 @@ def test_a_late_import_cannot_enrol_a_token_that_the_file_no_longer_has(federati
 def test_an_import_after_a_restore_does_not_revive_a_token_whose_answer_was_lost(start_cluster, tmp_path):
     federation = Federation(start_cluster(nodes=1), tmp_path)
     admin, model, out = federation.admin, federation.model, tmp_path / "tokens.csv"
-    back_up(admin, tmp_path / "backup")
+    back_up(auditor(admin), tmp_path / "backup")
     cut(admin, lambda: enrol(admin, model, {"a": None}, out))
     leaked = tokens_in(out)["a"]
     admin.revoke_token(model, "a")

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 
 from exactmerge import Admin, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
+from exactmerge.formats.people import NO_CHANGES
 from tests.client.federation import Federation, weights, with_adapter
+from tests.client.roles import auditor
 from tests.ops.tools import request
 
 
@@ -81,9 +83,10 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     assert bad.latest().set_aside and not good["a"][0].latest().set_aside
     assert "has set aside this site's upload for round 2" in caplog.text
     assert refusal(bad.push, bad_adapter, 100) == "set_aside"
-    checked = audit(admin, model)
+    checked = audit(auditor(admin), model)
     assert (checked.verdict, [receipt.site for receipt in checked.dropped]) == ("passed", ["bad"])
-    assert [line.action for line in admin.log() if line.detail.startswith(model)][-2:] == ["exclude", "approve"]
+    changes = [line for line in admin.log() if line.action not in NO_CHANGES]
+    assert [line.action for line in changes if line.detail.startswith(model)][-2:] == ["exclude", "approve"]
     assert admin.round_report(model).sites[0].excluded
 
     loss = (100 * 0.5 + 110 * 0.55 + 90 * 0.5) / 300

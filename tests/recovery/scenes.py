@@ -14,6 +14,7 @@ from exactmerge.deploy import bundle
 from exactmerge.deploy.local import down
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
+from exactmerge.formats.people import NO_CHANGES
 from exactmerge.server.files import Files
 from exactmerge.server.node.config import load_config
 from exactmerge.server.store.folder import CURRENT, Folder
@@ -87,7 +88,7 @@ class Scene(Federation):
     def state(self):
         """All that a lossless recovery must keep. The export reads every file of the newest version."""
         latest, status = self.admin.latest(self.model), self.admin.model_status(self.model)
-        log = [line for line in self.admin.log() if line.action not in ("recover", "confirm_sites")]
+        log = [line for line in self.admin.log() if line.action not in ("recover", "confirm_sites", *NO_CHANGES)]
         return (
             latest.manifest,
             latest.kept,

@@ -12,6 +12,7 @@ from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
+from tests.client.roles import auditor
 from tests.drivers import programs
 from tests.ops.tools import logs_of, request, until
 from tests.recovery.scenes import EXACTMERGE, copy_database, recover
@@ -43,7 +44,7 @@ def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_
     assert scene.state() == before and before[1] == [0, 2, 4, 5]
     assert scene.site("a").latest().receipt == receipt and not scene.works(revoked)
     scene.advance()
-    assert audit(scene.admin, scene.model).verdict == "passed"
+    assert audit(auditor(scene.admin), scene.model).verdict == "passed"
     assert scene.recover()["founded_from"] is None
     assert not list(Path(scene.cluster.dir).glob("node*/data/left")) and "Traceback" not in logs_of(scene.cluster)
 
@@ -125,7 +126,7 @@ def test_a_wrong_choice_can_be_undone_however_far_it_has_gone_until_it_is_pruned
     assert scene.state()[:4] == right[:4] and scene.site("b").latest().receipt == receipt
     assert scene.works(rotated) and not scene.works(leaver) and not scene.works(scene.tokens["a"])
     scene.close()
-    assert audit(scene.admin, scene.model).verdict == "passed"
+    assert audit(auditor(scene.admin), scene.model).verdict == "passed"
 
     assert scene.candidate(4)
     refusal = scene.recover("--prune", code=3)["message"]

@@ -12,6 +12,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
+from tests.client.roles import auditor
 from tests.drivers import programs
 from tests.ops.tools import until
 from tests.recovery.scenes import SeveralHosts, recovering
@@ -137,7 +138,7 @@ def test_every_upload_that_is_confirmed_around_a_recovery_counts_once(hosts):
     receipts = [receipt for each in uploading for receipt in each.result()]
     assert hosts.admin.model_status(hosts.model).accepted == len(receipts) > 9
     hosts.close()
-    assert audit(hosts.admin, hosts.model).verdict == "passed"
+    assert audit(auditor(hosts.admin), hosts.model).verdict == "passed"
 
 
 @pytest.mark.parametrize("dead", ["mc", "mb"])

@@ -11,6 +11,7 @@ from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport
 from exactmerge.flow.probes import Probes
 from exactmerge.server.store.peers import Peers
+from tests.client.roles import auditor
 from tests.faults.checker import Traffic, check
 from tests.faults.stewards import Undoer
 from tests.faults.workload import Shape, Trainer
@@ -32,7 +33,7 @@ def restore_without_an_upload(cluster):
     for node in holders:
         node.kill()
     time.sleep(6)
-    lost = back_up(admin, cluster.folder / "backup").lost
+    lost = back_up(auditor(admin), cluster.folder / "backup").lost
     admin.delete_model("notes", admin.model_status("notes").id)
     restore(admin, cluster.folder / "backup")
     admin.close_round("notes", 1)
@@ -47,7 +48,7 @@ def restore_through_a_node_that_is_behind(cluster):
     behind = cluster.add_nodes(3)[0]
     load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), Admin(cluster.urls[1], cluster.token)
     load.create()
-    back_up(admin, cluster.folder / "backup")
+    back_up(auditor(admin), cluster.folder / "backup")
     time.sleep(1)
     cluster.ledger.lag_s[behind.machine] = 6.0
     admin.delete_model("notes", admin.model_status("notes").id)
@@ -62,7 +63,7 @@ def deletion_left_at_a_frozen_node(cluster):
     frozen = cluster.add_nodes(3)[0]
     load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), Admin(frozen.url, cluster.token)
     load.create()
-    back_up(admin, cluster.folder / "backup")
+    back_up(auditor(admin), cluster.folder / "backup")
     frozen.traps["before_delete"] = lambda: (frozen.process.freeze(stops_clock=True), frozen.pause(whole_machine=True))
     admin.delete_model("notes", admin.model_status("notes").id)
     restore(admin, cluster.folder / "backup")
@@ -80,7 +81,7 @@ def restore_that_an_earlier_attempt_ends(cluster):
     cluster.add_nodes(3)
     load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), cluster.admin()
     load.create()
-    back_up(admin, cluster.folder / "backup")
+    back_up(auditor(admin), cluster.folder / "backup")
     admin.delete_model("notes", admin.model_status("notes").id)
     progress_bar = admin.progress_bar
 

@@ -21,6 +21,7 @@ from exactmerge.formats.layout import Matrix
 from examples import classifiers
 from examples.clinic_notes import CLINICS
 from examples.plain_peft import distance_in_ulps
+from tests.client.roles import auditor
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
@@ -88,7 +89,7 @@ def test_heads_and_biases_are_averaged_exactly_on_every_route(cluster, tmp_path,
             exact[key], moved[key] = exact[key] + mean[key], moved[key] + mean[key].norm()
             assert (merged[key] - exact[key]).norm() <= 1e-6 * moved[key], key
     assert all(moved[key] for key in exact if key.endswith("bias") or "classifier" in key)
-    assert not audit(admin, model).problems
+    assert not audit(auditor(admin), model).problems
     assert {site.rank for site in admin.round_report(model, round=3).sites} == {2, 4}
     expected = outputs(Classifier.from_pretrained(tmp_path / "out"))
     out = admin.export(model, tmp_path / "pair", dtype="float32", adapter=True).folder
@@ -124,7 +125,7 @@ def test_a_restored_model_goes_on_with_its_head(cluster, start_cluster, tmp_path
     site = Site(federation.url, federation.token("a"), tmp_path / "a")
     site.pull(rank=4)
     site.push(train(tmp_path / "a", tmp_path / "trained"), examples=1)
-    back_up(federation.admin, tmp_path / "backup")
+    back_up(auditor(federation.admin), tmp_path / "backup")
     other = start_cluster(nodes=1)
     restore(restored := Admin(other.url, other.admin_token), tmp_path / "backup")
     heads = []

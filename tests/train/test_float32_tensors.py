@@ -13,6 +13,7 @@ from exactmerge import Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.client.admin.audit import audit
 from tests.client.federation import contents
+from tests.client.roles import auditor
 from tests.ops.tools import request
 from tests.train.architectures import TOKENS, nudge, outputs, tiny
 from tests.train.federation import Federation
@@ -73,7 +74,7 @@ def test_an_export_and_a_pull_in_16_bits_load_as_the_whole_model_does(cluster, t
     federation = Federation(cluster, tmp_path, tmp_path / "base", max_rank=4, site_dtype=dtype)
     admin, model = federation.admin, federation.model
     publish_a_round(federation)
-    assert audit(admin, model).verdict == "passed"
+    assert audit(auditor(admin), model).verdict == "passed"
     expected = loaded(admin.export(model, tmp_path / "whole").folder)
     assert_held_alike(loaded(admin.export(model, tmp_path / "narrow", dtype=dtype).folder), expected)
     in_file = load_file(tmp_path / "narrow/model.safetensors").values()

@@ -16,6 +16,7 @@ from exactmerge.formats import api
 from exactmerge.formats.documents import decode
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import contents
+from tests.client.roles import auditor
 from tests.upgrade import test_upgrade
 from tests.upgrade.earlier import train
 from tests.upgrade.test_upgrade import ROOT, built, run_as
@@ -52,7 +53,8 @@ def go_on(cluster, earlier, folder):
     admin.set_policy("open", allow_unverified=True)
     push().check_returncode()
     for command in ("status", "audit open", "site list open", "model policy open", "model policy open --hold"):
-        done = run_as(earlier, cluster.url, cluster.admin_token, *command.split())
+        caller = auditor(admin) if command.startswith("audit") else admin
+        done = run_as(earlier, cluster.url, caller.transport.token, *command.split())
         assert done.returncode == 0, done.stderr
     assert admin.model_status("open").policy.allow_unverified
 

@@ -18,6 +18,7 @@ from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, v
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
 from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
+from tests.client.roles import auditor
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 
 ROOT = Path(__file__).parents[2]
@@ -70,7 +71,10 @@ def go_on(cluster, model, folder):
         assert distance(exported(version), weights(folder / f"version-{version}")) == 0
     lora = admin.export(model, folder / "lora", version=2, lora=256).folder
     assert distance(with_adapter(folder / "version-0", lora), weights(folder / "version-2")) < 1e-7
-    assert not audit(admin, model, 3).problems  # A backup lacks the uploads that would complete it.
+    assert not audit(auditor(admin), model, 3).problems  # A backup lacks the uploads that would complete it.
+
+    assert admin.verify_log().lines and "root" in {line.actor for line in admin.log() if line.action == "create_model"}
+    assert [each.version for each in admin.site_history(model, "a").versions][:3] == [1, 2, 3]
 
     counted = "ab" if model == "merged" else "abc"
     updates = {name: moved_by(folder, folder / "base", name) for name in counted}
@@ -95,7 +99,7 @@ def go_on(cluster, model, folder):
 
     admin.set_policy(model, allow_unverified=True)  # No trainer makes these adapters.
     for version in (4, 5):
-        assert audit(admin, model, version).verdict == "passed"
+        assert audit(auditor(admin), model, version).verdict == "passed"
         for number, (name, start) in enumerate(list(check_starts(version))):
             sites[name].push(train(start, folder / "trained", (version, number)), EXAMPLES[name])
         admin.close_round(model, wait=True, timeout=120)
@@ -167,13 +171,13 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
         trained = federation.train(SimpleNamespace(adapter=work / "adapter"))
         as_old("push", trained, "--from", work, "--examples", "20")
         federation.close()
-        assert audit(federation.admin, federation.model).verdict == "passed"
+        assert audit(auditor(federation.admin), federation.model).verdict == "passed"
         if not tolerance:
-            as_old("audit", federation.model, token=cluster.admin_token)
+            as_old("audit", federation.model, token=auditor(federation.admin).transport.token)
     as_old("pull", "--rank", "8", "--out", work)
     assert contents(new.pull(rank=8).base) == contents(work / "base")
     if commit == ROUNDING:
-        refused = run_as(last, cluster.url, cluster.admin_token, "audit", federation.model)
+        refused = run_as(last, cluster.url, auditor(federation.admin).transport.token, "audit", federation.model)
         assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
@@ -197,7 +201,7 @@ def test_an_admin_of_the_last_release_creates_a_model_that_new_sites_train(clust
     site = Site(cluster.url, admin.add_site("older", "a"), tmp_path / "a")
     site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
     admin.close_round("older", wait=True, timeout=120)
-    assert audit(admin, "older").verdict == "passed"
+    assert audit(auditor(admin), "older").verdict == "passed"
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):

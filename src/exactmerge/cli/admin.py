@@ -45,6 +45,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "settings": (assignments, "NAME=VALUE,...", "what all sites are told, such as learning_rate=2e-4; or none"),
 }
 SWITCHES = {
+    "seal_uploads": "let nobody read an upload, not even for an audit or a backup",
     "hold": "a merged version waits for `round approve`",
     "refuse_outliers": "refuse an update that is far larger than those of like rank",
     "allow_unverified": "take pushes that have no proof of their start, from all sites",

@@ -4,20 +4,26 @@ import argparse
 from typing import TYPE_CHECKING
 
 from exactmerge.cli.common import (
+    EXIT_ERROR,
+    EXIT_UNAVAILABLE,
     Commands,
     add_command,
     add_group,
-    exit_code,
     open_admin,
     show,
     spare_blas_threads,
     table,
 )
 from exactmerge.cli.status import moment
-from exactmerge.errors import Unavailable
 
 if TYPE_CHECKING:
     from exactmerge.client.admin.backup import Summary
+
+WHY_LACKING = {
+    None: "of which no copy could be reached when it was taken",
+    "role": "since it was not taken by an auditor",
+    "sealed": "which are sealed",
+}
 
 
 def register(commands: Commands) -> None:
@@ -57,7 +63,7 @@ def _show(args: argparse.Namespace, summary: "Summary", done: str, *notes: str) 
     lines = [f"{done} {summary.folder}: {sizes}.", f"Snapshot {summary.snapshot} is of {moment(summary.time)}."]
     lines += [table(rows, "  "), *(f"It lacks {gap}." for gap in summary.gaps)]
     lines += [
-        f"It lacks {len(sites)} accepted uploads to {name}, of which no copy could be reached when it was taken."
+        f"It lacks {len(sites)} accepted uploads to {name}, {WHY_LACKING[summary.withheld.get(name)]}."
         for name, sites in summary.lost.items()
     ]
     lines += [
@@ -74,7 +80,8 @@ def _backup(args: argparse.Namespace) -> int:
 
     summary = back_up(open_admin(args), args.out, args.forget)
     _show(args, summary, "Backed up to")
-    return exit_code(Unavailable("the backup lacks uploads")) if summary.lost else 0
+    causes = {summary.withheld.get(name) for name in summary.lost}
+    return EXIT_ERROR if "role" in causes else EXIT_UNAVAILABLE if None in causes else 0
 
 
 def _restore(args: argparse.Namespace) -> None:

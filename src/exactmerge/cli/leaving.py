@@ -10,7 +10,12 @@ from exactmerge.cli.status import moment
 def register(commands: Commands) -> None:
     group = add_group(commands, "site", "")
     history = add_model_command(group, "history", "list each version that a site has counted in", _history)
-    history.add_argument("site", help="the site's name")
+    erase = add_model_command(group, "erase", "remove a site's uploads, name, metrics and scores for good", _erase)
+    for parser in (history, erase):
+        parser.add_argument("site", help="the site's name")
+    erase.add_argument(
+        "--backup", action="append", default=[], metavar="FOLDER", help="say which of its snapshots have the site"
+    )
 
 
 def _history(args: argparse.Namespace) -> None:
@@ -24,3 +29,11 @@ def _history(args: argparse.Namespace) -> None:
             f"Up to version {found.incomplete_until}, which is from before 0.7.0, only kept versions are on record."
         )
     show(args, found, "\n".join(lines))
+
+
+def _erase(args: argparse.Namespace) -> None:
+    done = open_admin(args).erase_site(args.model, args.site, args.backup)
+    lines = [f"Erased {done.site} from {done.model}. The nodes delete its files within seconds."]
+    if done.set_aside:
+        lines.append(f"Its upload to round {done.set_aside} is set aside.")
+    show(args, done, "\n".join([*lines, "What stays:", *(f"- {sentence}" for sentence in done.stays)]))

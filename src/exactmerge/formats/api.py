@@ -87,6 +87,9 @@ class Policy(Struct, frozen=True):
     plateau: Annotated[int, Meta(ge=1, le=limits.PLATEAU)] | None = None
     ended: bool = False  # No further round takes uploads. One that has some is finished first.
     paused: bool = False  # Sites wait, and no round closes by itself. Uploads are still taken, so no work is lost.
+    # Not even an auditor may read an upload. Off, since no audit can then recompute a version, and no backup holds the
+    # open round. Turn it on where the sites' contracts ask for it. See journal/people.md.
+    seal_uploads: bool = False
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -8,6 +8,8 @@ from exactmerge.formats.api import Digest, Request, Role
 
 ROLES: tuple[Role, ...] = get_args(Role)
 LOG_PAGE = 10_000  # the most lines in one answer
+NO_CHANGES: tuple[str, ...] = ("refused", "without_quorum", "export", "read_uploads", "read_facts")  # of actions
+NO_CHANGES += ("backup", "backup_versions", "backup_uploads")
 ROOT = "root"  # the name of the token in the nodes' settings, which is an owner's
 
 
@@ -34,6 +36,17 @@ class SiteVersion(Struct, frozen=True):
 class SiteHistory(Struct, frozen=True):
     model: str
     site: str
+    alias: str  # that stands for the site once it is erased
     versions: list[SiteVersion]  # that it counted in
     set_aside: list[int]  # the rounds in which its upload was accepted and then set aside
     incomplete_until: int = 0  # the last version that expired with no record of who counted, as before 0.7.0
+
+
+class Erased(Struct, frozen=True):
+    model: str
+    site: str
+    alias: str
+    versions: list[int]  # that it counted in
+    set_aside: int | None  # the round whose upload this has set aside
+    snapshots: list[str]  # that have the site: their ids in the backups that were named, or else how those begin
+    stays: list[str]  # in words

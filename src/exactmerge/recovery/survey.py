@@ -10,6 +10,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
+from exactmerge.formats.people import NO_CHANGES
 from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
@@ -19,7 +20,7 @@ from exactmerge.rounds.witness import Witness
 Kind = Literal["ledger", "note", "copy", "snapshot"]
 ID_DIGITS = 6
 MOST_NAMED, MOST_ACTIONS = 5, 20
-UNNAMED = ("close", "recover", "confirm_sites")  # They would crowd out the changes that have to be made again.
+UNNAMED = ("close", "recover", "confirm_sites", *NO_CHANGES)  # They would crowd out the changes to make again.
 
 
 def name_of(kind: Kind, source: str, ledger: str) -> str:

@@ -164,6 +164,11 @@ def set_policy(view: View, name: str, changes: Mapping[str, object], now: float)
     if old.ended and not policy.ended:
         reopening = _reopen(view, model, now)
         guards, writes = (*guards, *reopening.guards), tuple(dict.fromkeys((*writes, *reopening.writes)))
+    if old.seal_uploads and not policy.seal_uploads:  # Sites may be sending in the belief that it holds.
+        others = tuple(write for write in writes if write.key != f"model/{name}")
+        current = model.round if others == writes else replace(model.round, opened_at=now)
+        guards += (view.unchanged(f"model/{name}"),)
+        writes = (*others, Put(f"model/{name}", encode(replace(current, sealed_until=current.number))))
     writes += tuple(expiry.new_terms(view, model, policy, now))
     return logged(Transaction(guards, writes), now, "set_policy", f"{name}: {detail}")
 
@@ -214,6 +219,10 @@ def _check_not_moved(view: View, site: str, enrolment: Enrolment) -> None:
 
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
     key, old = f"site/{name}/{site}", enrolment_of(view, name, site)
+    if old.erased and token_hash:
+        raise Refused(
+            f"site {quote(site)} is being erased; finish that with `site erase`, and enrol it anew", "conflict"
+        )
     model_id, deletions = view.generation(view.model(name))
     _check_not_moved(view, site, old)
     new = replace(old, token_hash=token_hash, moved_to=None)
@@ -275,7 +284,7 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
     return logged(transaction, now, "pin" if pinned else "unpin", f"{name}: version {number}")
 
 
-def _redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
+def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
     """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
     name = model.name
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
@@ -303,7 +312,7 @@ def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool
             )
         told = Exposure(changed.number, "some fetched a merge with this site's upload before that was set aside")
         changed = replace(changed, exposed=changed.exposed | dict.fromkeys(sites if len(sites) <= 2 else (), told))
-    return _redirect(view, model, changed, view.unchanged(f"asked/{model.name}"), *relied_on)
+    return redirect(view, model, changed, view.unchanged(f"asked/{model.name}"), *relied_on)
 
 
 def _goes_on_without(model: Model, sites: Sequence[str]) -> str:
@@ -449,7 +458,7 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
     relied_on = (view.unchanged(f"version/{name}/{version}"), NotWritten(f"entry/{name}/", view.revision))
     action = "discard" if version == model.version else "rollback"
-    return logged(_redirect(view, model, changed, *relied_on), now, action, detail)
+    return logged(redirect(view, model, changed, *relied_on), now, action, detail)
 
 
 def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction | None:

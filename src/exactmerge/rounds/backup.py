@@ -5,7 +5,8 @@ no site can use it. The write that ends the restore moves the model to its old r
 """
 
 from collections.abc import Iterable, Iterator, Sequence
-from typing import ClassVar, TypeVar
+from datetime import UTC, datetime
+from typing import ClassVar, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -40,6 +41,7 @@ from exactmerge.rounds.lineage import Lineage, Position, forked
 from exactmerge.rounds.view import Model, View
 
 T = TypeVar("T")
+Withheld = Literal["role", "sealed"]
 
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
@@ -76,6 +78,7 @@ class SavedModel(Document, frozen=True):
     lives: tuple[Life, ...] = ()  # those that it was restored from, and last its own
     ended: frozenset[str] = frozenset()  # see tokens.py
     locked: bool = False
+    withheld: Withheld | None = None  # why it was given no uploads. Their sites are among the `lost`.
     expiry: dict[str, str] = msgspec.field(default_factory=dict)  # see expiry.py
     books: dict[str, str] = {}  # noqa: RUF012 - their facts by key; msgspec copies the default
     asked: Asked = Asked()
@@ -106,7 +109,10 @@ class SavedModel(Document, frozen=True):
             if not site or "/" in site:  # What else a name may hold was settled by the node that enrolled it.
                 raise Refused(f"the backup of model {self.name} has a site {quote(site)}, which is no valid name")
         listed = {(blob.round, blob.hash) for blob in self.blobs}
-        needed = {(0, self.round.layout), *((number, version.blob) for number, version in self.versions.items())}
+        needed = {
+            (0, self.round.layout),
+            *((version.moved_to or number, version.blob) for number, version in self.versions.items()),
+        }
         named = self.round.model_id.isascii() and self.round.model_id.isalnum()
         named &= all(key.startswith(books.tables_of(self.name)) for key in self.books)
         for key in (key for key in self.books if key.startswith("volume/")):
@@ -168,9 +174,11 @@ def _lives(view: View, model: Model) -> tuple[Life, ...]:
     return (*past, Life(view.generation(model).deletions, _lineage(view)))
 
 
-def _saved(view: View, model: Model) -> SavedModel:
-    lost = [receipt.site for receipt in model.counted if rules.wanted_again(view, model, receipt.site)]
-    uploads = {model.blob(receipt.upload) for receipt in model.counted if view.live_holders(model.blob(receipt.upload))}
+def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
+    withheld: Withheld | None = "sealed" if model.seals(model.round.number) else None if with_uploads else "role"
+    readable = () if withheld else (model.blob(receipt.upload) for receipt in model.counted)
+    uploads = set(filter(view.live_holders, readable))
+    lost = [receipt.site for receipt in model.counted if model.blob(receipt.upload) not in uploads]
     # Results of the round under way are left out, since they are recomputed from its uploads.
     blobs = [
         SavedBlob(blob.round, blob.hash, copies.kind, copies.size)
@@ -196,6 +204,7 @@ def _saved(view: View, model: Model) -> SavedModel:
         history=list(history.points(view, model.name).values()),
         blobs=blobs,
         lost=lost,
+        withheld=withheld,
         metrics=tuple(item for _, item in sorted(model.means.items())),
         lives=_lives(view, model),
         ended=tokens.all_ended(view, model.round.model_id),
@@ -207,8 +216,13 @@ def _saved(view: View, model: Model) -> SavedModel:
     )
 
 
-def snapshot(view: View, now: float) -> Backup:
-    models = [_saved(view, model) for _, model in sorted(view.models.items()) if model.version >= 0]
+def stamp(at: float) -> str:
+    """The start of the id of a snapshot of that time."""
+    return f"{datetime.fromtimestamp(at, UTC):%Y%m%d-%H%M%S}"
+
+
+def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
+    models = [_saved(view, model, with_uploads) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = sorted(view.log.values(), key=lambda line: line.number)
     volumes = tuple(SavedBlob(each.round, each.hash, "records", each.size) for each in books.volumes(view, books.LOG))
     return Backup(

@@ -94,9 +94,11 @@ def due(view: View, title: Title, through: str = "") -> list[Row]:
 def bind(view: View, title: Title, index: int, old: Volume | None, new: Volume, moved: Sequence[Row]) -> Transaction:
     """Puts `new` in the place of `old`. The caller adds the write that names its holders."""
     key, keys = f"{title.volumes}{index}", [title.rows + name for name, _ in moved]
-    if view.volumes.get(key) != old or place(view, title)[1] != new.round or not view.rows.keys() >= set(keys):
+    is_same = all(view.rows.get(title.rows + name) == bytes(value) for name, value in moved)
+    if view.volumes.get(key) != old or place(view, title)[1] != new.round or not is_same:
         raise Unavailable("the records changed while they were being stored", "busy")
     guards: list[Guard] = [NotWritten(title.volumes, view.revision), view.unchanged(f"model/{title.model}")]
+    guards += map(view.unchanged, keys)  # An erasure may change a row.
     writes: list[Write] = [Put(key, encode(new)), *map(Delete, keys)]
     if old:
         writes.append(Delete(blob_of(view, title, old).key("records")))

@@ -175,6 +175,8 @@ class Round(Struct, frozen=True):
     # Each version that a restore or a recovery has put the model back to, with the time of that. Sites are told.
     forks: tuple[tuple[int, float], ...] = ()
     draw: Draw | None = None
+    sealed_until: int = 0  # the round in which the policy seal_uploads was last lifted, whose uploads stay sealed
+    erased: tuple[str, ...] = ()  # hashes of its blobs that went with a site, and that no write may name again
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
@@ -272,6 +274,7 @@ class Version(Struct, frozen=True):
     members: str = ""  # the fingerprint of the sites that counted, if any did and the release noted it
     private: str = ""  # likewise, of those among them that trained privately, from 0.6.0
     start: int | None = None  # the first version with the weights that it was trained from or restores, from 0.6.0
+    moved_to: int | None = None  # the round that `blob` is of, as records, if a site was erased from its receipts
 
 
 class Ask(Struct, frozen=True):

@@ -8,7 +8,7 @@ import numpy as np
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.presence import TROUBLE_TEXTS, TROUBLES
 from exactmerge.rounds import sampling
-from exactmerge.rounds.participation import Part, next_number
+from exactmerge.rounds.participation import Part, alias, next_number
 from exactmerge.rounds.sightings import Key, Sighting
 from exactmerge.rounds.view import Model
 
@@ -72,4 +72,5 @@ def site_statuses(
             recent_rounds=len(versions) - bisect_left(versions, max(1, enrolment.first_round, enrolment.numbered_in)),
         )
 
-    return list(map(status, sorted(model.sites)))
+    aliases = {alias(model, enrolment) for enrolment in model.sites.values() if enrolment.erased}
+    return list(map(status, sorted(model.sites.keys() - aliases)))

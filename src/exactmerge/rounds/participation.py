@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
 from exactmerge.rounds import books
 from exactmerge.rounds.facts import Enrolment
@@ -27,6 +28,11 @@ class Part(Struct, frozen=True, array_like=True):
 
 def next_number(sites: Mapping[str, Enrolment]) -> int:
     return 1 + max((enrolment.number for enrolment in sites.values()), default=0)
+
+
+def alias(model: Model, enrolment: Enrolment) -> str:
+    """What stands for a site once it is erased."""
+    return f"erased-{digest(encode([model.round.model_id, enrolment.number]))[:12]}"
 
 
 def numbered(sites: Mapping[str, Enrolment], round: int) -> Iterator[tuple[str, Enrolment]]:
@@ -81,6 +87,8 @@ def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]
             versions.append(SiteVersion(each.version, each.published_at, each.version in undone))
         elif _has(each.set_aside, enrolment.number):
             set_aside.append(each.version)
+    if model.has_upload_of(site) and model.is_set_aside(site):
+        set_aside.append(model.round.number)
     earlier = range(max(1, enrolment.first_round), enrolment.numbered_in)
     unknown = max((number for number in earlier if number not in model.versions), default=0)
-    return SiteHistory(model.name, site, versions, set_aside, unknown)
+    return SiteHistory(model.name, site, alias(model, enrolment), versions, set_aside, unknown)

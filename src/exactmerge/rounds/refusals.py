@@ -82,6 +82,8 @@ def check_not_refused(model: Model, site: str, upload: Named, again: int, from_f
 
 
 def refuse(view: View, model: Model, site: str, upload: Named | None, error: Refused, now: float) -> Transaction:
+    if site not in model.sites or model.sites[site].erased:
+        raise Unavailable("the site has been erased meanwhile")
     known, entry = of(model, site), model.entries.get(site)
     if upload and entry and upload.is_entry(entry) and not model.is_set_aside(site):
         raise Unavailable(f"{error}. But another attempt at this upload is accepted; ask again")

@@ -78,7 +78,9 @@ def collect(view: View, name: str) -> Transaction | None:
     ]
     writes: list[Write] = [Delete(blob_prefix(model_id, number, "upload"), prefix=True) for number in uploads[:AT_ONCE]]
     for version in versions[:AT_ONCE]:
-        guards.append(Is(f"pin/{name}/{version}", 0))
+        guards += [Is(f"pin/{name}/{version}", 0), view.unchanged(f"version/{name}/{version}")]
+        if model.versions[version].moved_to:
+            writes.append(Delete(model.version_blob(version).key("records")))
         writes += [Delete(f"version/{name}/{version}"), Delete(blob_prefix(model_id, version, "version"), prefix=True)]
     return Transaction(tuple(guards), tuple(writes))
 
@@ -133,7 +135,8 @@ def is_settled(view: View, blob: BlobId) -> bool:
     """Whether the blob's round is over, so that no new write can name it. An unknown model may be about to begin."""
     if blob.model_id == LOG_ID:
         return blob.round < view.log_round
-    return any(model.round.model_id == blob.model_id and blob.round <= model.version for model in view.models.values())
+    own = (model for model in view.models.values() if model.round.model_id == blob.model_id)
+    return any(blob.round <= model.version + (blob.hash in model.round.erased) for model in own)
 
 
 def is_under_way(view: View, blob: BlobId) -> bool:

@@ -133,10 +133,12 @@ def earlier_receipt(model: Model, site: str, number: int, name: str) -> Receipt 
 def check_offer(model: Model, offer: Offer) -> None:
     """Everything about an upload to the open round that its cover can show."""
     cover = offer.cover
-    enrolment = model.sites[cover.site]
-    if enrolment.moved_to:
+    if offer.name in model.round.erased:
+        raise set_aside(cover.site, model.round.number)
+    enrolment = model.sites.get(cover.site)
+    if enrolment and enrolment.moved_to:
         raise Refused(f"model {enrolment.moved_to} has taken this site over; pull from it and train again", "moved")
-    if enrolment.token_hash != offer.token_hash:
+    if enrolment is None or enrolment.token_hash != offer.token_hash:
         raise Refused("the token was revoked or replaced; ask the admin for a new one", "unauthorized")
     if cover.manifest != model.versions[model.version].manifest:
         raise Refused(
@@ -388,6 +390,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks,
+        sealed_until=current.sealed_until,
         draw=sampling.next_draw(model) if current.number else None,
     )
     writes: list[Write] = [
@@ -416,7 +419,8 @@ def publish(
     ready = results_to_publish(view, model, len(results))
     if ready is None and model.held:
         return None
-    if ready != list(results) or any(not model.is_made_of_its_inputs(recorded) for recorded in results):
+    is_same = ready == list(results) and all(map(model.is_made_of_its_inputs, results))
+    if not is_same or placed.blob.hash in current.erased:
         raise Unavailable("the round changed while its manifest was being stored")
     guards, copies = register(view, placed, "version")
     version = Version(

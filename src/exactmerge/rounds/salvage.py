@@ -40,6 +40,10 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
     models, gaps = [], []
     for model in backup.models:
         numbers = {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
+        moved = {
+            number: BlobId(model.id, each.moved_to or number, each.blob) for number, each in model.versions.items()
+        }
+        numbers |= {number for number, blob in moved.items() if blob in unreadable}
         gap = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
         if any(blob.kind == "records" and model.id_of(blob) in unreadable for blob in model.blobs):
             gaps.append(f"some records of model {model.name}")

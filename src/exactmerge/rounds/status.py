@@ -109,7 +109,7 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         )
     if model.version < 0:
         return "the rest of the base: repeat `exactmerge model create` or `restore` if it was interrupted"
-    if not view.live_holders(model.blob(model.versions[model.version].blob, model.version)):
+    if not view.live_holders(model.version_blob(model.version)):
         return (
             f"a copy of version {model.version}: start the nodes that hold it or, if their disks are lost, delete the "
             f"model and run `exactmerge restore --model {model.name}`"

@@ -189,6 +189,14 @@ class Model:
         restored = {number: item.restores for table in (self.means, self.versions) for number, item in table.items()}
         return {number: to for number, to in sorted(restored.items()) if to is not None and to < number - 1}
 
+    def seals(self, number: int) -> bool:
+        """Whether nobody may read the uploads to this round."""
+        return self.policy.seal_uploads or number <= self.round.sealed_until
+
+    def version_blob(self, number: int) -> BlobId:
+        """The one with its manifest and receipts."""
+        return self.blob(self.stored(number).blob, self.stored(number).moved_to or number)
+
     def has_upload_of(self, site: str) -> bool:
         """In the round under way."""
         entry = self.entries.get(site)

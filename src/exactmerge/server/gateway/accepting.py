@@ -101,13 +101,17 @@ class Incoming:
             return await self._accept(source, size)
         except Refused:
             # A refusal must come from a current view, in which no twin attempt has won.
-            policy, enrolment = self.model.policy, self.model.sites[self.site]
+            judged_by = self._rules()
             await self.call.services.mirror.sync()
             if receipt := await self.receipt():
                 return receipt
-            if (policy, enrolment.max_examples) != (self.model.policy, self.model.sites[self.site].max_examples):
+            if judged_by != self._rules():
                 raise Unavailable("the model's policy changed during the upload") from None
             raise
+
+    def _rules(self) -> object:
+        enrolment = self.model.sites.get(self.site)  # It may have been erased.
+        return self.model.policy, enrolment and enrolment.max_examples
 
     def _offer(self, header: Header, cover_part: bytes) -> rules.Offer:
         header.check(0, cover_part)

@@ -41,6 +41,7 @@ from exactmerge.server.gateway import (
     recovering,
     reviewing,
     uploads,
+    watching,
 )
 from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.crowding import CROWD, Crowd
@@ -67,6 +68,7 @@ STATUS = {
     **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "unverified", "too_few_sites"), 409),
     **dict.fromkeys(("stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409),
     **{"unauthorized": 401, "forbidden": 403, "moved": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
+    **{"sealed": 403, "erased": 404},
     **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416, "revision_required": 428},
 }
 
@@ -219,9 +221,17 @@ def _actor_of(reference: "weakref.ref[Call]") -> trail.Actor:
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
     async def answer(call: Call) -> web.StreamResponse:
         try:
-            return await _answer(call, route)
+            response = await _answer(call, route)
         except Exception as error:
-            return _failure(call, route, error)
+            return await fail(call, error)
+        if call.admin:
+            await watching.note_outcome(call, route, response.status)
+        return response
+
+    async def fail(call: Call, error: Exception) -> web.StreamResponse:
+        response = _failure(call, route, error)
+        await watching.note_outcome(call, route, response.status, error)
+        return response
 
     async def handle(request: web.Request) -> web.StreamResponse:
         await _earlier_answers(request.transport)
@@ -235,7 +245,7 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             wait_s = _patience_s(call, route)
             response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))
         except Exception as error:
-            response = _failure(call, route, error)
+            response = await fail(call, error)
         services.timings.answered(route.method, route.path, response.status, host.now() - began)
         if not request.content.is_eof() and not response.prepared:
             response.force_close()  # The rest of the body may never come, so no further request can follow it.

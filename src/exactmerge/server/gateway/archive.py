@@ -20,6 +20,7 @@ from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.flow.memory import start_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
+from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
 from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
@@ -150,6 +151,7 @@ async def pull_archive(call: Call) -> web.StreamResponse:
         configs = [await _file(call, layout, name) for name in naming_steps(layout)]
         refuse_unasked_code(layout, configs, "add trust_code=true to the query")
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
+    await watching.release_version(call, model, version)
     adapter_bytes = sum(
         spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
     )

@@ -4,6 +4,7 @@ from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
+from msgspec import Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused
@@ -11,10 +12,11 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.people import AdminStatus
-from exactmerge.rounds import backup, people
+from exactmerge.rounds import backup, people, trail
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server import host
+from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
@@ -29,10 +31,22 @@ FACTS_BYTES = 128 * limits.MIB
 routes = Routes()
 
 
-@routes.add("GET", "/v1/backup", Access.AUDITOR | Access.OWNER, answer=Backup)
+class BackupQuery(Struct):
+    look: bool = False  # The caller will store no snapshot, and the log is to say so.
+
+
+@routes.add("GET", "/v1/backup", Access.AUDITOR | Access.OWNER, query=BackupQuery, answer=Backup)
 async def snapshot(call: Call) -> Backup:
-    """Every model's facts as of one revision of the ledger, and the blobs that they need."""
-    return backup.snapshot(call.services.view, host.wall())
+    """Every model's facts as of one revision of the ledger, and the blobs that they need.
+
+    Only an auditor's lists uploads, and none that are sealed.
+    """
+    now = host.wall()
+    what = (
+        ("read_facts", "of all models") if call.query(BackupQuery).look else ("backup", f"snapshot {backup.stamp(now)}")
+    )
+    await call.services.mirror.transact(lambda _: trail.adding([Action(now, *what)]))
+    return backup.snapshot(call.services.view, now, with_uploads=call.role == "auditor")
 
 
 @routes.add("GET", "/v1/backup/blobs/{blob}", Access.AUDITOR | Access.OWNER, answer=BYTES, current=False)
@@ -46,6 +60,11 @@ async def read_blob(call: Call) -> web.StreamResponse:
 
     services.check_serving()
     await services.mirror.check(locate)
+    model = next((model for model in services.view.models.values() if model.round.model_id == blob.model_id), None)
+    if model and services.view.blobs[blob].kind == "upload":
+        await watching.release_uploads(call, model, [blob], "backup_uploads")
+    elif model:
+        await services.clerk.log_read(call.actor, "backup_versions", f"{model.name}: id {blob.model_id}", {None: ""})
     header, _ = await services.store.reader.read_with_header(blob, [])
     runs = list(intake.runs_of_parts(header, 0))
     largest = max(header.offsets[run.stop] - header.offsets[run.start] for run in runs)

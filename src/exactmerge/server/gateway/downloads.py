@@ -18,12 +18,13 @@ from exactmerge.rounds import exposure, placement, rules, sampling, settings, st
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
+from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.gateway.crowding import CROWD
 from exactmerge.server.gateway.polling import Poll
 from exactmerge.server.gateway.renewing import renew
-from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, version_blob
+from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile
 from exactmerge.wire.transport import PAUSE_BYTES
 
 # `private`, so that no cache hands weights to a caller whose token it has not had checked.
@@ -214,7 +215,7 @@ async def kept_version(call: Call) -> tuple[Model, int]:
 @routes.add("GET", MODEL + "/origin", Access.MODEL, answer=Origin)
 async def origin(call: Call) -> web.StreamResponse:
     """The model's layout, and all else about it that never changes."""
-    data, _ = await call.services.catalog.document(version_blob(call.model, 0), ORIGIN, Origin)
+    data, _ = await call.services.catalog.document(call.model.version_blob(0), ORIGIN, Origin)
     return web.Response(body=bytes(data), content_type="application/json")
 
 
@@ -257,13 +258,15 @@ async def version_file(call: Call) -> web.StreamResponse:
     call.services.store.health.check_not_degraded()
     pieces: PieceFile | memoryview
     if file == "manifest":
-        pieces, _ = await catalog.document(version_blob(model, number), MANIFEST, Manifest)
+        pieces, _ = await catalog.document(model.version_blob(number), MANIFEST, Manifest)
     elif file == "receipts":
-        pieces, _ = await catalog.document(version_blob(model, number), RECEIPTS, Receipts)
+        pieces, _ = await catalog.document(model.version_blob(number), RECEIPTS, Receipts)
     elif file == "fixed" and number == 0:
         pieces = await catalog.file(model, 0, None)
     elif file in KINDS:
         pieces = await catalog.file(model, number, file)
     else:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
+    if call.admin and file not in ("manifest", "receipts"):
+        await watching.release_version(call, model, number)
     return await _send(call, f"{manifest}-{file}", pieces)

@@ -1,11 +1,22 @@
 """The routes for what the cluster keeps of a site."""
 
+from functools import partial
+
+from exactmerge.errors import unless_landed
+from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, participation
+from exactmerge.rounds import admin, books, erasure, participation, trail
 from exactmerge.rounds.books import Title
+from exactmerge.rounds.scores import filing
+from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.changing import SITES, ChangeQuery, about, change
 from exactmerge.server.store import binding
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.catalog import MANIFEST, RECEIPTS
 
 SITE = MODEL + "/sites/{site}"
 
@@ -30,3 +41,42 @@ async def _history(call: Call, site: str) -> SiteHistory:
         each async for each in binding.rows(services.store, Title(model.name, participation.BOOK), participation.Part)
     ]
     return participation.history(model, site, enrolment, parts)
+
+
+@routes.add("DELETE", SITE, Access.OWNER, query=ChangeQuery)
+async def erase_site(call: Call) -> None:
+    """Remove a site's uploads, name, metrics and scores, and set its upload to the round under way aside.
+
+    Its history stays, under the `alias` that it gave beforehand. If this is cut, repeat it.
+    """
+    name, site, store = call.model.name, check_site_name(call.path("site")), call.services.store
+    await change(call, about(SITES, site), lambda view: erasure.begin(view, name, site, host.wall()), step="erase")
+    if (alias := erasure.alias_during(call.model, site)) is None:
+        return
+    with unless_landed(lambda: "the erasure has begun"):
+        for number in sorted(call.model.versions):
+            if number in call.model.versions:
+                await _leave_version(call, number, site, alias)
+        await _leave_scores(store, name, call.model.sites[alias].number)
+        # The newest line stays in the ledger, so it must be one without the name.
+        await store.mirror.transact(lambda _: trail.adding([Action(host.wall(), "erase_name", f"{name}: of {alias}")]))
+        through = f"{store.mirror.view.trail.lines - 1:012}"
+        await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
+        while erasure.alias_during(call.model, site) == alias:
+            await store.mirror.transact(partial(erasure.next_write, name=name, site=site, alias=alias), "erased")
+
+
+async def _leave_version(call: Call, number: int, site: str, alias: str) -> None:
+    model, catalog, store = call.model, call.services.catalog, call.services.store
+    _, receipts = await catalog.document(old := model.version_blob(number), RECEIPTS, Receipts)
+    if receipt := erasure.receipt_in(receipts, site):
+        manifest, _ = await catalog.document(old, MANIFEST, Manifest)
+        parts = [bytes(manifest), encode(erasure.without(receipts, site, alias))]
+        placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")
+        await store.mirror.transact(lambda view: erasure.leave_version(view, model.name, receipt, old, placed))
+
+
+async def _leave_scores(store: Store, name: str, number: int) -> None:
+    while erasure.leave_scores(store.mirror.view, name, number):
+        await store.mirror.transact(partial(erasure.leave_scores, name=name, number=number))
+    await binding.amend(store, Title(name, filing.BOOK), "", partial(erasure.leave_batch, number=number))

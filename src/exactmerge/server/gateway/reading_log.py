@@ -40,8 +40,9 @@ async def admin_log(call: Call) -> list[Action]:
 @routes.add("GET", "/v1/log.jsonl", Access.ADMINS, query=LogQuery, answer=JSON_LINES)
 async def stream_log(call: Call) -> web.StreamResponse:
     """The whole log, or all of it after a line, as JSON lines."""
+    lines = _lines(call, msgspec.Raw, call.services.view.trail.lines)  # It may refuse the query.
     response, gathered = await call.start(None, Content_Type=JSON_LINES), bytearray()
-    async for line in _lines(call, msgspec.Raw, call.services.view.trail.lines):
+    async for line in lines:
         gathered += bytes(line) + b"\n"
         if len(gathered) >= WRITE_BYTES:
             await call.write(gathered)

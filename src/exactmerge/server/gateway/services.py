@@ -18,6 +18,7 @@ from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
+from exactmerge.server.gateway.clerk import Clerk
 from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.presence import Presence
 from exactmerge.server.gateway.reporter import Reporter
@@ -60,6 +61,10 @@ class Services:
     timings: Timings = field(default_factory=Timings)
 
     @cached_property
+    def clerk(self) -> Clerk:
+        return Clerk(self.store)
+
+    @cached_property
     def staging(self) -> Staging:
         return Staging(self.store)
 
@@ -86,6 +91,9 @@ class Services:
     def hold_back(self, reason: str | None) -> None:
         self.held_back = reason
 
+    def has_ledger(self) -> bool:
+        return not self.mirror.problem and host.now() - self.mirror.confirmed_at <= 5
+
     def problem(self) -> str | None:
         """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""
         if self.stopping:
@@ -94,7 +102,7 @@ class Services:
             return self.mirror.problem
         if not self.store.holdings.incarnation or self.store.node not in self.view.live:
             return self.held_back or "the node has not joined the cluster yet"
-        if host.now() - self.mirror.confirmed_at > 5:
+        if not self.has_ledger():
             return "the node cannot reach a quorum of the ledger"
         if lack := placement.lack_of_quorum(self.view, placement.serving(self.view)):
             return lack

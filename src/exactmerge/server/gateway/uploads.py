@@ -18,7 +18,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
 from exactmerge.rounds import refusals
 from exactmerge.rounds.facts import BlobId
-from exactmerge.server.gateway import refusing
+from exactmerge.server.gateway import refusing, watching
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.internal import PartsQuery, parts_asked
@@ -137,7 +137,7 @@ async def upload_state(call: Call) -> UploadState:
     return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
 
 
-@routes.add("GET", PACKS, Access.AUDITOR | Access.OWNER, query=PartsQuery, answer=BYTES, current=False)
+@routes.add("GET", PACKS, Access.AUDITOR, query=PartsQuery, answer=BYTES, current=False)
 async def read_uploads(call: Call) -> web.StreamResponse:
     """For audits: a kept upload's header, followed by all its parts or by those listed.
 
@@ -145,20 +145,16 @@ async def read_uploads(call: Call) -> web.StreamResponse:
     """
     services = call.services
 
-    def locate() -> list[BlobId]:
-        blobs = [call.model.blob(name, call.number("round")) for name in call.path("name").split(",")]
-        if any(blob not in services.view.blobs or services.view.blobs[blob].kind != "upload" for blob in blobs):
-            raise Refused("that upload is not kept; see the model's keep_uploads", "not_found")
-        return blobs
-
     async def read(blob: BlobId, first: int) -> list[Buffer]:
         header, found = await services.store.reader.read_with_header(blob, parts[first : first + PARTS_A_READ])
         return [*found] if first else [header.raw, *found]
 
     services.check_serving()
-    await services.mirror.check(lambda _: locate())
+    await services.mirror.check(lambda _: call.model)
+    blobs = [call.model.blob(name, call.number("round")) for name in call.path("name").split(",")]
     parts = parts_asked(call, 1 + len((await services.catalog.layout(call.model)).parts))
-    reads = [(blob, first) for blob in locate() for first in range(0, len(parts) or 1, PARTS_A_READ)]
+    await watching.release_uploads(call, call.model, blobs, "read_uploads")
+    reads = [(blob, first) for blob in blobs for first in range(0, len(parts) or 1, PARTS_A_READ)]
     for start in range(0, len(reads), READS_AT_ONCE):
         found = await all_of(*(read(*item) for item in reads[start : start + READS_AT_ONCE]))
         response = call.response or await call.start(None)

@@ -181,6 +181,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         forever(lambda: renewing.note_seen(services), renewing.NOTE_EVERY_S, "noting renewals of tokens"),
         forever(services.presence.keep, 0, "keeping the sites' presence"),
+        forever(services.clerk.flush, 1, "logging refused calls"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

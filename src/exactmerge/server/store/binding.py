@@ -73,7 +73,7 @@ async def bind(store: Store, title: Title, through: str = "") -> None:
 
 
 async def amend(store: Store, title: Title, through: str, change: Callable[[bytes], bytes]) -> None:
-    """Changes the value of every row up to that key, which must not be the newest."""
+    """Changes every row of the volumes, once those up to that key, which must not be the newest, have moved there."""
     await bind(store, title, through)
     for index in range(len(books.volumes(store.mirror.view, title))):
         volume = store.mirror.view.volumes[f"{title.volumes}{index}"]

@@ -168,13 +168,13 @@ class Catalog:
         return (await self.document(model.blob(model.round.layout, 0), 0, Layout))[1]
 
     async def origin(self, model: Model) -> Origin:
-        return (await self.document(version_blob(model, 0), ORIGIN, Origin))[1]
+        return (await self.document(model.version_blob(0), ORIGIN, Origin))[1]
 
     async def manifest(self, model: Model, version: int) -> Manifest:
-        return (await self.document(version_blob(model, version), MANIFEST, Manifest))[1]
+        return (await self.document(model.version_blob(version), MANIFEST, Manifest))[1]
 
     async def receipts(self, model: Model, version: int) -> Receipts:
-        return (await self.document(version_blob(model, version), RECEIPTS, Receipts))[1]
+        return (await self.document(model.version_blob(version), RECEIPTS, Receipts))[1]
 
     async def addresses(self, model: Model, version: int, kind: Kind) -> list[Address]:
         """Where each shard's piece of this kind is stored."""
@@ -183,11 +183,11 @@ class Catalog:
 
     async def file(self, model: Model, version: int, kind: Kind | None) -> PieceFile:
         """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
-        key = (version_blob(model, version), kind or "")
+        key = (model.version_blob(version), kind or "")
         if (found := self._files.get(key)) is None:
             results = (await self.manifest(model, version)).shards
             addresses = await (self.addresses(model, version, kind) if kind else self.fixed_addresses(model))
-            if key[0] != version_blob(model, version):
+            if key[0] != model.version_blob(version):
                 raise Unavailable(f"version {version} has just been merged again")
             # A whole grid is an update where it follows none, as in round 1. Otherwise only a newcomer wants it.
             updates = sum(kind in result.update for result in results)
@@ -283,7 +283,3 @@ def _address(model: Model, version: int, result: Result, first: Result, kind: Ki
 def address_in(model: Model, version: int, result: Result, kind: Kind) -> Address:
     """The version's own blob has every piece but a base that equals version 0's."""
     return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)
-
-
-def version_blob(model: Model, version: int) -> BlobId:
-    return model.blob(model.stored(version).blob, version)

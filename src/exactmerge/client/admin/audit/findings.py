@@ -133,7 +133,7 @@ def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
     try:
         found.gather()
     except (Refused, Unavailable) as error:
-        if found.all_problems():
+        if found.all_problems() or error.code in ("sealed", "erased"):
             obstacle = str(error)
         elif (obstacle := found.expired(_kept(admin.model_status(model)))) in (None, found.expired(kept)):
             raise  # It was not for something that expired meanwhile.

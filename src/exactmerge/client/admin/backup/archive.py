@@ -14,7 +14,6 @@ A run copies a condemned blob under another name, and so never waits for a sweep
 
 import contextlib
 import secrets
-import time
 from collections.abc import Iterable, Iterator
 from itertools import chain, count
 from pathlib import Path
@@ -28,7 +27,7 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import pack
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds.backup import Backup, with_lives
+from exactmerge.rounds.backup import Backup, stamp, with_lives
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -205,7 +204,7 @@ class Archive:
 
     def add(self, backup: Backup, name: str | None = None) -> Snapshot:
         digest = pack.digest(text := encode(backup))
-        name = name or f"{time.strftime('%Y%m%d-%H%M%S', time.gmtime(backup.time))}-{digest[:6]}"
+        name = name or f"{stamp(backup.time)}-{digest[:6]}"
         self._store.put(f"{SNAPSHOTS}{name}.json", encode(_Sealed(digest, msgspec.Raw(text))))
         return Snapshot(name, backup)
 

@@ -76,6 +76,13 @@ def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
         model.name,
         model.round.number,
     )
+    if model.lost:
+        log.warning(
+            "the snapshot lacks the accepted uploads of %s. Round %d waits until those sites send them again, or "
+            "until `round drop` sets them aside",
+            listed(model.lost, 100),
+            model.round.number,
+        )
     valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
     if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
         log.warning(
@@ -130,7 +137,7 @@ def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], sour
                 with admin.progress_bar(model.name, sum(blob.size for blob in wanted)) as bar:
                     admin.run(_send(transport, archive.blobs(), model, wanted, bar))
             except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
-                if refusal.code != "conflict" or not _is_there(facts_of(admin), model):
+                if refusal.code != "conflict" or not _is_there(facts_of(admin, look=True), model):
                     raise
             admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
             moved_bytes += sum(blob.size for blob in wanted)
@@ -157,7 +164,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapsh
             model.check()
         if len({model.name for model in chosen}) < len(chosen):
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
-        cluster = facts_of(admin)
+        cluster = facts_of(admin, look=True)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking or not chosen else 0
     ids = {model.id for model in chosen}
@@ -166,5 +173,5 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapsh
         moved_bytes=moved_bytes,
         deleted={model_id: name for model_id, name in snapshots.deleted(offered).items() if model_id not in ids},
         restored=tuple(model.name for model in lacking),
-        locked=tuple(model.name for model in facts_of(admin).models if model.locked and model.id in ids),
+        locked=tuple(model.name for model in facts_of(admin, look=True).models if model.locked and model.id in ids),
     )

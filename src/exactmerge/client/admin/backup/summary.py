@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from exactmerge.rounds.backup import SavedModel, sizes_of
+from exactmerge.rounds.backup import SavedModel, Withheld, sizes_of
 from exactmerge.rounds.snapshots import Snapshot
 
 
@@ -17,12 +17,13 @@ class Summary(msgspec.Struct, frozen=True):
     manifests: dict[str, str]  # and its hash
     blobs: int
     bytes: int
-    lost: dict[str, list[str]]  # by model, the sites whose accepted upload could not be reached and is not in it
+    lost: dict[str, list[str]]  # by model, the sites whose accepted upload is not in it
     gaps: tuple[str, ...]  # in words, the versions that could not be read and are not in it
     moved_bytes: int = 0  # by this run
     deleted: dict[str, str] = {}  # by id, the names of the deleted models that older snapshots keep
     restored: tuple[str, ...] = ()  # the models that this run put on a cluster
     locked: tuple[str, ...] = ()  # those whose sites are locked there until the admin confirms them
+    withheld: dict[str, Withheld] = {}  # by model, why the `lost` are, unless no copy could be reached
 
     @classmethod
     def of(cls, folder: Path, snapshot: Snapshot, models: Sequence[SavedModel]) -> "Summary":
@@ -36,5 +37,6 @@ class Summary(msgspec.Struct, frozen=True):
             blobs=len(sizes),
             bytes=sum(sizes.values()),
             lost={model.name: model.lost for model in models if model.lost},
+            withheld={model.name: model.withheld for model in models if model.lost and model.withheld},
             gaps=snapshot.backup.gaps,
         )

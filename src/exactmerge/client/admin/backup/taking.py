@@ -1,6 +1,7 @@
 """Adding a snapshot of a running cluster to a backup."""
 
 import asyncio
+import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -22,10 +23,17 @@ from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_lande
 from exactmerge.rounds import salvage, snapshots
 from exactmerge.rounds.backup import Backup
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.snapshots import Snapshot
 
 LOOKS = 10  # at the cluster, while blobs expire there or are pruned here
 TRIES = 2  # at a blob that cannot be read, each with all of the patience, before the backup goes on without it
+WHY_WITHHELD = {
+    "role": "only an auditor may read uploads: back up with the token of `exactmerge admin add backup --role auditor`",
+    "sealed": "the policy seal_uploads lets nobody read them",
+}
+
+log = logging.getLogger(__name__)
 
 
 class _Unreadable(Unavailable):
@@ -34,8 +42,8 @@ class _Unreadable(Unavailable):
         self.blob = blob
 
 
-def facts_of(admin: Admin) -> Backup:
-    return admin.run(admin.transport.get(route("backup"), Backup))
+def facts_of(admin: Admin, look: bool = False) -> Backup:
+    return admin.run(admin.transport.get(route("backup", look="true" if look else None), Backup))
 
 
 class _Run:
@@ -76,7 +84,9 @@ class _Run:
             backup = salvage.all_but(backup, unreadable, whole)
         sizes = backup.sizes
         archive.begin_run(sizes)
-        wanted = {blob: size for blob, size in sorted(sizes.items()) if not blobs.will_keep(blob, size)}
+        records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
+        order = [*backup.log_sizes, *sorted(records), *sorted(sizes)]  # The newest records are soon written anew.
+        wanted = {blob: sizes[blob] for blob in order if not blobs.will_keep(blob, sizes[blob])}
         self._check_room(sum(wanted.values()))
         with self._admin.progress_bar("backup", sum(wanted.values())) as bar:
             self._admin.run(self._copy(blobs, wanted, bar))
@@ -118,6 +128,19 @@ class _Run:
             raise _Unreadable(blob, error) from None
 
 
+def _warn_of_withheld(backup: Backup) -> None:
+    for model in backup.models:
+        if model.withheld and model.lost:
+            log.warning(
+                "the snapshot lacks %s to round %d of %s, since %s. After a restore, the round waits for their sites "
+                "to send them again",
+                counted(len(model.lost), "accepted upload"),
+                model.round.number,
+                model.name,
+                WHY_WITHHELD[model.withheld],
+            )
+
+
 def _deleted(cluster: Backup, archive: Archive) -> set[str]:
     return {*cluster.deleted, *snapshots.deleted(archive.read().only())} - {model.id for model in cluster.models}
 
@@ -126,11 +149,12 @@ def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summar
     """Add a snapshot to the folder. `forget` gives the ids of deleted models to erase from all its snapshots."""
     folder = folder_at(out)
     with archive_in(folder, "the backup") as archive:
-        if forget and (unknown := set(forget) - _deleted(facts_of(admin), archive)):
+        if forget and (unknown := set(forget) - _deleted(facts_of(admin, look=True), archive)):
             raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
         archive.claim()
         run = _Run(admin, archive, lambda size: files.need_space(folder, size, "the backup"))
         snapshot = run.take()
+        _warn_of_withheld(snapshot.backup)
         if forget:
             with unless_landed(lambda: f"snapshot {snapshot.id} was taken"):
                 erase_models(archive, forget)

@@ -6,7 +6,7 @@ import { $, choices, clock, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
-import { loadPeople, showPeople } from "./people.js";
+import { loadPeople, showHistory, showPeople } from "./people.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
 import { showScores } from "./scores.js";
@@ -169,6 +169,10 @@ $("report-round").addEventListener("change", () => {
 });
 for (const id of ["metric", "fleet-search"]) $(id).addEventListener("input", show);
 for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
+$("history-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  showHistory(sessionStorage.model, $("history-site").value.trim());
+});
 $("people").addEventListener("toggle", () => isRefreshing || refresh());
 addEventListener("resize", show);
 $("admin").addEventListener("click", ({ target: { dataset } }) => {

@@ -1,7 +1,7 @@
-// The named admins, and the end of the log. They are fetched only while their card is open.
+// The named admins, the end of the log, and a site's history. They are fetched only when asked for.
 
-import { ask } from "./api.js";
-import { $, badge, clock, named, table } from "./dom.js";
+import { ask, ofModel } from "./api.js";
+import { $, badge, clock, fill, named, sentence, table } from "./dom.js";
 
 const LINES = 50;
 
@@ -17,4 +17,16 @@ export function showPeople({ admins, log }) {
   const from = (line) => (line.forwarded_for ? `${line.address} for ${line.forwarded_for}` : line.address);
   const rows = log.map((line) => [clock(line.time), line.actor, from(line), line.action, named(line.detail)]);
   table("log", ["When", "Who", "From", "Action", "Detail"], rows.reverse());
+}
+
+export async function showHistory(model, site) {
+  try {
+    const { versions, set_aside: setAside, incomplete_until: unknown } = await ask(ofModel(model, `sites/${encodeURIComponent(site)}/history`));
+    const numbers = versions.map(({ version, undone }) => (undone ? `${version} (undone)` : version));
+    fill("history", named(site), ` counted in ${numbers.length ? `version ${numbers.join(", ")}` : "no version"} of ${model}.`,
+      setAside.length ? ` Its upload was set aside in round ${setAside.join(", ")}.` : "",
+      unknown ? ` Up to version ${unknown}, only kept versions are on record.` : "");
+  } catch (error) {
+    fill("history", sentence(error.message));
+  }
 }

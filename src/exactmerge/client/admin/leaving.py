@@ -1,0 +1,61 @@
+"""What stays of an erased site, in words."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+from exactmerge.errors import quote
+from exactmerge.formats.api import Action, ClusterStatus
+from exactmerge.formats.people import SiteHistory
+
+MOST_NAMED = 20
+
+
+def snapshots_in_log(lines: Iterable[Action], model: str, site: str) -> list[str]:
+    """How the ids begin of those since the site's first enrolment, or of all if that is not on record."""
+    found, is_enrolled = dict[str, None](), False
+    for line in lines:
+        if line.action == "backup":
+            found[line.detail.removeprefix("snapshot ")] = None
+        elif not is_enrolled and line.action == "add_sites" and line.detail.startswith(f"{model}: "):
+            is_enrolled = quote(site) in line.detail
+            found = {} if is_enrolled else found
+    return list(found)
+
+
+def _some(items: Sequence[object]) -> str:
+    if len(items) <= MOST_NAMED:
+        return ", ".join(map(str, items))
+    return f"{items[0]}, {items[-1]} and {len(items) - 2:,} between them"
+
+
+def what_stays(history: SiteHistory, snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> Iterator[str]:
+    if versions := [each.version for each in history.versions]:
+        yield (
+            f"What it taught the model in version {_some(versions)}, in every version and export that is built on "
+            "that, and its share of those rounds' mean metrics."
+        )
+    if history.incomplete_until:
+        yield f"Whatever it taught the model up to version {history.incomplete_until}, of which there is no record."
+    yield (
+        f"Under the name {history.alias}: the rounds that it took part in and, while their versions are kept, its "
+        "number of examples and the hashes of its uploads."
+    )
+    yield "Digests of its tokens and its name, against which a guess can be tested."
+    yield "Its address in the log, if it has called an admin's route."
+    if snapshots:
+        which = "snapshot" if were_read else "any snapshot whose id begins with"
+        yield (
+            f"Its name, its metrics and any upload to the round that was open, in {which} {_some(snapshots)}. A "
+            "restore brings that back; take a new backup, and delete them with `snapshot prune --drop`."
+        )
+    yield (
+        "All of it in any other backup."
+        if were_read
+        else "All of it in backups from before 0.7.0, which were not logged."
+    )
+    yield "Until the round under way ends: any cut or refused upload, and figures in files that the round has replaced."
+    if down := [node.name for node in cluster.nodes if node.state == "down"]:
+        yield f"Its files on node {_some(down)}, until that returns."
+    yield (
+        "Its name and metrics in the nodes' own logs and in old pages of the ledger's files and of the nodes' copies "
+        "of it, until those are overwritten. All of it in what a recovery has left, until `recover --prune`."
+    )

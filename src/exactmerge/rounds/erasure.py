@@ -1,0 +1,138 @@
+"""Erasing a site, in steps that can each be repeated. Its enrolment goes last, so one that was cut shows in the list.
+
+A revoked site with a made-up name stays in its place. So the default `min_sites` does not fall, and receipts add up.
+"""
+
+from itertools import islice
+
+import msgspec
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.rounds import admin, books, participation, rules, trail
+from exactmerge.rounds.facts import BlobId, Enrolment, Entry, Placed, tag
+from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
+from exactmerge.rounds.scores import filing
+from exactmerge.rounds.scores.sheets import Batch
+from exactmerge.rounds.view import Model, View
+
+SITE_TABLES = ("entry", "refusal")  # with a key TABLE/MODEL/SITE
+
+
+def _own_keys(name: str, site: str) -> list[str]:
+    return [f"{table}/{name}/{site}" for table in SITE_TABLES]
+
+
+def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
+    """Ends its token, and takes it out of the round under way."""
+    model, old, key = view.model(name), admin.enrolment_of(view, name, site), f"site/{name}/{site}"
+    alias, current = participation.alias(model, old), model.round
+    if site == alias:
+        raise Refused(f"{quote(site)} is all that is left of an erased site", "conflict")
+    if model.asked.shown == current.number and model.has_upload_of(site) and not model.is_set_aside(site):
+        raise Refused(
+            f"a site has fetched the held version {current.number}, and a merge without {quote(site)} would show it "
+            "that update. First approve or discard the round, or use `round exclude --accept-exposure`",
+            "exposed_update",
+        )
+    left = Enrolment(None, first_round=old.first_round, number=old.number, numbered_in=old.numbered_in, erased=True)
+    revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
+    writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
+    writes += [Put(key, encode(replace(left, unused=True))), *map(Delete, _own_keys(name, site))]
+    if not old.erased:
+        writes.append(
+            Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
+        )
+    current = replace(
+        current,
+        dropped_earlier={each: at for each, at in current.dropped_earlier.items() if each not in (site, tag(site))},
+        exposed={each: how for each, how in current.exposed.items() if each != site},
+    )
+    detail = f"{name}: the site that is now {alias}"
+    if model.has_upload_of(site):
+        entry = model.entries[site]
+        stub = Entry(entry.round, entry.upload, entry.examples, entry.accepted_at, ("",))
+        doomed = (entry.upload, model.held.blob) if model.held else (entry.upload,)
+        dropped = current.dropped - {site, tag(site)} | {tag(alias)}
+        current = replace(current, dropped=dropped, erased=(*current.erased, *doomed))
+        writes += [Put(f"entry/{name}/{alias}", encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
+        writes += admin.redirect(view, model, current).writes
+        detail += f"; its upload to round {entry.round} is set aside"
+    elif current != model.round:
+        writes.append(Put(f"model/{name}", encode(current)))
+    guards = tuple(map(view.unchanged, (f"model/{name}", key, *_own_keys(name, site))))
+    return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
+
+
+def receipt_in(receipts: Receipts, site: str) -> Receipt | None:
+    return next((receipt for receipt in (*receipts.counted, *receipts.dropped) if receipt.site == site), None)
+
+
+def without(receipts: Receipts, site: str, alias: str) -> Receipts:
+    def renamed(some: tuple[Receipt, ...]) -> tuple[Receipt, ...]:
+        return tuple(replace(receipt, site=alias) if receipt.site == site else receipt for receipt in some)
+
+    measures = {each: found for each, found in receipts.measures.items() if each != site}
+    return replace(receipts, counted=renamed(receipts.counted), dropped=renamed(receipts.dropped), measures=measures)
+
+
+def leave_version(view: View, name: str, receipt: Receipt, old: BlobId, placed: Placed) -> Transaction | None:
+    """Deletes the site's upload, and gives the version a blob with other receipts. Its manifest stays the same."""
+    model, number = view.model(name), receipt.round
+    if (version := model.versions.get(number)) is None:
+        return None
+    if model.version_blob(number) != old or placed.blob != model.blob(placed.blob.hash):
+        raise Unavailable(f"version {number} or the round changed during the erasure", "busy")
+    (guards, copies), key = rules.register(view, placed, "records"), f"version/{name}/{number}"
+    writes: list[Write] = [
+        Put(key, encode(replace(version, blob=placed.blob.hash, moved_to=placed.blob.round))),
+        copies,
+        Delete(old.key("records" if version.moved_to else "version")),
+        Delete(model.blob(receipt.upload, number).key("upload")),
+    ]
+    if old.round == model.round.number:
+        writes.append(Put(f"model/{name}", encode(replace(model.round, erased=(*model.round.erased, old.hash)))))
+    return Transaction((view.unchanged(f"model/{name}"), view.unchanged(key), *guards), tuple(writes))
+
+
+def leave_line(value: bytes, name: str, site: str) -> bytes:
+    line = msgspec.json.decode(value, type=Action)
+    is_of_model = line.detail.startswith(f"{name}: ") or f" of {name} (" in line.detail
+    return encode(chain.erased(line, quote(site))) if is_of_model and quote(site) in line.detail else value
+
+
+def leave_batch(value: bytes, number: int) -> bytes:
+    batch = msgspec.json.decode(value, type=Batch)
+    lines = [line for line in batch.lines if line.site != number]
+    return value if lines == batch.lines else encode(replace(batch, lines=lines))
+
+
+def leave_scores(view: View, name: str, number: int) -> Transaction | None:
+    """One of the batches that are still in the ledger."""
+    title = books.Title(name, filing.BOOK)
+    for key, value in books.loose(view, title):
+        if (left := leave_batch(bytes(value), number)) != bytes(value):
+            return Transaction((view.unchanged(title.rows + key),), (Put(title.rows + key, left),))
+    return None
+
+
+def next_write(view: View, name: str, site: str, alias: str) -> Transaction | None:
+    """Takes the name out of the refusals that admins and other sites were given, and last deletes the enrolment."""
+    if alias_during(view.model(name), site) != alias:
+        return None
+    old, new = (encode(quote(each))[1:-1] for each in (site, alias))
+    facts = (fact for key, fact in view.raw.items() if key.startswith((f"outcome/{name}/", f"refusal/{name}/")))
+    naming = (Put(fact.key, fact.value.replace(old, new)) for fact in facts if fact.value and old in fact.value)
+    writes: tuple[Write, ...] = tuple(islice(naming, trail.AT_ONCE))
+    writes = writes or tuple(map(Delete, (f"site/{name}/{site}", *_own_keys(name, site))))
+    return Transaction(tuple(view.unchanged(write.key) for write in writes), writes)
+
+
+def alias_during(model: Model, site: str) -> str | None:
+    """If the site's erasure has begun, and not ended."""
+    enrolment = model.sites.get(site)
+    return participation.alias(model, enrolment) if enrolment and enrolment.erased else None

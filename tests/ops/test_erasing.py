@@ -1,0 +1,92 @@
+"""A site is erased from a running cluster."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from exactmerge import Admin, Refused
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.rounds import books
+from tests.client.federation import Federation, contents
+from tests.client.roles import auditor
+from tests.ops.tools import logs_of, until
+
+LEAVER, SECOND, LOSS = "St Mary's Leaver", "Other Leaver", 7.654321
+
+
+def push(federation, *names):
+    sites = map(federation.site, names)
+    losses = ({"loss": LOSS if name == LEAVER else 1.0} for name in names)
+    return [
+        site.push(federation.train(site.pull(rank=4)), examples=5, metrics=loss).upload
+        for site, loss in zip(sites, losses, strict=True)
+    ]
+
+
+def has_traces(paths):
+    try:
+        return any(trace in path.read_bytes() for path in paths for trace in (b"Leaver", str(LOSS).encode()))
+    except FileNotFoundError:
+        return True
+
+
+@pytest.mark.parametrize("state", ["open", "held"])
+def test_nothing_of_it_is_left_and_all_else_goes_on(start_cluster, tmp_path, command, state):
+    federation = Federation(cluster := start_cluster(nodes=3), tmp_path, width=16)
+    admin, model, uploads = federation.admin, federation.model, []
+    back_up(admin, tmp_path / "backup")
+    for examples in range(1, books.LOOSE_ROWS + 20 if state == "open" else 2):
+        federation.site(LEAVER).report(0, {"loss": LOSS}, examples)
+    until(lambda: admin.status().ledger_keys < books.LOOSE_ROWS, "some scores to leave the ledger")
+    for names in ([LEAVER, SECOND, "a"], [SECOND, "a"], [LEAVER, "a"]):
+        uploads += push(federation, *names)[:-1]
+        federation.close()
+    federation.site("a").report(1, {"loss": 1.0}, 5)
+    admin.set_policy(model, hold=state == "held")
+    uploads += push(federation, LEAVER, "a", "b")[:1]
+    with pytest.raises(Refused, match="has no upload from"):
+        admin.exclude(model, [SECOND])
+    if state == "held":
+        federation.close()
+    taken, head, before = (
+        back_up(auditor(admin), tmp_path / "backup"),
+        admin.verify_log().head,
+        contents(federation.export()),
+    )
+    assert [each["version"] for each in command(cluster, "site", "history", model, LEAVER, "--json")["versions"]] == [
+        1,
+        3,
+    ]
+
+    done = command(cluster, "site", "erase", model, LEAVER, "--backup", tmp_path / "backup", "--json")
+    assert (done["versions"], done["set_aside"], done["snapshots"]) == ([1, 3], 4, [taken.snapshot])
+    assert admin.erase_site(model, SECOND).snapshots == [taken.snapshot.rpartition("-")[0]]
+    with pytest.raises(Refused, match="revoked"):
+        federation.site(LEAVER).whoami()
+    assert [site.name for site in admin.sites(model)] == ["a", "b"] and admin.verify_log(head)
+    assert any(line.action == "erase_site" and "round 4 is set aside" in line.detail for line in admin.log())
+    assert [score.site for score in admin.scores(model)] == ["a"]
+    assert done["alias"] in command(cluster, "round", "report", model, "--round", 1)
+    until(lambda: not has_traces(Path(cluster.dir).glob("node*/data/blobs/*")), "its files to go")
+    until(lambda: not has_traces(Path(cluster.dir).glob("node*/data/presence.json")), "its presence to go")
+    back_up(auditor(admin), later := tmp_path / "later")
+    assert not has_traces(path for path in later.rglob("*") if path.is_file())
+    assert "Leaver" not in json.dumps(command(cluster, "log", "--json"))
+    assert not any(path.suffix[1:] in uploads for path in Path(cluster.dir).glob("node*/data/blobs/*"))
+
+    assert contents(federation.export())["model.safetensors"] == before["model.safetensors"]
+    assert "erased" in (found := audit(auditor(admin), model, 3)).not_recomputed and not found.problems
+    admin.set_policy(model, hold=False, keep_versions=2, keep_uploads=1)
+    admin.close_round(model, round=4)
+    assert federation.site("a").wait(after=3, timeout=120) == 4
+    found = audit(auditor(admin), model, 4)
+    assert (found.verdict, [each.site for each in found.counted]) == ("passed", ["a", "b"])
+    until(lambda: admin.latest(model).kept == [0, 3, 4], "old versions to expire")
+    admin.add_site(model, LEAVER)
+    assert not admin.site_history(model, LEAVER).versions and "Traceback" not in logs_of(cluster)
+
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin := Admin(cluster.url, cluster.admin_token), later)
+    assert admin.close_round(model, wait=True, timeout=120).sites == 2 and admin.round_report(model, 1).sites

@@ -1,0 +1,38 @@
+"""An erasure against the writes that race with it."""
+
+import pytest
+
+from exactmerge import Refused, Unavailable
+from exactmerge.rounds import admin, erasure, obstacles, refusals
+from exactmerge.rounds.facts import Enrolment, Outcome
+from tests.rounds.toy import Toy
+
+
+def finish(toy, site):
+    while alias := erasure.alias_during(toy.model(), site):
+        assert toy.commit(erasure.next_write(toy.view(), "m", site, alias))
+
+
+def test_an_upload_lands_before_the_erasure_sees_it_or_never():
+    toy = Toy()
+    erasing, accepting = erasure.begin(toy.view(), "m", "x", 0), toy.accepting("y", "late")
+    assert toy.commit(toy.accepting("x", "early")) and not toy.commit(erasing)
+    assert toy.commit(erasure.begin(toy.view(), "m", "y", 0)) and not toy.commit(accepting)
+    with pytest.raises(Unavailable):
+        refusals.refuse(toy.view(), toy.model(), "y", None, Refused("no"), 0)
+
+
+def test_one_that_was_cut_is_repeated_and_lowers_no_minimum_and_its_upload_cannot_return():
+    toy = Toy(sites=["leaver", "y", "z"], min_sites=None)
+    toy.put("outcome/m/round/1", Outcome("round 1 has no upload from 'leaver'"))
+    assert toy.commit(toy.accepting("leaver", "upload"))
+    for _ in range(2):
+        assert toy.commit(erasure.begin(toy.view(), "m", "leaver", 0))
+    with pytest.raises(Refused, match="being erased"):
+        admin.set_token(toy.view(), "m", "leaver", "new", 0)
+    finish(toy, "leaver")
+    assert not [key for key, fact in toy.keys.items() if "leaver" in f"{key}{fact.value}" and key[:4] != "log/"]
+    assert (obstacles.min_sites(toy.model()), toy.model().counted, len(toy.model().excluded)) == (3, [], 1)
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"leaver": Enrolment("hash")}, 0))
+    with pytest.raises(Refused, match="set aside"):
+        toy.accepting("leaver", "upload")
