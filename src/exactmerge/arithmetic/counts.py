@@ -31,7 +31,8 @@ def spreads_for(rows: int, columns: int) -> list[float]:
 class Units:
     """For each component, `weight` times its two units is a power of two. Those that share it are summed exactly.
 
-    The components lie along the last axis. A site plans a stack of records at once.
+    The components lie along the last axis. A site plans a stack of records at once, and a node lays several
+    records end to end, with a weight for each component.
     """
 
     weight: int
@@ -55,12 +56,12 @@ class Units:
         return units
 
     @np.errstate(all="ignore")
-    def of_factors(self, scale: float) -> tuple[Array, Array, Array | np.bool]:
-        """The units of B and of A themselves, in float32, and whether they are in range."""
+    def of_factors(self, scale: float | Array) -> tuple[Array, Array, Array]:
+        """The units of B and of A themselves, in float32, and whether each pair is in range."""
         b, a = self.b / scale, self.a.astype(np.float32)
         sizes = np.abs(b)
         fits = (np.minimum(sizes, a) > LEAST_UNIT) & (sizes < LARGEST_UNIT) & (a <= LARGEST_A_UNIT)
-        return b.astype(np.float32), a, fits.all(axis=-1)
+        return b.astype(np.float32), a, fits
 
 
 @dataclass(frozen=True, slots=True)

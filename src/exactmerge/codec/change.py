@@ -100,12 +100,24 @@ def encode_exact(run: Sequence[Trained]) -> list[Streams | None]:
     return [next(found) if is_tame else None for is_tame in are_tame]
 
 
-def _decoding(record: Coded, head: Head, as_counts: bool) -> "tuple[Factors | Counts, list[_change.Decoding]] | None":
+def _units_of(records: Sequence[Coded]) -> Iterator[tuple[Array, Array] | None]:
+    """Those of B and A for each counted record, or None if they are out of range. One call does for all of them."""
+    counted = [(record.units, record.scale) for record in records if record.units]
+    ranks, first = [len(units.a) for units, _ in counted], 0
+    weights, scales = np.array([(units.weight, scale) for units, scale in counted], float).repeat(ranks, axis=0).T
+    of_a, exponents = map(np.concatenate, zip(*((units.a, units.exponents) for units, _ in counted), strict=True))
+    b, a, fit = Units(weights, of_a, exponents).of_factors(scales)
+    fits = fit.tolist()
+    for rank in ranks:
+        own, first = slice(first, first + rank), first + rank
+        yield (b[own], a[own]) if all(fits[own]) else None
+
+
+def _decoding(
+    record: Coded, head: Head, units: tuple[Array | None, Array | None] | None, as_counts: bool
+) -> "tuple[Factors | Counts, list[_change.Decoding]] | None":
     rank, shape = record.rank, (len(head.b), head.a.shape[1])
-    if not can_code(record, shape):
-        return None
-    *units, fit = record.units.of_factors(record.scale) if record.units else (None, None, True)
-    if not fit or (record.units and record.start_rank > rank):
+    if not (units and can_code(record, shape)) or (record.units and record.start_rank > rank):
         return None
     into: Factors | Counts
     if record.units and as_counts:
@@ -126,7 +138,10 @@ def decode(records: Sequence[tuple[Coded, Head]], as_counts: bool) -> list[Facto
 
     Unless `as_counts`, a counted record gives float32 factors, which are good to judge it by and not to merge it.
     """
-    planned = [_decoding(record, head, as_counts) for record, head in records]
+    units = _units_of([record for record, _ in records])
+    planned = [
+        _decoding(record, head, next(units) if record.units else (None, None), as_counts) for record, head in records
+    ]
     are_whole = iter(_change.decode([job for plan in planned if plan for job in plan[1]]))
     return [plan[0] if plan and next(are_whole) & next(are_whole) else None for plan in planned]
 
@@ -266,7 +281,7 @@ def _counting(
     *sides, fit = units.of_factors(first.scale)
     b, a = (np.square(side, dtype=np.float64) * costs for side, costs in zip(sides, allowance.costs, strict=True))
     quotients = _start_errors(survey.grams)  # A counted B starts from the head itself.
-    return units, np.where(fit, (b.sum(axis=1) + a.sum(axis=1)) / 6 + quotients / MEASURABLE, math.inf)
+    return units, np.where(fit.all(axis=1), (b.sum(axis=1) + a.sum(axis=1)) / 6 + quotients / MEASURABLE, math.inf)
 
 
 def _smallest_counts(
