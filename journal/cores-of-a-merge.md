@@ -58,3 +58,18 @@ This machine's disk writes 0.6 to 0.8 GB/s, and a result takes 2.9 bytes a weigh
 
 With 1,250 sites on the national slice of three nodes, the sums ended 0.1 s after the close. A node lost at the close put the publish at 30 s, of which the two heirs summed for 21.
 On three nodes each inherits half of a node's round, so that is a matter of products and not of waiting.
+
+## Later changes
+
+| Change | How we knew | Gain by itself |
+|---|---|---|
+| The node keeps its grids decoded as well, for one more byte a weight | Decoding them was the largest step that a round repeats | 1.3 to 1.9 ns a weight on an AMD EPYC core |
+| The flags' contexts have an allocation of their own | With the words, it was just over the 32 MiB from which glibc maps fresh pages | 0.2 ns there, and nothing in an aged round |
+| `-fno-trapping-math` | Two loops of the head's patch were vector code only with AVX-512. One took 23 ns a value | Not timed alone. That loop was 0.7 ns a weight at 4096 x 4096, on a Xeon |
+| A tile completes its sum while its head is made | A head of 21504 x 5376 takes 0.7 s of one core, and each tile's last products and check, of 0.4 s, waited for it | Not timed alone. At most the head's time |
+| A head's priority no longer keeps a small model from the reserve | By reading: a claim that did not fit stopped all behind it | Not timed alone |
+
+With the first two, `benchmarks.finishing` went from 11.3 to 9.5 ns a weight in a young round, and from 13.4 to 11.0 in an aged one. These are medians of three on the EPYC, which is twice as quick as our busy Xeon.
+With all five, three runs of `pilot` in turns went from 8.6, 6.6 and 8.0 s to 6.3, 5.2 and 5.9 s, and from 37, 32 and 28 CPU s to 29, 25 and 28. Its residuals take 3.1 GB, which is 4 to 5 s of a disk like ours.
+
+Packing each run by its entropy, and not by its largest value, would save a computed 1.2 of the residual's 26 bits. We did not build it.
