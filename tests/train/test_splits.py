@@ -62,6 +62,16 @@ def test_records_that_no_words_tell_apart_are_still_dealt(text):
     assert len(dealt([text] * 20, split="dirichlet:0.3")) == 8
 
 
+def test_a_table_of_columns_is_not_taken_for_its_names():
+    with pytest.raises(Refused, match="no list of records"):
+        dealt({"text": ["a note"] * 9, "label": [1] * 9}, sites=1)
+
+
+def test_options_may_be_numpys_or_none():
+    given = {"ranks": np.array([2, 4]), "learning_rate": np.float64(0.5), "metrics": None, "baselines": "none"}
+    assert Plan.of(given) == Plan(ranks=(2, 4), learning_rate=0.5, baselines=())
+
+
 def test_a_large_data_set_holds_out_a_thousand_records():
     assert sum(len(part.held_out) for part in Plan().deal([None] * 40_000)) == 1000
 

@@ -53,8 +53,7 @@ def run(args: argparse.Namespace) -> None:
     from exactmerge.simulate.plan import Plan
     from exactmerge.simulate.running import prepare
 
-    options = {name: value for name in Plan.__struct_fields__ if (value := getattr(args, name, None)) is not None}
-    options |= {"baselines": []} if args.baselines == ["none"] else {}
+    options = {name: value for name, value in vars(args).items() if name in Plan.__struct_fields__}
     folders = (Path(f"simulation-{number}") for number in itertools.count(1))
     out = args.out or next(folder for folder in folders if not folder.exists())
     with telling_progress("simulate"), logging_redirect_tqdm([logging.getLogger("exactmerge.simulate")]):

@@ -34,6 +34,8 @@ def read(
 ) -> tuple[list[Record], list[Hashable]]:
     if isinstance(data, str | Path):
         values = list(read_values(Path(data).expanduser(), bool(field)))
+    elif hasattr(data, "keys"):  # The names of its columns or parts would pass for records.
+        raise Refused(f"a {type(data).__name__} is no list of records; give its rows, or one of its splits")
     else:
         values = [(f"record {number}", value) for number, value in enumerate(data, 1)]
     label = split.field

@@ -42,6 +42,9 @@ class Plan(Settings, frozen=True):
         for name in options.keys() - cls.__struct_fields__:
             hints = [f"; is {it} meant?" for it in difflib.get_close_matches(name, cls.__struct_fields__, 1)]
             raise Refused(f"a simulation has no option {quote(name)}{''.join(hints)}")
+        given = ((name, it) for name, it in options.items() if it is not None)
+        options = {name: it.tolist() if isinstance(it, np.ndarray | np.generic) else it for name, it in given}
+        options |= {"baselines": []} if options.get("baselines") in ("none", ["none"]) else {}
         lone = {name: [it] for name, it in options.items() if name in LISTS and not isinstance(it, list | tuple)}
         try:
             return msgspec.convert({**options, **lone}, cls, strict=False)
