@@ -16,4 +16,7 @@ and hash only a tensor whose sample differs. Each switch and push still hashes a
 One case gets through. A program changes a few entries of the base after its first save, and is killed before its next push or switch. The restart resumes those steps on the true base.
 They are then stale, as all carried steps are. `exactmerge train` runs no code that could do this.
 
+With 0.21 G weights in the matrices, on two busy cores (`python -m benchmarks.switch --layers 8 --narrow 4`), the whole check takes 0.3 to 0.4 s, and a save now takes 0.02 s.
+That alone brings the saves from every 300 to 400 s down to the shortest interval, 30 s.
+
 The share rose from 0.1% to 0.2%, since the copy of a 27B model's adapter at rank 16 is 450 MB. That copy has not been timed on a GPU.

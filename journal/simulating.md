@@ -35,3 +35,12 @@ A small alpha leaves sites empty, and drawing again may never end, so the larges
 We guessed that the pushes would cost most. A profile of one round of 30 sites on SmolLM2-135M, each with one step, on a loaded machine, had 2 s in pushes, 2 s in the merge,
 24 s in switching, 88 s in training and 151 s in scoring. Each site's one or two held-out records were a batch of their own, after a pass over all of them.
 Now one pass, sorted by length, gives the loss of every piece. Of the switching, 10 s declared each start to the verifier, which then examined it again at the first step. Only that examination is left.
+
+Afterwards, without the profiler, in seconds at a load of about 80 on 32 cores, with ranks of 4, 16 and 64:
+
+| 100 sites | Starting | Training | Switching | Waiting for pushes | Merging | Scoring |
+| --- | --- | --- | --- | --- | --- | --- |
+| The tiny model, three rounds of three steps, one thread | 5 | 60 | 4 | 1 | 2 | 2 |
+| SmolLM2-135M, one round of about one step, two threads | 8 | 189 | 11 | 4 | 4 | 38 |
+
+The second row scores two versions. Training includes the verifier's examination of each site's start.

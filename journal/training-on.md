@@ -87,6 +87,12 @@ Three sites, rounds of 40 s, and one of three nodes killed during the uploads of
 
 In a run before those, the download alone took a whole round, by mistake. Sites still idled for under 0.5%, but only one of three counted in each round.
 
+## The loss by the wall clock
+
+By a clock of steps, with half of each round in transfer, carrying reached waiting's final loss of 2.189 in 70% of the time, and ended at 2.138. With real processes and links
+(`benchmarks.overlap learn`, three sites and three seeds) it took 67% of the time, and ended at 2.205 against 2.326. We expected a waiting site to compute for the 56% that transfers leave.
+It computed for 31%, since the margin before the deadline is large in a round of 24 s. In all six runs the first round, whose deadline the benchmark sets as it begins, counted only one site.
+
 ## Private training does not overlap
 
 An upload could hold exactly its planned steps. But steps before the switch are carried only in part, so the update's norm would show how many those were, and
