@@ -40,6 +40,12 @@ def test_an_ordered_run_gives_the_same_bytes_on_other_numbers_of_nodes_and_proce
     assert len({*on_three, *digests(cluster, "--rounds", 1)}) == 3
 
 
+def test_each_synthetic_site_can_score_each_version(cluster):
+    report("--scores", "--pulls", 0, "--model", "scored", cluster=cluster)
+    scores = Admin(cluster.url, cluster.admin_token).scores("scored")
+    assert [row.version for row in scores] == [0] * 20 + [1] * 20
+
+
 def test_parts_merge_their_records_and_a_later_command_continues_the_model(cluster, tmp_path):
     (port,) = take_ports(1)
     shared = ("--processes", 1, "--rounds", 1, "--pulls", 1, "--model", "parts", "--coordinator", f"127.0.0.1:{port}")

@@ -117,12 +117,12 @@ def test_only_named_sites_get_a_held_version_and_then_an_exclusion_needs_consent
     admin.exclude(model, ["c"], round=2)
 
 
-@pytest.mark.parametrize("sign", ["setting", "upload", "budget"])
+@pytest.mark.parametrize("sign", ["setting", "own setting", "upload", "budget"])
 def test_a_private_sites_score_does_not_leave_it(federation, monkeypatch, sign):
     site = federation.site()
     push(federation, "a", metrics={"epsilon": 1} if sign == "upload" else {})
-    if sign == "setting":
-        federation.admin.set_policy(federation.model, settings={"epsilon": 3})
+    if "setting" in sign:
+        federation.admin.change_settings(federation.model, {"epsilon": 3}, site="a" if "own" in sign else None)
     if sign == "budget":
         (site.workspace.folder / "privacy.json").touch()
     else:
@@ -191,6 +191,18 @@ def test_a_crowds_scores_share_a_few_writes(federation):
     assert admin.status().ledger_keys - before < 150
     assert rows(federation) == [(name, 0, {"loss": int(name[1:])}) for name in tokens]
     assert rows(federation, site="s007") == [("s007", 0, {"loss": 7})]
+
+
+def test_the_scores_of_a_large_fleet_are_read_in_pages(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, max_rank=16)
+    site, path = federation.site(), f"/v1/models/{federation.model}/scores"
+    federation.advance(5)
+    for version in range(6):
+        site.report(version, {"loss": version}, 1)
+    federation.admin.add_sites(federation.model, [f"s{number}" for number in range(13_000)])
+    assert request(cluster.url, "GET", path, cluster.admin_token).json["next"] == 4
+    assert rows(federation) == [("a", version, {"loss": version}) for version in range(6)]
+    assert len(request(cluster.url, "GET", f"{path}.csv", cluster.admin_token).body.splitlines()) == 7
 
 
 @pytest.mark.parametrize(

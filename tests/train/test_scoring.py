@@ -7,9 +7,10 @@ from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
-from exactmerge.train import metrics
+from exactmerge.train import metrics, steps
 from exactmerge.train.evaluator import Evaluator
 from examples.clinic_notes import CLINICS, training_notes
+from tests.ops.tools import until
 from tests.train.federation import take_version, train
 from tests.train.test_command import PRIVATE, after_each_push, command  # noqa: F401
 from tests.train.test_overlap import push_for
@@ -94,6 +95,17 @@ def test_train_scores_up_to_the_end_unless_it_is_private(federation, command, he
     assert filed(federation) == ({} if private else expected)
 
 
+def test_train_files_a_score_before_it_trains(federation, command, held_out, monkeypatch):  # noqa: F811
+    train = steps.train
+
+    def after_the_score(*arguments, **options):
+        until(lambda: filed(federation), "the score of version 0")
+        return train(*arguments, **options)
+
+    monkeypatch.setattr(steps, "train", after_the_score)
+    assert command("--held-out", held_out, "--rounds", 1)[0] == 0
+
+
 def test_train_that_starts_after_the_end_scores_the_last_version(federation, command, held_out):  # noqa: F811
     federation.admin.set_policy(federation.model, ended=True)
     assert command("--held-out", held_out)[:2] == (0, [])
@@ -112,12 +124,11 @@ def test_evaluate_follows_the_versions_and_the_requests_until_the_end(federation
         admin.request_scores(model, ["held", 0], ["site"])
 
     def end():
-        admin.approve(model)
         push_for(learner)
         admin.set_policy(model, hold=False, ended=True)
         federation.close()
 
-    acts, wait = [hold, end], Evaluator._wait
+    acts, wait = [hold, lambda: admin.approve(model), end], Evaluator._wait
     monkeypatch.setattr(Evaluator, "_wait", lambda *arguments: (acts.pop(0)(), wait(*arguments)))
     assert evaluate("--follow") == [1, 2, 0, 3]
     assert filed(federation) == {version: {"loss": true_loss(federation, version)} for version in range(4)}

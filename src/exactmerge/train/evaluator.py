@@ -60,6 +60,8 @@ class Evaluator:
         while True:
             latest = patiently(site.latest)
             wanted = _wanted(latest)
+            # A held version that is published needs no second score.
+            done |= {ScoreRequest(each.version, each.manifest, 0.0) for each in done}
             if request := next((each for each in wanted if each not in done), None):
                 self._answer(request, latest)
                 done = frozenset(each for each in wanted if each in done or each.manifest == request.manifest)

@@ -143,7 +143,7 @@ class Job:
             send_losses=options.epsilon is None,
             exact=options.exact,
         )
-        self._learner.scorer.may_file = options.epsilon is None
+        self._learner.scorer.files_at_once = options.epsilon is None and self._group.leads
         if options.gradient_checkpointing:
             recompute_activations(self._learner.live.model)
 

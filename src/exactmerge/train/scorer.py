@@ -30,6 +30,8 @@ class Scorer:
     def __init__(self, site: Site, evaluate: Evaluate | None) -> None:
         self.evaluate, self.examples = evaluate, 1
         self.may_file = False  # Only a push shows whether a round was trained privately.
+        self.files_at_once = False  # for a trainer that knows beforehand that no round is
+        self._last: Measured | None = None
         self._site, self._unsent = site, list[Measured]()
         self._sender = Threads(1, "exactmerge-score")
         weakref.finalize(self, self._sender.shutdown, wait=False)
@@ -45,14 +47,19 @@ class Scorer:
             log.info(
                 "version %d: %s", stamp.version, ", ".join(f"{name} {value:.4f}" for name, value in figures.items())
             )
-        return Measured(stamp, finite, examples)
+        measured = Measured(stamp, finite, examples)
+        if self.files_at_once:
+            self.file(measured)
+        return measured
 
     def file(self, measured: Measured | None) -> "Future[bool]":
         """In the first process. It goes beside the caller's work, and tells whether nothing is left to send."""
-        return self._sender.submit(self._send, [measured] if measured and measured.metrics and self.may_file else [])
+        return self._sender.submit(self._send, measured if self.may_file or self.files_at_once else None)
 
-    def _send(self, more: list[Measured]) -> bool:
-        self._unsent += [each for each in more if each not in self._unsent]
+    def _send(self, measured: Measured | None) -> bool:
+        if measured and measured.metrics and measured != self._last:
+            self._unsent.append(measured)
+            self._last = measured
         while self._unsent:
             stamp, metrics, examples = self._unsent[0]
             try:

@@ -4,7 +4,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, refusals
+from exactmerge.rounds import books, refusals, settings
 from exactmerge.rounds.facts import Generation, Version
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
@@ -24,7 +24,7 @@ def _row(model: Model, batch: Batch) -> Put:
 def why_private(model: Model, site: str) -> str:
     """In words, if the site's figures must not reach the cluster without noise."""
     entry, charge = model.entries.get(site), refusals.of(model, site).charge
-    if (asked := asked_epsilon(model.policy.settings)) is not None:
+    if (asked := asked_epsilon(settings.of(model, site))) is not None:
         return f"the admin's settings ask for an epsilon of {quote(asked)}"
     if (entry and EPSILON in entry.measures.metrics) or (charge and charge.round > (entry.round if entry else 0)):
         return "this site trains privately"

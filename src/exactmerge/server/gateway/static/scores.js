@@ -4,7 +4,7 @@ import { ask, ofModel, withQuery } from "./api.js";
 import { $, choices, count, fill, named, own, short, span, table } from "./dom.js";
 import { lines } from "./plot.js";
 
-const VERSIONS = 200, SITES = 100, MOST_DRAWN = 3, REST_MS = 1500, REST_MS_A_SITE = 10;
+const VERSIONS = 100, SITES = 25, MOST_DRAWN = 3, REST_MS = 1500, REST_MS_A_SITE = 10, REST_MS_A_VERSION = 200;
 
 let held = { key: null };
 
@@ -17,7 +17,7 @@ function refresh(model, redraw) {
   ask(withQuery(ofModel(model.name, "scores/report"), { metric, recent: VERSIONS, sites: SITES }))
     .then((report) => ({ report, problem: null }), (error) => ({ problem: error.message }))
     .then((outcome) => {
-      Object.assign(mine, outcome, { dueAt: Date.now() + REST_MS + REST_MS_A_SITE * model.sites });
+      Object.assign(mine, outcome, { dueAt: Date.now() + REST_MS + REST_MS_A_SITE * model.sites + REST_MS_A_VERSION * Math.min(VERSIONS, model.version) });
       if (mine === held) redraw();
     });
 }
