@@ -30,3 +30,25 @@ Not built: the head alone, which ignores the residual and stops at `max_rank`; a
 - The layout records a folder's name and not its path, since every site gets it. The adapter's config names only a base from the hub:
   PEFT would look a bare folder name up there.
 - No extras are refused. Creating a model already refuses those that PEFT cannot save and load.
+
+## At a site
+
+A site could take the whole model and no adapter, since the export read the float64 residual, which only an admin may.
+
+| Option | Verdict |
+|---|---|
+| Let sites read the residual | It shows each round's mean far more finely than a pull does, which helps a site to work out another's update |
+| A pull at rank 0, less the original weights | It adds a second rounding, and needs the whole model on disk twice |
+| **The heads and the grids, through the admin's own writer** | Nothing new leaves the cluster. Only a shard with a dense base needs its original |
+
+The cost is the grid's noise. Eight rounds of rank 16 with a falling spectrum changed four bfloat16 matrices of width 2048 by 1.8e-4 RMS,
+which is about one and a half units in the last place, and so a hard case. The true error is against the float64 export.
+
+| Rank | The admin's true error | The site's true error | The figure that the site is shown |
+|---|---|---|---|
+| 16 | 60.3% | 60.8% | 71.4% |
+| 64 | 32.9% | 36.4% | 55.0% |
+| 128, the whole change | 0 | 21.9% | 45.0% |
+
+A low rank filters most of the noise out. The site cannot tell noise from change, so its figure errs on the high side. The CPU times were alike at ranks 16 and 64.
+On a tiny Llama loaded with PEFT, the two adapters differed by 1.0% of the change in bfloat16, and by 3e-7 in float32.

@@ -174,6 +174,11 @@ def test_one_matrix_of_a_group_gets_a_dense_base_and_new_steps_beside_its_neighb
         version = model.round(model.noise(EXPERTS[2:]) | {EXPERTS[1]: (-left[:, part] * values[part], right[part])})
     shard = version.layout.head_shard(number_of(version, EXPERTS[1]))
     assert len(shard.tiles) > 1 and "base" in version.published.manifest.shards[shard.number].update
+    exported = [
+        model.site("a").export_lora(tmp_path / "own", 8),
+        model.admin.export(model.name, tmp_path / "l", lora=8),
+    ]
+    assert exported[0].left_out == pytest.approx(exported[1].left_out, 1e-4)
     model.round(model.noise(EXPERTS[2:]))
     model.round(model.noise())
     model.round(model.noise())

@@ -69,6 +69,29 @@ def judge(federation, base, rank, best=True, version=None, **options):
 
 
 @pytest.mark.parametrize(
+    ("dtype", "options"), [("float32", {"tile_weights": 4096, "extras": ["norm"]}), ("bfloat16", {})]
+)
+def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(cluster, tmp_path, tiny_model, dtype, options):
+    def change_by(folder):
+        merged = as_the_card_says(base, folder).merge_and_unload().state_dict()
+        return torch.cat([(merged[name] - first).flatten() for name, first in load(base).state_dict().items()])
+
+    federation = federate(cluster, tmp_path, base := tiny_model(dtype=dtype), **options)
+    site = Site(federation.url, token := federation.token("a"), tmp_path / "a")
+    own, admins = (
+        site.export_lora(tmp_path / "own", 16),
+        federation.admin.export(site.model, tmp_path / "lora", lora=16),
+    )
+    weights = torch.cat([each.flatten() for each in whole(federation).state_dict().values()])
+    allowed, exact = torch.finfo(getattr(torch, dtype)).eps * weights.norm(), change_by(admins.folder)
+    assert own.manifest == admins.manifest
+    assert (change_by(own.folder) - exact).norm() <= allowed <= exact.norm() / 5
+    words = ["export", site.model, "--lora", 16, "--version", 1, "--out", own.folder, "--url", federation.url]
+    assert run([*map(str, words), "--token", token]) == 0
+    assert (change_by(own.folder) - exact).norm() > allowed
+
+
+@pytest.mark.parametrize(
     ("saved", "config", "options"),
     [
         ("Qwen2ForCausalLM", {"tie_word_embeddings": True}, {"extras": ["bias", "norm"]}),

@@ -1,12 +1,11 @@
 """`train` outlasts the admin's mistakes, a pause, SIGTERM and the day."""
 
-import os
+import multiprocessing
 import signal
 import threading
 from datetime import datetime
 from functools import partial
 
-import psutil
 import pytest
 import torch
 
@@ -241,18 +240,17 @@ def test_other_hours_are_refused(text):
 @pytest.mark.long
 def test_outside_its_hours_no_process_holds_the_model(federation, command, monkeypatch):
     def trainers():
-        return [each for each in psutil.Process(os.getpid()).children() if "spawn_main" in " ".join(each.cmdline())]
+        return set(multiprocessing.active_children()) - others
 
     def is_on(_):
         """The first night ends with the site's first upload, and the second begins once it has been seen to rest."""
         site = status(federation)
         if site.state == "off_hours" and not by_day:
             by_day.append(trainers())
-        if site.state != "off_hours":
-            by_night.update(trainers())
+        by_night.update(trainers())
         return site.receipt is None or (bool(by_day) and bool(federation.admin.close_round(federation.model, 1)))
 
-    by_day, by_night = [], set()
+    by_day, by_night, others = [], set(), set(multiprocessing.active_children())
     monkeypatch.setattr(shifts, "is_on", is_on)
     code, lines, _ = command("--hours", "20:00-06:00", "--rounds", 2, "--no-overlap")
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)])

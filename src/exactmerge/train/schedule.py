@@ -62,6 +62,7 @@ class Schedule:
             learner.call_off()
             raise
         finally:
+            self._site.transport.presence.say("active")
             atexit.unregister(learner.settle)
             learner.settle()
 

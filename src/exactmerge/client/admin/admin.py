@@ -468,33 +468,9 @@ class Admin(Oversight, Scores):
         `version` may be "best". A held one is named by its number, or by `held`; its merge is waited for.
         `out` must be new, empty, or an earlier export that nobody has changed.
         """
-        from exactmerge.checkpoints.model_card import CARD
-        from exactmerge.client import files
-        from exactmerge.client.admin import exporting
-        from exactmerge.client.admin.card import model_card
-        from exactmerge.client.admin.lora import MOST_RANK, LoraWriter
+        from exactmerge.client.admin.exporting import export
 
-        rank = None if lora is None else whole_number(lora, "the rank that --lora (lora) takes", 1, MOST_RANK)
-        if rank and adapter:
-            raise Refused("--lora is for the original base, and --adapter writes a base of its own; choose one")
-        code, folder = exporting.dtype_code(dtype), Path(out).expanduser().resolve()
-        with files.disk_errors(folder, "the export"):
-            exporting.check_replaceable(folder)
-            number, known = self._to_export(model, version, held)
-            wanted = self.run(get_version(self.transport, model, number, known))
-            origin = self.run(get_origin(self.transport, wanted.manifest))
-            first = self.run(get_version(self.transport, model, 0))
-            merged = self.run(exporting.last_merged(self.transport, wanted))
-            writer = LoraWriter(origin.layout, rank, code) if rank else None
-            job = (
-                exporting.LoraExport(origin, first, wanted, writer)
-                if writer
-                else exporting.Export(origin, first, wanted, code, adapter)
-            )
-            with exporting.replacing(folder, wanted) as draft, self.progress_bar("export", job.download_bytes) as bar:
-                self.run(job.write(self.transport, draft, folder, bar))
-                (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer), encoding="utf-8")
-        return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
+        return export(self, model, out, lambda: self._to_export(model, version, held), dtype, adapter, lora)
 
     def _to_export(self, model: str, version: int | str | None, held: bool) -> tuple[int, str | None]:
         """The version's number, and its manifest where that is known."""

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import cast
 
@@ -12,22 +12,28 @@ from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.casting import sparing
+from exactmerge.checkpoints.model_card import CARD
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
-from exactmerge.client.admin.lora import LoraWriter
-from exactmerge.client.admin.reading import Exact, Spread, read_into, shard_spans
+from exactmerge.client.admin.admin import Exported
+from exactmerge.client.admin.card import model_card
+from exactmerge.client.admin.lora import MOST_RANK, LoraWriter
+from exactmerge.client.admin.reading import Exact, Spread, pulled_spans, read_into, shard_spans
 from exactmerge.client.files import Listing
+from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport
-from exactmerge.client.http.versions import Version, fixed_spans, get_version
+from exactmerge.client.http.versions import Version, fixed_spans, get_origin, get_version
 from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
 from exactmerge.client.tiles import TileWriter, head_of
+from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.layout import dtype_in
 from exactmerge.formats.manifest import Manifest, Origin
+from exactmerge.formats.names import named_in
 from exactmerge.formats.pack import Buffer
 
 RECORD = ".exactmerge-export.json"
@@ -98,13 +104,48 @@ async def last_merged(transport: Transport, version: Version) -> Manifest:
     return manifest
 
 
+def export(
+    client: Client,
+    model: str,
+    out: str | Path,
+    find: Callable[[], tuple[int, str | None]],
+    dtype: object,
+    adapter: bool,
+    lora: int | None,
+) -> Exported:
+    """`find` gives the version's number, and its manifest where that is known."""
+    is_site = named_in(client.transport.credential.token) is not None
+    rank = None if lora is None else whole_number(lora, "the rank that --lora (lora) takes", 1, MOST_RANK)
+    if rank and adapter:
+        raise Refused("--lora is for the original base, and --adapter writes a base of its own; choose one")
+    code, folder = dtype_code(dtype), Path(out).expanduser().resolve()
+    with files.disk_errors(folder, "the export"):
+        check_replaceable(folder)
+        number, known = find()
+        wanted = client.run(get_version(client.transport, model, number, known))
+        origin = client.run(get_origin(client.transport, wanted.manifest))
+        first = client.run(get_version(client.transport, model, 0))
+        merged = client.run(last_merged(client.transport, wanted))
+        writer = LoraWriter(origin.layout, rank, code) if rank else None
+        job = (
+            LoraExport(origin, first, wanted, writer, is_site)
+            if writer
+            else Export(origin, first, wanted, code, adapter)
+        )
+        with replacing(folder, wanted) as draft, client.progress_bar("export", job.download_bytes) as bar:
+            client.run(job.write(client.transport, draft, folder, bar))
+            (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer), encoding="utf-8")
+    return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
+
+
 class LoraExport:
     """Fetches none of the original weights but those that are trained whole."""
 
-    def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter) -> None:
+    def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter, is_site: bool) -> None:
         self._layout, self._writer, chunks = origin.layout, writer, origin.layout.fixed_chunks()
         self._spans = [span for span in fixed_spans(origin) if chunks[span.item].kind == "file"]
-        self._spans += shard_spans(self._layout, first, version, lambda matrix: self._layout.matrices[matrix].whole)
+        spans_of = pulled_spans if is_site else shard_spans
+        self._spans += spans_of(self._layout, first, version, lambda matrix: self._layout.matrices[matrix].whole)
         self.download_bytes = sum(span.size for span in self._spans)
 
     async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:

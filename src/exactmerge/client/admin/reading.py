@@ -9,15 +9,17 @@ from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
+from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.strips import Residual
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.download import LANES, Progress, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version
 from exactmerge.client.workers import Scratch, jobs_at_once, useful_threads, workers
 from exactmerge.codec.residual import open_residual
-from exactmerge.codec.shard import bases_in, by_tile, heads_in
+from exactmerge.codec.shard import bases_in, by_tile, grid_of, heads_in
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
@@ -56,6 +58,28 @@ def shard_spans(layout: Layout, first: Version, version: Version, with_original:
     return [span for span in spans if span.size]
 
 
+def pulled_spans(layout: Layout, first: Version, version: Version, with_original: Callable[[int], bool]) -> list[Span]:
+    """The same from the pieces that a site may read: a grid, or else a dense base, stands for each residual."""
+    spans = []
+    for shard in layout.shards:
+        original, base = first.spans("base")[shard.number], version.spans("base")[shard.number]
+        spans += [version.spans("head")[shard.number], version.spans("grid")[shard.number]]
+        if base.hash != original.hash:
+            spans += [original, base._replace(kind="dense")]
+        elif any(map(with_original, shard.matrices)):
+            spans.append(original)
+    return [span for span in spans if span.size]
+
+
+def _pulled_residual(tile: Tile, grid: Buffer, dense: Array | None, original: Array | None) -> Float64Matrix:
+    shared = Shared(np.zeros(tile.shape, np.float32), grid_of(grid, tile))
+    residual = fold_tail(shared, None, 0, shared.base.dtype, tile.number).astype(np.float64)
+    if dense is not None and original is not None:
+        residual += dense
+        residual -= original
+    return residual
+
+
 class _Heads:
     """A head piece. The first thread that needs it decodes it for all."""
 
@@ -86,7 +110,7 @@ class _Reader:
         self._begun: defaultdict[int, list[asyncio.Future[None]]] = defaultdict(list)
         for shard in layout.shards:
             self._waiting[shard.part] += [shard] if shard.tiles else []
-        self._rooms = {"base": Scratch(), "residual": Scratch()}
+        self._rooms = {kind: Scratch() for kind in ("base", "residual", "grid", "dense")}
         self.jobs: set[asyncio.Future[None]] = set()
 
     async def receive(self, span: Span, buffers: list[Buffer]) -> None:
@@ -132,9 +156,14 @@ class _Reader:
     def _write(self, shard: Shard, heads: _Heads, pieces: dict[str, list[Buffer]]) -> None:
         data = {kind: self._joined(kind, buffers) for kind, buffers in pieces.items()}
         originals = bases_in(data["base"], shard) if "base" in data else None
-        for at, (item, tile) in enumerate(by_tile(data.get("residual", b""), shard)):
-            residual = open_residual(item, tile.shape) if len(item) else None
-            self._sink.write_tile(Exact(tile, heads.of(tile.matrix), residual, originals[at] if originals else None))
+        dense = bases_in(data["dense"], shard) if "dense" in data else None
+        for at, (item, tile) in enumerate(by_tile(data.get("residual", data.get("grid", b"")), shard)):
+            original = originals[at] if originals else None
+            if dense or "grid" in data:
+                residual: Residual | None = _pulled_residual(tile, item, dense[at] if dense else None, original)
+            else:
+                residual = open_residual(item, tile.shape) if len(item) else None
+            self._sink.write_tile(Exact(tile, heads.of(tile.matrix), residual, original))
 
     def _joined(self, kind: str, buffers: list[Buffer]) -> Buffer:
         """On the job's thread, since the one that receives sets the pace. It empties the list."""

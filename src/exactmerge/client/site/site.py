@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import stamp_of, weights_path
@@ -41,6 +41,9 @@ from exactmerge.formats.scores import Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
 from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
+
+if TYPE_CHECKING:
+    from exactmerge.client.admin.admin import Exported
 
 log = logging.getLogger(__name__)
 
@@ -324,6 +327,16 @@ class Site(Client):
         with disk_errors(self.workspace.folder, "the privacy budget"):
             has_budget = exists(budget := self.workspace.folder / BUDGET_FILE)
         check_not_private(f"{budget} shows that this site trains privately" if has_budget else latest.why_private)
+
+    def export_lora(
+        self, out: str | Path, rank: int, version: int | str | None = None, dtype: object = None
+    ) -> "Exported":
+        """Write a version, by default the newest, as a PEFT adapter of this rank for the original base."""
+        from exactmerge.client.admin.exporting import export
+
+        latest = self.latest()
+        found = scoring.find(latest, latest.version if version is None else which_version(version))
+        return export(self, self.model, out, lambda: found, dtype, False, whole_number(rank, "the rank", 1))
 
     def fate(self, work: Work, onto: Stamp) -> Fate:
         """What of `work` may be carried onto the start `onto`. If this raises Unavailable, keep it and ask again."""
