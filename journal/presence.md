@@ -8,7 +8,7 @@
 | Option | Cost with 6,229 sites | Verdict |
 |---|---|---|
 | A ledger write for each poll | About 780 writes a second, computed from a poll every 8 s | No |
-| A heartbeat request | Another request for each, at a hundred times the cost of a header | No |
+| A heartbeat request | Twice the requests | No |
 | **A header on the requests that are made anyway** | 71 bytes, and 2.3 µs of the node's loop | A site that trains already polls for the close, and one that waits polls for the version |
 
 Only a site's last word, as it ends, takes a request of its own.

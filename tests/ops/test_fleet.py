@@ -1,7 +1,9 @@
 """Presence, pauses and settings on a running cluster."""
 
 import os
+import shutil
 import signal
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -23,9 +25,11 @@ def tell(federation, name, node, state, trouble=None):
         site.latest()
 
 
-def shown_by(federation, node):
+def comes_to_show(federation, node, expected):
+    """A node does not wait for one that is stalled."""
     with Admin(federation.urls[node], federation.cluster.admin_token) as admin:
-        return {site.name: (site.state, site.last_error) for site in admin.sites(federation.model)}
+        sites = partial(admin.sites, federation.model)
+        return until(lambda: {site.name: (site.state, site.last_error) for site in sites()} == expected, expected)
 
 
 def test_every_node_knows_what_any_was_told(federation, command):
@@ -35,7 +39,9 @@ def test_every_node_knows_what_any_was_told(federation, command):
     federation.site("new")
     stuck = ("blocked", "its loss is not finite; lower the learning rate")
     for node in range(3):
-        assert shown_by(federation, node) == {"roaming": ("off_hours", None), "stuck": stuck, "new": ("unseen", None)}
+        assert comes_to_show(
+            federation, node, {"roaming": ("off_hours", None), "stuck": stuck, "new": ("unseen", None)}
+        )
     listed = command(federation.cluster, "site", "list", federation.model)
     assert stuck[1] in listed and "1 blocked" in listed
 
@@ -44,14 +50,14 @@ def test_every_node_knows_what_any_was_told(federation, command):
 def test_a_header_that_is_not_understood_costs_nothing_and_is_not_kept(federation, header):
     token, path = federation.admin.add_site(federation.model, "a"), f"/v1/models/{federation.model}/latest"
     assert request(federation.urls[0], "GET", path, token, headers={PRESENCE_HEADER: "none"}).status == 200
-    assert shown_by(federation, 1) == {"a": ("unseen", None)}
+    assert comes_to_show(federation, 1, {"a": ("unseen", None)})
     assert request(federation.urls[0], "GET", path, token, headers={PRESENCE_HEADER: header}).status == 200
-    assert shown_by(federation, 1) == {"a": ("active", None)}
+    assert comes_to_show(federation, 1, {"a": ("active", None)})
 
 
 def test_a_sites_last_word_outlives_its_node_and_a_restart_but_not_its_model(start_cluster, tmp_path):
     def copies():
-        return sum(b"out_of_memory" in path.read_bytes() for path in Path(tmp_path).rglob("presence.json"))
+        return sum(b"out_of_memory" in path.read_bytes() for path in tmp_path.glob("cluster/node*/data/presence.json"))
 
     cluster = start_cluster(dir=tmp_path / "cluster", nodes=3)
     federation = Federation(cluster, tmp_path)
@@ -109,6 +115,15 @@ def test_a_restore_keeps_the_pause_a_sites_settings_and_its_rounds(federation, c
     (restored,) = admin.sites(model)
     assert (restored.settings, restored.counted, restored.recent_rounds) == ({"rank": 4}, 2, 2)
     assert admin.model_status(model).policy.paused
+
+
+def test_a_certificate_that_stops_being_trusted_is_an_outage(start_cluster, tmp_path):
+    cluster, other = start_cluster(nodes=1, tls=True), start_cluster(nodes=1, tls=True)
+    with Admin(cluster.url, cluster.admin_token, ca=shutil.copy(cluster.ca, tmp_path / "ca.pem")) as client:
+        client.whoami()
+    shutil.copy(other.ca, tmp_path / "ca.pem")
+    with client, pytest.raises(Unavailable, match="not trusted"):
+        client.whoami()
 
 
 def test_the_dashboard_shows_first_the_sites_that_need_attention(federation, page):

@@ -38,6 +38,16 @@ def test_a_sites_last_word_wins_whichever_node_or_request_is_late():
     assert here.news(50, 100).sightings == []
 
 
+@pytest.mark.parametrize(
+    ("said", "now", "state"), [("blocked", 9, "blocked"), ("blocked", 400, "active"), ("stopped", 9, "active")]
+)
+def test_another_command_of_the_site_hides_no_training_that_still_runs(said, now, state):
+    seen = Sightings()
+    seen.see(X, Doing(said, None, "run", 1), 5, 5)
+    seen.see(X, Doing(), now, now)
+    assert seen.known[X].doing.state == state
+
+
 @pytest.mark.parametrize(("said", "later"), [("training", "silent"), ("off_hours", "silent"), ("stopped", "stopped")])
 def test_a_site_that_goes_without_a_word_is_silent(said, later):
     model, seen = Toy().model(), Sightings()

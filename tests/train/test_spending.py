@@ -149,7 +149,6 @@ def test_a_dominant_claim_is_refused_before_it_is_charged(federation, command, t
     when_blocked(monkeypatch, interrupt)
     code, _, said = command(*PRIVATE, "--until", 2)
     assert (code, charged(tmp_path / "site")) == (130, 0)
-    assert "only its own log" in federation.admin.sites(federation.model)[-1].last_error  # Its count is not paid for.
     assert "ask the admin for a cap" in said
 
 

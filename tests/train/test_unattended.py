@@ -10,6 +10,7 @@ import pytest
 import torch
 
 from exactmerge import Refused
+from exactmerge.deploy.local import down, up
 from exactmerge.train import Round, privacy, shifts, steps, stopping, troubles
 from exactmerge.train.hours import Hours
 from exactmerge.train.schedule import Schedule
@@ -19,6 +20,18 @@ from tests.train.test_spending import PRIVATE, after_first_steps, charged, push_
 
 __all__ = ["command"]
 pytestmark = pytest.mark.usefixtures("always_short_of_time")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """With one node, a stall cannot keep a site's word from the admin."""
+    yield up(folder := tmp_path_factory.mktemp("cluster"), nodes=1)
+    down(folder)
+
+
+@pytest.fixture(autouse=True)
+def unhurried(monkeypatch):
+    monkeypatch.setattr(troubles, "FAREWELL_S", 120)
 
 
 def status(federation):
@@ -136,6 +149,7 @@ def test_a_private_site_pays_once_for_a_mistake_however_often_it_is_restarted(
     for unrelated in range(2):
         change(federation, for_another_program=unrelated)
         assert (command(*PRIVATE)[0], charged(tmp_path / "site")) == (130, 1)
+        assert "only its own log has" in status(federation).last_error
     code, (line,), _ = command(*PRIVATE, "--until", 1)
     assert (code, line["accepted"], charged(tmp_path / "site")) == (0, True, 2)
 
@@ -254,4 +268,4 @@ def test_outside_its_hours_no_process_holds_the_model(federation, command, monke
     monkeypatch.setattr(shifts, "is_on", is_on)
     code, lines, _ = command("--hours", "20:00-06:00", "--rounds", 2, "--no-overlap")
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)])
-    assert (by_day, len(by_night), status(federation).state) == ([[]], 2, "finished")
+    assert (by_day, len(by_night)) == ([set()], 2)

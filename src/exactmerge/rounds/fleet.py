@@ -9,11 +9,10 @@ from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.presence import TROUBLE_TEXTS, TROUBLES
 from exactmerge.rounds import sampling
 from exactmerge.rounds.participation import Part, alias, next_number
-from exactmerge.rounds.sightings import Key, Sighting
+from exactmerge.rounds.sightings import ENDS, SILENT_S, Key, Sighting
 from exactmerge.rounds.view import Model
 
 RECENT_ROUNDS = 20
-SILENT_S = 300.0  # A site that trains or waits asks every few seconds, and every two minutes at a crowded node.
 
 
 def _times_counted(model: Model, parts: Sequence[Part]) -> list[int]:
@@ -25,7 +24,7 @@ def _times_counted(model: Model, parts: Sequence[Part]) -> list[int]:
 
 
 def _state(seen: Sighting | None, last_seen: float | None, now: float) -> str:
-    if seen and (now - seen.at < SILENT_S or seen.doing.state in ("stopped", "finished")):
+    if seen and (now - seen.at < SILENT_S or seen.doing.state in ENDS):
         return seen.doing.state
     return "unseen" if last_seen is None else "silent"
 

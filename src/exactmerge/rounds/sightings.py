@@ -11,6 +11,8 @@ from msgspec import Struct
 from exactmerge.formats.presence import Doing, Trouble
 
 Key = tuple[str, str]  # a model's id and a site
+SILENT_S = 300.0  # A site that trains or waits asks every few seconds, and every two minutes at a crowded node.
+ENDS = ("stopped", "finished")
 
 
 class Sighting(Struct, frozen=True, array_like=True, gc=False):
@@ -24,9 +26,11 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
         return Sighting(self.at + by_s, self.time, self.doing, self.trouble, self.trouble_time)
 
     def merged(self, other: "Sighting") -> "Sighting":
-        last = newest = other if other.at >= self.at else self
-        if self.doing.run and self.doing.run == other.doing.run:
-            newest = other if other.doing.number > self.doing.number else self
+        first, last = (self, other) if other.at >= self.at else (other, self)
+        is_running = first.doing.run and first.doing.state not in ENDS and last.at - first.at < SILENT_S
+        if is_running and not last.doing.run:  # Another command beside `train` must not hide that it is blocked.
+            last = first
+        newest = first if first.doing.run == last.doing.run and first.doing.number > last.doing.number else last
         troubled = other if other.trouble_time > self.trouble_time else self
         return Sighting(last.at, last.time, newest.doing, troubled.trouble, troubled.trouble_time)
 
