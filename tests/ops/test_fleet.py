@@ -43,7 +43,7 @@ def test_every_node_knows_what_any_was_told(federation, command):
             federation, node, {"roaming": ("off_hours", None), "stuck": stuck, "new": ("unseen", None)}
         )
     listed = command(federation.cluster, "site", "list", federation.model)
-    assert stuck[1] in listed and "1 blocked" in listed
+    assert all(word in listed.splitlines()[-1] for word in stuck)
 
 
 @pytest.mark.parametrize("header", ['{"state": "Jane Doe"}', '{"trouble": "Jane Doe"}', "\xff\xfe", "[" * 5000])

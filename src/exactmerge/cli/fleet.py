@@ -1,7 +1,6 @@
 """The commands by which an admin watches and steers a model's sites."""
 
 import argparse
-from collections import Counter
 from collections.abc import Mapping
 from typing import Any
 
@@ -58,16 +57,14 @@ def _list(args: argparse.Namespace) -> None:
     if not (sites := open_admin(args).sites(args.model)):
         return show(args, sites, f"{args.model} has no sites; enrol one with `exactmerge site add`.")
     uploads = ("expires", "cap", "last round", "examples", "accepted")
-    rows: list[tuple[object, ...]] = [("site", "token", *uploads, "state", "last seen", "counted in", "settings")]
+    headings = ("site", "token", *uploads, "state", "last seen", "counted in", "settings", "last error")
+    rows: list[tuple[object, ...]] = [headings]
     for site in sites:
         last = (site.receipt.round, site.receipt.examples) if site.receipt else ("-", "-")
         upload = (moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
         presence = (site.state, moment(site.last_seen), f"{site.counted} of {site.recent_rounds}")
         token = "revoked" if site.revoked else "expired" if site.expired else "valid"
         token = f"moved to {site.moved_to}" if site.moved_to else token
-        rows.append((site.name, token, *upload, *presence, _settings_text(site.settings) or "-"))
-    states = Counter("revoked" if site.revoked else site.state for site in sites)
-    parts = [table(rows), ", ".join(f"{count:,} {state}" for state, count in states.most_common())]
-    if errors := [(site.name, moment(site.last_error_at), site.last_error) for site in sites if site.last_error]:
-        parts.insert(1, table([("site", "when", "last error"), *errors]))
-    show(args, sites, "\n\n".join(parts))
+        error = f"{moment(site.last_error_at)}: {site.last_error}" if site.last_error else "-"
+        rows.append((site.name, token, *upload, *presence, _settings_text(site.settings) or "-", error))
+    show(args, sites, table(rows))
