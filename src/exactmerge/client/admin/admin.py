@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.client.admin.changing import change, enrol_all
+from exactmerge.client.admin.exported import Exported
 from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.admin.scores import Scores
 from exactmerge.client.http.transport import route
@@ -35,13 +36,6 @@ T = TypeVar("T")
 EXPLAIN_EVERY_S = 30.0
 CHECK_S = 3600.0  # for which a node may be silent while every copy of a version is read
 ALLOW_UNVERIFIED = "EXACTMERGE_ALLOW_UNVERIFIED"
-
-
-class Exported(msgspec.Struct, frozen=True):
-    version: int
-    manifest: str
-    folder: Path
-    left_out: float | None = None  # with `lora`: the share of the change since version 0, in Frobenius norm
 
 
 class _Aim(msgspec.Struct):

@@ -16,8 +16,8 @@ from exactmerge.checkpoints.model_card import CARD
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
-from exactmerge.client.admin.admin import Exported
 from exactmerge.client.admin.card import model_card
+from exactmerge.client.admin.exported import Exported
 from exactmerge.client.admin.lora import MOST_RANK, LoraWriter
 from exactmerge.client.admin.reading import Exact, Spread, pulled_spans, read_into, shard_spans
 from exactmerge.client.files import Listing

@@ -43,7 +43,7 @@ from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
 
 if TYPE_CHECKING:
-    from exactmerge.client.admin.admin import Exported
+    from exactmerge.client.admin.exported import Exported
 
 log = logging.getLogger(__name__)
 
