@@ -33,7 +33,7 @@ Now every line but the last must be followed, and each batch of restored lines e
 ## Lines that change nothing
 
 An audit of 500 uploads added 10 lines and took 2.4 s. A backup asks for each upload apart, and those that wait share a line: 268 lines and 2.8 s.
-Those lines replaced the log's last blob while the backup ran, so it had to look again; it now copies records first.
+Those lines replaced the log's last blob while the backup ran, so it had to look again; copying records first ended that, and a later run took 1.1 s on a less busy machine.
 Refusals are rationed for each actor: in a test of the rule, 72,000 calls in an hour make 160 lines, whose counts add up.
 A refusal's line has only names that the cluster knows, since any other text may be a token in the wrong place.
 

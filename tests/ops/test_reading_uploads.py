@@ -1,13 +1,14 @@
 """Only an auditor reads an upload, by whichever way, and a policy can forbid even that."""
 
+from pathlib import Path
+
 import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, prune
+from exactmerge.client.admin.backup import back_up, prune, restore
 from tests.client.federation import Federation
 from tests.client.roles import as_auditor, auditor
-from tests.ops.test_backup import replace_with_backup
 from tests.ops.tools import request, until
 
 
@@ -27,7 +28,9 @@ def test_an_owners_backup_says_that_it_lacks_the_upload_and_the_restored_round_w
     model, folder, receipt = federation.model, federation.folder / "backup", push(federation, "a")
     assert "--role auditor" in command(federation.cluster, "backup", "--out", folder, code=1)
     assert not list(folder.glob(f"blobs/*{receipt.upload}"))
-    replace_with_backup(federation, folder)
+    federation.admin.delete_model(model, federation.admin.model_status(model).id)
+    until(lambda: not list(Path(federation.cluster.dir).glob("node*/data/blobs/*")), "the node to delete its copy")
+    restore(federation.admin, folder)
     assert "lacks the accepted uploads of 'a'" in caplog.text
     assert not federation.admin.close_round(model).published and federation.admin.model_status(model).lost == ["a"]
     assert federation.site("a").wait(after=0, timeout=120) == 1
