@@ -17,7 +17,9 @@ CONDA := micromamba create --yes --quiet --override-channels --channel conda-for
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
-	nft:nftables ip:iproute2 curl:curl git:git mkfs.xfs:xfsprogs
+	nft:nftables ip:iproute2 curl:curl git:git mkfs.xfs:xfsprogs promtool:prometheus
+# Debian lacks these, so they come from conda-forge.
+TEST_TOOLS := minio-server kubernetes-helm
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive \
 	apt-get install -qq -y --no-install-recommends
@@ -37,7 +39,7 @@ demo: $(VENV)/.installed
 test: test-setup
 	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-real test-simulated
 
-test-setup: test-programs $(VENV)/.installed-for-tests
+test-setup: test-programs build/tools/.installed $(VENV)/.installed-for-tests
 
 test-real: test-setup
 	$(PYTEST) -n $(call workers,5) --ignore=tests/simulation
@@ -84,6 +86,11 @@ test-free-threaded: build/.pythons dist
 	build/free/bin/python -m pip install --quiet --no-cache-dir dist/*.tar.gz
 	build/free/bin/python -I -c 'import sys, exactmerge.server.node.main; sys.exit(sys._is_gil_enabled())'
 	cd build/free && bin/python -I -m exactmerge demo
+
+# Without micromamba, the tests that need these are skipped, and say so.
+build/tools/.installed:
+	@if command -v micromamba >/dev/null; then rm -rf $(@D) && $(CONDA) $(abspath $(@D)) $(TEST_TOOLS) && touch $@; \
+	else echo >&2 "micromamba is not on PATH, so the tests that need $(TEST_TOOLS) will be skipped."; fi
 
 build/.pythons:
 	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get other Pythons from conda-forge." \

@@ -7,7 +7,7 @@ from tests.client.link import Link
 @pytest.fixture(autouse=True)
 def no_settings_from_outside(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "config"))
-    for name in ("URL", "TOKEN", "CA"):
+    for name in ("URL", "TOKEN", "CA", "BACKUP_KEY_FILE"):
         monkeypatch.delenv(f"EXACTMERGE_{name}", raising=False)
 
 

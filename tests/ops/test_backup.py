@@ -144,7 +144,7 @@ def test_each_snapshot_can_be_restored_until_it_is_pruned(federation, command):
     assert second["id"] in command(None, "snapshot", "verify", "--from", folder)
 
 
-@pytest.mark.parametrize("url", ["s3://bucket/x", "https://example.org/x", "file:///x"])
+@pytest.mark.parametrize("url", ["gs://bucket/x", "https://example.org/x", "file:///x"])
 def test_a_url_is_not_taken_for_a_folder(cluster, command, tmp_path, monkeypatch, url):
     monkeypatch.chdir(tmp_path)
     before = set(tmp_path.iterdir())

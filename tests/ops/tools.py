@@ -11,6 +11,7 @@ from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
@@ -19,6 +20,13 @@ from exactmerge.formats.manifest import Origin
 from exactmerge.formats.upload import Cover, upload_buffers
 
 ROOT = Path(__file__).parents[2]
+
+
+def tool(name):
+    """One of the Makefile's TEST_TOOLS."""
+    if not (ROOT / "build/tools/.installed").exists():
+        pytest.skip(f"{name} is not installed; `make test-setup` gets it with micromamba")
+    return ROOT / "build/tools/bin" / name
 
 
 class Answer(NamedTuple):

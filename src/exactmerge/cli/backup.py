@@ -1,6 +1,7 @@
 """`exactmerge backup`, `restore` and `snapshot`."""
 
 import argparse
+import os
 from typing import TYPE_CHECKING
 
 from exactmerge.cli.common import (
@@ -26,9 +27,22 @@ WHY_LACKING = {
 }
 
 
+def add_key_option(parser: argparse.ArgumentParser) -> None:
+    # Off, since a lost key loses the backup. Give one wherever others can read the medium.
+    # See journal/backup-encryption.md.
+    parser.add_argument(
+        "--key-file",
+        default=os.environ.get("EXACTMERGE_BACKUP_KEY_FILE"),
+        metavar="FILE",
+        help="the key that the backup is encrypted with, from `openssl rand -hex 32` (EXACTMERGE_BACKUP_KEY_FILE)",
+    )
+
+
 def register(commands: Commands) -> None:
-    backup = add_command(commands, "backup", "add a snapshot of a running cluster to a folder", _backup, connects=True)
-    backup.add_argument("--out", required=True, metavar="FOLDER", help="a new folder, or an earlier backup")
+    backup = add_command(commands, "backup", "add a snapshot of a running cluster to a backup", _backup, connects=True)
+    backup.add_argument(
+        "--out", required=True, metavar="PLACE", help="a folder or s3://BUCKET/PREFIX, new or with an earlier backup"
+    )
     backup.add_argument(
         "--forget", action="append", default=[], metavar="ID", help="erase this deleted model from every snapshot"
     )
@@ -40,7 +54,9 @@ def register(commands: Commands) -> None:
     verify = add_command(group, "verify", "read and hash the snapshots, so that the next backup mends them", _verify)
     prune = add_command(group, "prune", "delete snapshots, and the blobs that no other needs", _prune)
     for parser in (restore, listing, verify, prune):
-        parser.add_argument("--from", dest="folder", required=True, metavar="FOLDER", help="the backup")
+        parser.add_argument("--from", dest="folder", required=True, metavar="PLACE", help="a folder or s3:// URL")
+    for parser in (backup, restore, listing, verify, prune):
+        add_key_option(parser)
     restore.add_argument("--snapshot", metavar="ID", help="from `snapshot list` (by default the newest)")
     restore.add_argument(
         "--model",
@@ -78,7 +94,7 @@ def _backup(args: argparse.Namespace) -> int:
     spare_blas_threads()
     from exactmerge.client.admin.backup import back_up
 
-    summary = back_up(open_admin(args), args.out, args.forget)
+    summary = back_up(open_admin(args), args.out, args.forget, key_file=args.key_file)
     _show(args, summary, "Backed up to")
     causes = {summary.withheld.get(name) for name in summary.lost}
     return EXIT_ERROR if "role" in causes else EXIT_UNAVAILABLE if None in causes else 0
@@ -91,7 +107,7 @@ def _restore(args: argparse.Namespace) -> None:
     from exactmerge.client.admin.backup import restore
     from exactmerge.rounds.tokens import how_to_unlock
 
-    summary = restore(open_admin(args), args.folder, args.model, args.snapshot)
+    summary = restore(open_admin(args), args.folder, args.model, args.snapshot, key_file=args.key_file)
     notes = [
         f"Model {name} is there already, and was left as it is. To put the backup in its place, delete it first."
         for name in summary.versions
@@ -110,7 +126,7 @@ def _verify(args: argparse.Namespace) -> None:
     spare_blas_threads()
     from exactmerge.client.admin.backup import verify
 
-    _show(args, verify(args.folder, args.snapshot), "Nothing is wrong with")
+    _show(args, verify(args.folder, args.snapshot, key_file=args.key_file), "Nothing is wrong with")
 
 
 def _list(args: argparse.Namespace) -> None:
@@ -118,7 +134,7 @@ def _list(args: argparse.Namespace) -> None:
     from exactmerge.client.admin.backup import snapshots
     from exactmerge.rounds.snapshots import tips, versions_text
 
-    found = snapshots(args.folder)
+    found = snapshots(args.folder, key_file=args.key_file)
     newest = {each.id for each in tips(found)}
     mark = "newest" if len(newest) == 1 else f"newest of one of {len(newest)} rival histories"
     rows: list[tuple[object, ...]] = [("snapshot", "taken", "models", "uploads", "")]
@@ -147,7 +163,7 @@ def _prune(args: argparse.Namespace) -> None:
     from exactmerge.client.units import size_text
     from exactmerge.rounds.obstacles import counted
 
-    done = prune(args.folder, args.keep, args.drop)
+    done = prune(args.folder, args.keep, args.drop, key_file=args.key_file)
     dropped, freed = counted(len(done.dropped), "snapshot"), size_text(done.freed_bytes)
     text = f"Deleted {dropped}, kept {len(done.kept):,}, and freed {freed}."
     if args.keep and len(done.kept) > args.keep:

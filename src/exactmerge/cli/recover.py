@@ -8,6 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from exactmerge.cli.backup import add_key_option
 from exactmerge.cli.common import Commands, add_command, show
 from exactmerge.errors import Refused
 from exactmerge.formats.text import printable
@@ -28,7 +29,8 @@ def register(commands: Commands) -> None:
     what.add_argument("--from", dest="source", metavar="CANDIDATE", help="default: the one that gives up nothing")
     what.add_argument("--prune", action="store_true", help="delete the histories that earlier recoveries have left")
     parser.add_argument("--id", help="confirms --prune, which names it after listing what only those histories have")
-    parser.add_argument("--backup", type=Path, metavar="FOLDER", help="a backup, whose snapshots are candidates too")
+    parser.add_argument("--backup", metavar="PLACE", help="a backup, whose snapshots are candidates too")
+    add_key_option(parser)
     parser.add_argument(
         "--copy", type=Path, action="append", default=[], metavar="FILE", help="a copy of a SQLite ledger, likewise"
     )
@@ -51,7 +53,7 @@ def _recover(args: argparse.Namespace) -> None:
             print("\n".join(map(printable, _listing(result))), flush=True)
 
     settings = Settings.of_folder(args.dir) if args.dir else Settings.of_files(args.config, args.member_config)
-    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune, args.id)
+    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune, args.id, args.key_file)
     if founded := recover(settings, request, show_survey):
         result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
         result |= {"gave_up": founded.losses, "nodes_behind": founded.behind}
@@ -101,6 +103,7 @@ def _next_steps(args: argparse.Namespace, founded: "Founded") -> Iterator[str]:
         yield f"Not using it yet: {', '.join(founded.behind)}. Give each its current node.toml, and restart it."
     if chosen.is_snapshot:
         command = ["exactmerge", "restore", "--from", str(args.backup), "--snapshot", chosen.name.partition(":")[2]]
+        command += ["--key-file", args.key_file] if args.key_file else []
         yield f"It has no models yet. Put them back with: {shlex.join(command)}"
     if not is_lossless and chosen.view.models:
         yield "A revocation may have been lost, so the sites are locked out. Check each model's sites, and then run:"

@@ -11,8 +11,8 @@ from exactmerge.rounds.saved_view import as_view
 from exactmerge.rounds.witness import Witness
 
 
-def add_snapshots(survey: Survey, folder: Path) -> None:
-    for snapshot in snapshots(folder):
+def add_snapshots(survey: Survey, place: str | Path, key_file: str | Path | None) -> None:
+    for snapshot in snapshots(place, key_file=key_file):
         log = [Put(f"log/{number}", encode(line)) for number, line in enumerate(snapshot.backup.log)]
         ended = [tokens.ended(model.id, token) for model in snapshot.backup.every_model for token in model.ended]
         survey.add(Candidate(f"snapshot:{snapshot.id}", as_view(snapshot.backup.models, log + ended)))

@@ -39,10 +39,11 @@ class Request:
     source: str | None = None  # a candidate's name
     lost: Sequence[str] = ()  # members that are switched off for good
     copies: Sequence[Path] = ()
-    backup: Path | None = None
+    backup: str | Path | None = None
     only_list: bool = False
     prune: bool = False
     prune_id: str | None = None  # confirms what a refused prune has listed
+    key_file: str | Path | None = None  # the backup's
 
 
 @dataclass(frozen=True)
@@ -140,7 +141,7 @@ class _Recovery:
         for forgotten in survey.unreachable_nodes.keys() - known.keys() - self.nodes.configured:
             del survey.unreachable_nodes[forgotten]
         if self.request.backup:
-            add_snapshots(survey, self.request.backup)
+            add_snapshots(survey, self.request.backup, self.request.key_file)
         survey.blobs.update(*(await self._each(reports, lambda node: node.blobs(), survey.unreachable_nodes)).values())
         return survey
 

@@ -22,6 +22,7 @@ from typing import ClassVar, NamedTuple
 import msgspec
 
 from exactmerge.client import files
+from exactmerge.client.admin.backup.encrypted import read_key, unlocked
 from exactmerge.client.admin.backup.store import Folder, Store
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import pack
@@ -242,6 +243,21 @@ class Archive:
 
 
 @contextlib.contextmanager
-def archive_in(folder: Path, job: str) -> Iterator[Archive]:
-    with files.disk_errors(folder, job):
-        yield Archive(Folder(folder))
+def _store_at(place: Path | str, job: str) -> Iterator[Store]:
+    if isinstance(place, Path):
+        with files.disk_errors(place, job):
+            yield Folder(place)
+        return
+    try:
+        from exactmerge.client.admin.backup.bucket import Bucket, bucket_errors
+    except ModuleNotFoundError as error:
+        raise Refused(f"a backup in S3 needs {error.name}; in a checkout, run pip install '.[s3]'") from error
+    with bucket_errors(place, job), contextlib.closing(Bucket(place)) as bucket:
+        yield bucket
+
+
+@contextlib.contextmanager
+def archive_in(place: Path | str, job: str, key_file: str | Path | None) -> Iterator[Archive]:
+    key = None if key_file is None else read_key(key_file)
+    with _store_at(place, job) as store:
+        yield Archive(unlocked(store, key))

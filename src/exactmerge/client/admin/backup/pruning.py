@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from exactmerge.client.admin.backup.archive import Archive, archive_in
-from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.units import whole_number
 from exactmerge.rounds import snapshots
 
@@ -28,14 +28,16 @@ def erase_models(archive: Archive, ids: Collection[str]) -> None:
     archive.sweep()
 
 
-def prune(source: str | Path, keep: int | None = None, drop: Sequence[str] = ()) -> Pruned:
+def prune(
+    source: str | Path, keep: int | None = None, drop: Sequence[str] = (), *, key_file: str | Path | None = None
+) -> Pruned:
     """Delete the snapshots in `drop` and, with `keep`, all but so many of each history. It needs no cluster.
 
     `keep` spares the last snapshot of a model that was then deleted or rolled back, and one from before 0.7.0.
     It is safe beside a backup. If it is cut, run it again.
     """
     keep = None if keep is None else whole_number(keep, "the number of snapshots to keep", 1)
-    with archive_in(folder_at(source), "the prune") as archive:
+    with archive_in(place_of(source), "the prune", key_file) as archive:
         found, dropped = archive.read_some(), list(dict.fromkeys(drop))
         for name in dropped:
             if not found.unreadable.pop(name, None):

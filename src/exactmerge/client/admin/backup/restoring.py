@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.admin.backup.verifying import check_blobs
@@ -146,14 +146,21 @@ def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], sour
     return moved_bytes
 
 
-def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapshot: str | None = None) -> Summary:
+def restore(
+    admin: Admin,
+    source: str | Path,
+    models: Sequence[str] = (),
+    snapshot: str | None = None,
+    *,
+    key_file: str | Path | None = None,
+) -> Summary:
     """Put those of a snapshot's models on the cluster that it lacks. A restore that was cut goes on where it was.
 
     Without `snapshot` it takes the newest, and refuses to choose among rival histories.
     `models` chooses some by name or id, each from the newest snapshot that has it. So a deleted one can come back.
     """
-    folder = folder_at(source)
-    with archive_in(folder, "the restore") as archive:
+    place = place_of(source)
+    with archive_in(place, "the restore", key_file) as archive:
         found = archive.read_some()
         offered = found.only(snapshot)
         picks = [snapshots.newest_of(offered, name) for name in models]
@@ -169,7 +176,7 @@ def restore(admin: Admin, source: str | Path, models: Sequence[str] = (), snapsh
         moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking or not chosen else 0
     ids = {model.id for model in chosen}
     return replace(
-        Summary.of(folder, taken, chosen),
+        Summary.of(place, taken, chosen),
         moved_bytes=moved_bytes,
         deleted={model_id: name for model_id, name in snapshots.deleted(offered).items() if model_id not in ids},
         restored=tuple(model.name for model in lacking),

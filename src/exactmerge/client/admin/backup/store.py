@@ -31,9 +31,12 @@ class Store(Protocol):
         """Durable, and harmless if there is none."""
 
 
-def folder_at(place: str | Path) -> Path:
-    if re.match(r"[A-Za-z][A-Za-z0-9+.-]+:/", str(place)):  # A Path has already made one slash of a URL's two.
-        raise Refused(f"{quote(str(place))} is a URL, and a backup must be a folder; copy the folder there afterwards")
+def place_of(place: str | Path) -> Path | str:
+    """A folder, or the URL of a place in a bucket."""
+    if match := re.fullmatch(r"(?is)s3://?([^/].*)", str(place)):  # A Path has already made one slash of a URL's two.
+        return f"s3://{match[1].rstrip('/')}"
+    if re.match(r"[A-Za-z][A-Za-z0-9+.-]+:/", str(place)):
+        raise Refused(f"{quote(str(place))} is a URL, and a backup must be a folder or s3://BUCKET/PREFIX")
     folder = Path(place).expanduser().resolve()
     if folder.is_file():
         raise Refused(f"{folder} is a file; give the backup's folder")

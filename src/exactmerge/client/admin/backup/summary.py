@@ -10,7 +10,7 @@ from exactmerge.rounds.snapshots import Snapshot
 
 
 class Summary(msgspec.Struct, frozen=True):
-    folder: Path
+    folder: Path | str  # or an s3:// URL
     snapshot: str  # its id
     time: float  # at which it was taken
     versions: dict[str, int]  # the newest of each model
@@ -26,7 +26,7 @@ class Summary(msgspec.Struct, frozen=True):
     withheld: dict[str, Withheld] = {}  # by model, why the `lost` are, unless no copy could be reached
 
     @classmethod
-    def of(cls, folder: Path, snapshot: Snapshot, models: Sequence[SavedModel]) -> "Summary":
+    def of(cls, folder: Path | str, snapshot: Snapshot, models: Sequence[SavedModel]) -> "Summary":
         sizes = sizes_of(models) | snapshot.backup.log_sizes
         return cls(
             folder=folder,

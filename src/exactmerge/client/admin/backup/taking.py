@@ -14,7 +14,7 @@ from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in, is_whole
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.pruning import erase_models
-from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress
@@ -145,14 +145,21 @@ def _deleted(cluster: Backup, archive: Archive) -> set[str]:
     return {*cluster.deleted, *snapshots.deleted(archive.read().only())} - {model.id for model in cluster.models}
 
 
-def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summary:
-    """Add a snapshot to the folder. `forget` gives the ids of deleted models to erase from all its snapshots."""
-    folder = folder_at(out)
-    with archive_in(folder, "the backup") as archive:
+def back_up(
+    admin: Admin, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
+) -> Summary:
+    """Add a snapshot to a folder or bucket. `forget` gives the ids of deleted models to erase from all snapshots."""
+    place = place_of(out)
+
+    def check_room(size: int) -> None:
+        if isinstance(place, Path):
+            files.need_space(place, size, "the backup")
+
+    with archive_in(place, "the backup", key_file) as archive:
         if forget and (unknown := set(forget) - _deleted(facts_of(admin, look=True), archive)):
             raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
         archive.claim()
-        run = _Run(admin, archive, lambda size: files.need_space(folder, size, "the backup"))
+        run = _Run(admin, archive, check_room)
         snapshot = run.take()
         _warn_of_withheld(snapshot.backup)
         if forget:
@@ -160,9 +167,9 @@ def back_up(admin: Admin, out: str | Path, forget: Sequence[str] = ()) -> Summar
                 erase_models(archive, forget)
         if gaps := snapshot.backup.gaps:
             raise Unavailable(
-                f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {folder} has all else, "
+                f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {place} has all else, "
                 f"but it lacks {'; '.join(gaps)}"
             )
         has_others = archive.blobs().model_ids - {model.id for model in snapshot.backup.models}
         deleted = snapshots.deleted(archive.read().snapshots) if has_others else {}
-    return replace(Summary.of(folder, snapshot, snapshot.backup.models), moved_bytes=run.moved_bytes, deleted=deleted)
+    return replace(Summary.of(place, snapshot, snapshot.backup.models), moved_bytes=run.moved_bytes, deleted=deleted)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import BLOBS, Archive, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.store import folder_at
+from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.errors import Refused
 from exactmerge.rounds.facts import BlobId
@@ -20,9 +20,9 @@ from exactmerge.rounds.snapshots import Snapshot, deleted, tips
 log = logging.getLogger(__name__)
 
 
-def snapshots(source: str | Path) -> list[Snapshot]:
+def snapshots(source: str | Path, *, key_file: str | Path | None = None) -> list[Snapshot]:
     """Oldest first. It warns of any that cannot be read."""
-    with archive_in(folder_at(source), "the listing") as archive:
+    with archive_in(place_of(source), "the listing", key_file) as archive:
         found = archive.read_some()
     for cause in found.unreadable.values():
         log.warning("%s", cause)
@@ -48,15 +48,15 @@ def check_blobs(archive: Archive, sizes: Mapping[BlobId, int]) -> None:
         )
 
 
-def verify(source: str | Path, snapshot: str | None = None) -> Summary:
+def verify(source: str | Path, snapshot: str | None = None, *, key_file: str | Path | None = None) -> Summary:
     """Read and hash all snapshots, or one. The summary has the sizes of all, and the versions of the newest."""
-    folder = folder_at(source)
-    with archive_in(folder, "the check") as archive:
+    place = place_of(source)
+    with archive_in(place, "the check", key_file) as archive:
         found = archive.read_some().only(snapshot)
         models = [model for each in found for model in each.backup.every_model]
         for model in models:
             model.check()
         check_blobs(archive, sizes := {blob: size for each in found for blob, size in each.backup.sizes.items()})
     last = (tips(found) or found)[-1]
-    summary = Summary.of(folder, last, last.backup.models)
+    summary = Summary.of(place, last, last.backup.models)
     return replace(summary, blobs=len(sizes), bytes=sum(sizes.values()), deleted=deleted(found))

@@ -1,0 +1,92 @@
+"""A backup in S3, or in a store that speaks it. The endpoint, region and keys are those of boto3's usual settings."""
+
+import contextlib
+import io
+from collections.abc import Iterator
+
+import boto3
+from boto3.s3.transfer import TransferConfig
+from botocore import exceptions
+from botocore.config import Config
+
+from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.formats.pack import Buffer
+from exactmerge.limits import MIB
+
+TRIES = 5
+CLIENT = Config(retries={"mode": "standard", "total_max_attempts": TRIES}, connect_timeout=20, max_pool_connections=16)
+TRANSFER = TransferConfig(multipart_threshold=64 * MIB, multipart_chunksize=64 * MIB, use_threads=False)
+# boto3 repeats a request by itself, but not once it has handed over the body.
+CUT_BODY = (
+    exceptions.ResponseStreamingError,
+    exceptions.IncompleteReadError,
+    exceptions.ReadTimeoutError,
+    exceptions.FlexibleChecksumError,
+)
+
+
+@contextlib.contextmanager
+def _as_os_errors() -> Iterator[None]:
+    """As a folder raises them. A ConnectionError is one that may pass."""
+    try:
+        yield
+    except exceptions.ClientError as error:
+        status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+        raise (ConnectionError if status >= 500 or status == 429 else OSError)(str(error)) from error
+    except (exceptions.ConnectionError, exceptions.HTTPClientError, *CUT_BODY) as error:
+        raise ConnectionError(str(error)) from error
+    except (exceptions.BotoCoreError, ValueError) as error:  # An endpoint that is no URL gives a ValueError.
+        raise OSError(str(error)) from error
+
+
+@contextlib.contextmanager
+def bucket_errors(url: str, job: str) -> Iterator[None]:
+    try:
+        yield
+    except ConnectionError as error:
+        raise Unavailable(f"{job} cannot reach {url}: {error}") from error
+    except OSError as error:
+        raise ExactMergeError(f"{job} cannot use {url}: {error}") from error
+
+
+class Bucket:
+    def __init__(self, url: str) -> None:
+        self._url = url
+        self._bucket, _, self._prefix = f"{url}/".removeprefix("s3://").partition("/")
+        with _as_os_errors():
+            self._client = boto3.Session().client("s3", config=CLIENT)
+
+    def __str__(self) -> str:
+        return self._url
+
+    def close(self) -> None:
+        self._client.close()
+
+    @_as_os_errors()
+    def put(self, name: str, data: Buffer) -> None:
+        self._client.upload_fileobj(io.BytesIO(data), self._bucket, self._prefix + name, Config=TRANSFER)
+
+    @_as_os_errors()
+    def get(self, name: str) -> Buffer | None:
+        for tries_left in reversed(range(TRIES)):
+            try:
+                body = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"]
+            except self._client.exceptions.NoSuchKey:
+                break
+            with contextlib.closing(body), contextlib.suppress(*CUT_BODY if tries_left else ()):
+                return bytes(body.read())
+        return None
+
+    @_as_os_errors()
+    def list(self, area: str) -> dict[str, int]:
+        prefix, sizes = self._prefix + area, dict[str, int]()
+        pages = self._client.get_paginator("list_objects_v2")
+        for page in pages.paginate(Bucket=self._bucket, Prefix=prefix, Delimiter="/"):
+            sizes |= {each["Key"].removeprefix(prefix): each["Size"] for each in page.get("Contents", ())}
+            sizes |= {each["Prefix"].removeprefix(prefix)[:-1]: 0 for each in page.get("CommonPrefixes", ())}
+        sizes.pop("", None)  # A web console makes a folder as an empty object of that name.
+        return sizes
+
+    @_as_os_errors()
+    def delete(self, name: str) -> None:
+        self._client.delete_object(Bucket=self._bucket, Key=self._prefix + name)

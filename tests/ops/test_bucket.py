@@ -1,0 +1,197 @@
+"""Backups in a real MinIO on loopback. Every test has its endpoint, region and keys, so boto3 looks nothing up."""
+
+import contextlib
+import os
+import secrets
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import boto3
+import pytest
+from boto3.s3.transfer import TransferConfig
+from botocore.retries.standard import ExponentialBackoff
+
+from exactmerge import Admin, Site
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, bucket, prune, snapshots, verify
+from exactmerge.deploy.ports import take_ports
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.limits import MIB
+from tests.client.federation import Federation
+from tests.client.link import Link
+from tests.ops.test_backup import admin_of, push
+from tests.ops.test_encrypted import new_key
+from tests.ops.tools import request, tool, until
+
+USER, PASSWORD = "tester", secrets.token_hex(16)
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    folder, (port,) = tmp_path_factory.mktemp("minio"), take_ports(1)
+    settings = {"ROOT_USER": USER, "ROOT_PASSWORD": PASSWORD, "UPDATE": "off", "BROWSER": "off"}
+    environment = {f"MINIO_{name}": value for name, value in settings.items()} | {"HOME": folder, "GOMAXPROCS": "2"}
+    arguments = [tool("minio"), "server", "--quiet", "--address", f"127.0.0.1:{port}", folder / "data"]
+    url, process = f"http://127.0.0.1:{port}", subprocess.Popen(arguments, env=environment)
+
+    def is_ready():
+        assert process.poll() is None
+        with contextlib.suppress(OSError):
+            return request(url, "GET", "/minio/health/cluster").status == 200
+
+    try:
+        until(is_ready, "MinIO", 180)
+        yield url
+    finally:
+        process.kill()
+        process.wait()
+
+
+@pytest.fixture(autouse=True)
+def relay(minio, monkeypatch):
+    for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setattr(ExponentialBackoff, "delay_amount", lambda *_: 0.05)
+    with contextlib.closing(Link(minio)) as link:
+        for name, value in {
+            "ENDPOINT_URL": link.url,
+            "DEFAULT_REGION": "us-east-1",
+            "ACCESS_KEY_ID": USER,
+            "SECRET_ACCESS_KEY": PASSWORD,
+            "EC2_METADATA_DISABLED": "true",
+            "CONFIG_FILE": os.devnull,
+            "SHARED_CREDENTIALS_FILE": os.devnull,
+        }.items():
+            monkeypatch.setenv(f"AWS_{name}", value)
+        yield link
+
+
+@pytest.fixture
+def url(relay):
+    with contextlib.closing(boto3.Session().client("s3")) as client:
+        client.create_bucket(Bucket=(name := f"b{secrets.token_hex(8)}"))
+    return f"s3://{name}/nightly é+1"
+
+
+@pytest.fixture
+def store(url):
+    with contextlib.closing(bucket.Bucket(url)) as opened:
+        yield opened
+
+
+@pytest.fixture
+def federation(start_cluster, tmp_path):
+    return Federation(start_cluster(nodes=1), tmp_path, max_rank=16)
+
+
+def cut(relay, direction, *after_bytes):
+    """Once at each of these counts. Returns those that are still to come."""
+    left = [relay.bytes[direction] + count for count in after_bytes]
+
+    def rule(way, data):
+        if way == direction and left and relay.bytes[way] + len(data) > left[0]:
+            return left.pop(0) and None
+        return data
+
+    relay.rule = rule
+    return left
+
+
+def test_a_cluster_is_restored_from_an_encrypted_bucket_and_goes_on_with_its_round(
+    federation, url, store, start_cluster, command
+):
+    model, key = federation.model, ("--key-file", new_key(federation.folder / "key"))
+    auditor = ("--token", federation.admin.add_admin("backup", "auditor"))
+    federation.advance()
+    first = command(federation.cluster, "backup", "--out", url, *key, "--json", *auditor)
+    push(federation, "a", "bb")
+    late = federation.train(federation.site("late").pull(rank=4))
+    taken = command(federation.cluster, "backup", "--out", f"{url}/", *key, "--json", *auditor)
+    assert taken["folder"] == url and 0 < taken["moved_bytes"] < taken["bytes"]
+    assert command(None, "snapshot", "prune", "--from", url, *key, "--keep", 1, "--json")["dropped"] == [
+        first["snapshot"]
+    ]
+    assert len(names := store.list("blobs/")) == taken["blobs"] and all(name.endswith(".encrypted") for name in names)
+
+    cluster = start_cluster(nodes=3)
+    assert "give its key" in command(cluster, "restore", "--from", url, code=3)
+    assert command(cluster, "restore", "--from", url, *key, "--json")["manifests"] == taken["manifests"]
+    (admin := admin_of(cluster)).confirm_sites(model)
+    assert Site(cluster.url, federation.tokens["late"], federation.folder / "late").push(late, examples=1).round == 2
+    admin.close_round(model, wait=True, timeout=120)
+    assert {row.site for row in admin.round_report(model, round=2).sites} == {"a", "bb", "late"}
+    assert audit(Admin(cluster.url, admin.rotate_admin("backup")), model).verdict == "passed"
+
+
+def test_a_backup_that_loses_its_bucket_leaves_no_snapshot_and_the_next_goes_on(federation, url, relay, monkeypatch):
+    federation.advance()
+    put = bucket.Bucket.put
+
+    def put_one_blob(self, name, data):
+        put(self, name, data)
+        if name.startswith("blobs/"):
+            relay.rule = lambda *_: None
+
+    with monkeypatch.context() as patched, pytest.raises(Unavailable, match="the backup cannot reach s3://"):
+        patched.setattr(bucket.Bucket, "put", put_one_blob)
+        patched.setattr("exactmerge.client.admin.backup.lanes.LANES", {float("inf"): 1})
+        back_up(federation.admin, url)
+    relay.rule = lambda _, data: data
+    with pytest.raises(Refused, match="no finished backup"):
+        snapshots(url)
+    taken = back_up(federation.admin, url)
+    assert 0 < taken.moved_bytes < taken.bytes
+    assert prune(url, 1).kept == [verify(Path(url)).snapshot] == [taken.snapshot]
+
+
+@pytest.mark.parametrize("size", [MIB, 11 * MIB])
+def test_a_cut_put_or_get_is_repeated_and_never_leaves_a_part(store, relay, monkeypatch, size):
+    parts = TransferConfig(multipart_threshold=5 * MIB, multipart_chunksize=5 * MIB, use_threads=False)
+    monkeypatch.setattr(bucket, "TRANSFER", parts)
+    data = secrets.token_bytes(size)
+    ups = cut(relay, "up", size // 2, size)
+    store.put("blobs/a", memoryview(data))
+    downs = cut(relay, "down", size // 2, size)
+    assert store.get("blobs/a") == data
+    assert ups == downs == []
+
+    cut(relay, "up", *range(MIB // 2, 20 * MIB, MIB // 2))
+    with pytest.raises(ConnectionError):
+        store.put("blobs/a", bytes(size))
+    cut(relay, "down", *range(MIB // 2, 20 * MIB, MIB // 2))
+    with pytest.raises(ConnectionError):
+        store.get("blobs/a")
+    cut(relay, "down")
+    assert (store.list("blobs/"), store.get("blobs/a"), store.get("blobs/b")) == ({"a": size}, data, None)
+
+
+def test_a_listing_has_all_its_pages_even_if_one_is_cut(store, relay):
+    sizes, pages = {f"{number:03}": number for number in range(25)}, []
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda name: store.put(f"blobs/{name}", bytes(sizes[name])), sizes))
+    store.put("blobs2/other", b"")
+    events = store._client.meta.events
+    events.register(
+        "provide-client-params.s3.ListObjectsV2", lambda params, **_: pages.append(params.update(MaxKeys=4))
+    )
+    cuts = cut(relay, "down", 3000)
+    assert store.list("blobs/") == sizes
+    assert len(pages) >= 7 and not cuts
+    assert store.list("") == {"blobs": 0, "blobs2": 0}
+
+
+def test_each_mistake_is_named(cluster, url, store, command, monkeypatch):
+    store.put("", b"")
+    assert "no finished backup" in command(None, "snapshot", "list", "--from", url, code=3)
+    command(cluster, "backup", "--out", url)
+    assert "holds other files" in command(cluster, "backup", "--out", url.rpartition("/")[0], code=3)
+    assert "NoSuchBucket" in command(cluster, "backup", "--out", "s3://absent/x", code=1)
+    assert "Invalid bucket name" in command(cluster, "backup", "--out", "s3://a b", code=1)
+    assert "s3://BUCKET/PREFIX" in command(cluster, "backup", "--out", "s3://", code=3)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
+    assert "SignatureDoesNotMatch" in command(cluster, "backup", "--out", url, code=1)
+    monkeypatch.delitem(sys.modules, bucket.__name__)
+    monkeypatch.setitem(sys.modules, "boto3", None)
+    assert "pip install '.[s3]'" in command(cluster, "backup", "--out", url, code=3)
