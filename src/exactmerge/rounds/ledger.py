@@ -15,39 +15,34 @@ from exactmerge.formats.api import LedgerMember
 MOST_OPERATIONS = 128  # etcd's limit on the guards, and on the writes, of one transaction
 
 
-@dataclass(frozen=True, slots=True)
-class Is:
+class Is(Struct, frozen=True, gc=False):
     """The key was last written at exactly this revision. Revision 0 means that the key is absent."""
 
     key: str
     revision: int
 
 
-@dataclass(frozen=True, slots=True)
-class Reached:
+class Reached(Struct, frozen=True, gc=False):
     """The key exists, and was last written at this revision or a later one."""
 
     key: str
     revision: int
 
 
-@dataclass(frozen=True, slots=True)
-class NotWritten:
+class NotWritten(Struct, frozen=True, gc=False):
     """No key that now exists under the prefix was written after this revision. Deletions go unnoticed."""
 
     prefix: str
     after: int
 
 
-@dataclass(frozen=True, slots=True)
-class Put:
+class Put(Struct, frozen=True, gc=False):
     key: str
     value: bytes
     lease: int = 0
 
 
-@dataclass(frozen=True, slots=True)
-class Delete:
+class Delete(Struct, frozen=True, gc=False):
     key: str
     prefix: bool = False
 

@@ -11,7 +11,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import PROBE_BYTES, SMALL_UPLOAD_BYTES
 from exactmerge.formats.api import Running, Usage
 from exactmerge.formats.documents import encode
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.pack import Header
 from exactmerge.rounds.ages import Reckoning
 from exactmerge.rounds.facts import BlobId, BlobKind
 from exactmerge.rounds.room import Need
@@ -116,9 +116,7 @@ async def get_slices(call: Call) -> web.StreamResponse:
     disk, asked = call.services.store.disk, call.query(SlicesQuery)
     blobs = asked.parsed()
     parts = [int(part) for part in asked.parts.split(",") if part]
-    data: Buffer | None = disk.fresh.slices(blobs, parts)
-    if data is None:
-        data = await disk.read(list(map(disk.path, blobs)), lambda: disk.read_slices(blobs, parts))
+    data = await disk.slices(blobs, parts)
     response = await call.start(len(data))
     await call.write(data)
     return response

@@ -294,6 +294,20 @@ class Disk:
         """Like `run`, for work that only reads these files. It is given up if one of them hangs."""
         return await self.run(functools.partial(self._watched, work), functools.partial(self.threads.read, paths))
 
+    async def slices(self, blobs: Sequence[BlobId], parts: Sequence[int]) -> Buffer:
+        """Like `read_slices`, but it opens no file of a blob that is still in memory."""
+        fresh = {blob: data for blob in blobs if (data := self.fresh.slice(blob, parts))}
+
+        def join() -> Buffer:
+            pieces: list[Buffer] = []
+            for are_fresh, group in groupby(blobs, fresh.__contains__):
+                run = list(group)
+                pieces += map(fresh.__getitem__, run) if are_fresh else [self.read_slices(run, parts)]
+            return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+
+        paths = [self.path(blob) for blob in blobs if blob not in fresh]
+        return await self.read(paths, join) if paths else join()
+
     def look_for_hangs(self) -> list[Read]:
         """Frees whoever waits for a read that hangs, or for its thread. Returns those that were not known."""
         if found := self.reads.look():

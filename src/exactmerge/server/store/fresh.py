@@ -24,13 +24,9 @@ class Fresh:
     def drop(self, blob: BlobId) -> None:
         self._packs.drop(blob)
 
-    def slices(self, blobs: Sequence[BlobId], parts: Sequence[int]) -> bytes | None:
-        """Each blob's header and those of its parts, end to end, if all are here."""
-        pieces = []
-        for kept in map(self._packs.get, blobs):
-            if kept is None:
-                return None
-            pack, offsets = kept
-            pieces.append(pack[: offsets[0]])
-            pieces += [pack[offsets[part] : offsets[part + 1]] for part in parts]
-        return b"".join(pieces)
+    def slice(self, blob: BlobId, parts: Sequence[int]) -> bytes | None:
+        """Its header and those of its parts, end to end, if it is here."""
+        if (kept := self._packs.get(blob)) is None:
+            return None
+        pack, offsets = kept
+        return b"".join([pack[: offsets[0]], *[pack[offsets[part] : offsets[part + 1]] for part in parts]])

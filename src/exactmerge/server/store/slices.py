@@ -126,14 +126,9 @@ class _Reading:
 
     async def _read_here(self, blobs: Sequence[BlobId]) -> None:
         disk = self._store.disk
-        if data := disk.fresh.slices(blobs, self._parts):
-            self.found.update(zip(blobs, await disk.run(partial(_unpack, disk, data, blobs, self._parts)), strict=True))
-            return
         try:
-            slices = await disk.read(
-                list(map(disk.path, blobs)),
-                lambda: _unpack(disk, disk.read_slices(blobs, self._parts), blobs, self._parts),
-            )
+            data = await disk.slices(blobs, self._parts)
+            slices = await disk.run(partial(_unpack, disk, data, blobs, self._parts))
         except ExactMergeError as error:
             self._suspects.update(blobs)
             raise Damaged(str(error)) from error
