@@ -91,3 +91,12 @@ def test_a_lost_file_fails_as_it_would_on_a_thread(disk):
     disk.path(blobs[-1]).unlink()
     with pytest.raises(FileNotFoundError):
         disk.read_slices(blobs, ASKED)
+
+
+async def test_slices_that_are_in_memory_need_no_file_whatever_is_asked_with_them(disk):
+    blobs = list(stored(disk))
+    expected = bytes(disk.read_slices(blobs, ASKED))
+    for blob in blobs[1:3]:
+        disk.fresh.add(blob, disk.path(blob).read_bytes())
+        disk.path(blob).unlink()
+    assert await disk.slices(blobs, ASKED) == expected

@@ -35,6 +35,7 @@ Number = Annotated[int, Meta(ge=0, le=1 << 53)]
 Wait = Annotated[float, Meta(ge=0)]
 
 WRITE_BYTES = limits.MIB // 2
+SHORT_BYTES = 64 << 10  # Copying them costs less than a further write.
 RECHECK_S = 1.0
 FORWARDED_CHARACTERS = 100
 
@@ -67,6 +68,10 @@ class BadRange(Refused):
     def __init__(self, size: int) -> None:
         super().__init__(f"the range is outside the file's {size} bytes", "bad_range")
         self.size = size
+
+
+class _ShortStream(web.StreamResponse):
+    _send_headers_immediately = False  # They leave with the body, as those of aiohttp's `Response` do.
 
 
 class Call:
@@ -166,7 +171,8 @@ class Call:
     async def start(self, size: int | None, status: int = 200, **headers: str) -> web.StreamResponse:
         """Begin a streamed answer. An error after this can only cut the connection."""
         named = {name.replace("_", "-"): value for name, value in headers.items()}
-        response = web.StreamResponse(status=status, headers={"Content-Type": "application/octet-stream", **named})
+        kind = _ShortStream if self.site and size and size <= SHORT_BYTES else web.StreamResponse
+        response = kind(status=status, headers={"Content-Type": "application/octet-stream", **named})
         response.content_length = size
         if size is None and self.request.version < (1, 1):  # It has no chunks, so only a close can end the body.
             response.force_close()
