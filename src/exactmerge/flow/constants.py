@@ -73,7 +73,7 @@ SMALL_UPLOAD_BYTES = 128 << 10  # Up to here, a request or a trip to a thread co
 CROWD_PER_S = 4  # of such uploads at one node, from which they go in batches. Fewer would only wait in vain.
 COMPANY_S = 0.05  # for which the first of a batch waits for others
 BATCH_UPLOADS = 24  # Their accepts fit in one transaction, and the least admission window lets them all in.
-BATCH_STEPS = 3  # A batch is gathered, checked and stored.
+BATCH_STEPS = 4  # A batch is gathered, checked, stored and accepted.
 
 # Hedging
 STEP_BYTES = 4 * MIB  # Transfers are timed in such steps. Small slices share a request up to this size too.

@@ -49,10 +49,9 @@ class Company:
     def has_a_crowd(self) -> bool:
         return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < 1
 
-    @property
-    def backlog(self) -> int:
+    def backlog(self, being_accepted: int) -> int:
         """Uploads that have come whole, beyond those that keep each step busy."""
-        return max(0, self._size - BATCH_STEPS * BATCH_UPLOADS)
+        return max(0, self._size + being_accepted - BATCH_STEPS * BATCH_UPLOADS)
 
     def note_arrival(self) -> bool:
         """Of a small upload. Returns whether it is one of a crowd."""

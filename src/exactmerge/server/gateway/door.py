@@ -134,7 +134,7 @@ class Door:
         if not line:
             return False
         if self._needs_a_place(line.first):
-            if admission.has_enough_waiting(further_on=self._services.company.backlog):
+            if admission.has_enough_waiting(self._services.company.backlog(self._services.mirror.writes_waiting)):
                 return False
             admission.expect(line.first)
         self.leave(line.first)[0].let_in()

@@ -27,6 +27,10 @@ class Committer:
         self._queue: list[_Waiting] = []
         self._is_sending = False
 
+    @property
+    def waiting(self) -> int:
+        return len(self._queue)
+
     async def commit(self, transaction: Transaction, is_alone: bool) -> int | None:
         """As the ledger's, but unless it goes alone, None can also be due to another transaction's guard."""
         waiting = _Waiting(transaction, is_alone, host.now(), asyncio.get_running_loop().create_future())

@@ -91,6 +91,10 @@ class Mirror:
             self._read_afresh()
 
     @property
+    def writes_waiting(self) -> int:
+        return self._committer.waiting
+
+    @property
     def is_in_a_rush(self) -> bool:
         return self._rush > RUSH_CHANGES
 
