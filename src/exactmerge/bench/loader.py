@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import sys
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -39,6 +40,12 @@ class Published:
     version: Version
     heads: list[Head]
     probed: dict[int, Float64Matrix]  # the merged weights less the original ones, for this loader's matrices
+
+
+def _own_address(transport: Transport, site: int) -> str | None:
+    """Past 14,000 connections between two addresses, Linux searches long for a port. No real site would meet that."""
+    is_local = sys.platform == "linux" and all("//127.0.0.1:" in url for url in transport.nodes.urls)
+    return f"127.0.1.{1 + site % 250}" if is_local else None
 
 
 class Loader:
@@ -106,6 +113,7 @@ class Loader:
         for site in () if plan.real else covers:
             # New connections each round, as a site has after training for minutes.
             transport = plan.connect(self._access, self._access.site_token(self._setup.model, site))
+            transport.source = _own_address(transport, site)
             if own := links[site]:
                 paced = replace(own, up_mbit=own.up_mbit / plan.scale) if plan.late_uploads else own
                 transport.traces.append(pacing(paced, others_done if own.rare else None))

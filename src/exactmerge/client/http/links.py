@@ -22,6 +22,7 @@ from exactmerge import limits
 from exactmerge.errors import Refused
 
 KEEP_ALIVE_S = 4  # of silence, after which the kernel asks whether the other end still knows the connection
+IP_BIND_ADDRESS_NO_PORT = 24  # Linux's number for it
 EXPECT_AGAIN_S = 3600.0  # A paused node looks like a proxy that never invites a body, so that verdict must lapse.
 
 
@@ -131,15 +132,23 @@ def _kept_alive(address: tuple[Any, ...]) -> socket.socket:
     return made
 
 
+def _coming_from(source: str, address: tuple[Any, ...]) -> socket.socket:
+    made = _kept_alive(address)
+    made.setsockopt(socket.IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1)
+    made.bind((source, 0))
+    return made
+
+
 class Connector(aiohttp.TCPConnector):
     """With a `ca`, a node is trusted by that alone. An https proxy is trusted by that or by the system's CAs.
 
     Each new connection goes by the file as it is then.
     """
 
-    def __init__(self, links: Links, ca: str | Path | None) -> None:
+    def __init__(self, links: Links, ca: str | Path | None, source: str | None = None) -> None:
         self._trust = tls_context(ca) if ca else None
-        super().__init__(limit=0, keepalive_timeout=limits.IDLE_S / 2, socket_factory=_kept_alive)
+        sockets = functools.partial(_coming_from, source) if source else _kept_alive
+        super().__init__(limit=0, keepalive_timeout=limits.IDLE_S / 2, socket_factory=sockets)
         self._links, self._ca = links, ca
 
     def _get_ssl_context(self, req: aiohttp.ClientRequest) -> ssl.SSLContext | None:

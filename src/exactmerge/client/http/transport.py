@@ -94,6 +94,7 @@ class Transport:
         if ca:
             tls_context(ca)  # A file that cannot be used is refused at once.
         self.links, self.presence = Links(), Announcer()
+        self.source: str | None = None  # the address that a benchmark's site connects from
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
         self._was_answered = False
@@ -112,7 +113,7 @@ class Transport:
     def _open(self) -> aiohttp.ClientSession:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=Connector(self.links, self._ca),
+                connector=Connector(self.links, self._ca, self.source),
                 # Not the token: a web proxy is sent these too, in the clear.
                 headers={"Accept-Encoding": "identity", "User-Agent": "exactmerge"},
                 timeout=aiohttp.ClientTimeout(total=None),
