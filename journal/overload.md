@@ -118,7 +118,9 @@ The cause was that the node asked etcd for fragments. A message that is large en
 The node now asks for whole messages, which also covers the deletion of a model. The ledger's contract has a test with 80,000 keys, which failed before and passes on 3.4 and 3.5.
 At 30 µs a key, the 3 s would be reached again near 100,000 uploads in a round. A whole round of 20,000 has not been run to its publish since.
 
-## Still open: a crowd with TLS
+## A crowd with TLS
+
+[The line](upload-line.md) later replaced most refusals, and that entry says why a handshake was so dear.
 
 Twice, 20,000 sites came to one TLS node at 400 a second, from five or six load processes, at machine loads of up to 130. The first run accepted 15,530 in 360 s.
 

@@ -94,6 +94,24 @@ A round moved 8.3 GB up and 7.1 to 9.6 GB down. That is over half of a full-size
 
 In `wire/`'s first run the VM's cores waited 86 s for their host, against under 8 s in every other. It is counted all the same.
 
+## At the national target
+
+The rule was to drop `wire/` if it gains under 5% there. It stays: **it saves no CPU time, but one loop cannot send a node's 480 MB/s with time to spare.**
+
+One real TLS node served [paced sites](code/paced_sites.py), with `wire/` and [with uvloop's own TLS](code/plain_uvloop.patch). Three runs of each took turns on a shared Xeon, at loads of 50 to 110.
+
+| | With | MB/s | CPU s a GB | Of that, on the loop |
+|---|---|---|---|---|
+| 160 downloads that want 480 MB/s together | `wire/` | 455, 448, 459 | 1.62, 1.66, 1.74 | 0.38, 0.36, 0.38 |
+| | uvloop | 380, 361, 345 | 1.40, 1.60, 1.71 | 1.37, 1.57, 1.67 |
+| 52 uploads of 2.4 MB/s, hashed and dropped | `wire/` | 121, 120, 121 | 2.33, 2.57, 2.50 | 1.07, 1.19, 1.12 |
+| | uvloop | 119, 119, 119 | 2.45, 2.49, 2.84 | 2.35, 2.40, 2.74 |
+| 8 downloads at any speed | `wire/` | 1,383, 1,231, 2,150 | 1.05, 1.15, 1.15 | 0.22, 0.25, 0.22 |
+| | uvloop | 889, 705, 785 | 1.07, 1.21, 1.19 | 1.06, 1.20, 1.18 |
+
+At 480 MB/s a node spends 0.8 of its four cores either way. With uvloop that is three quarters of the loop, against under a fifth, and here it sent a fifth less. The nodes' egress is the floor of the national download.
+Part of that gap is the loop's wait for a core on this machine, and we did not run the national round itself without `wire/`.
+
 ## Memory
 
 In a pilot, 27% of a node's CPU went to clearing fresh pages, and buffers were mapped and unmapped under the

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+import aiohttp
 import numpy as np
 import pytest
 
@@ -10,7 +11,6 @@ from benchmarks.crowd import MATRICES, MODEL, RANK, WIDTH, create_model
 from exactmerge.arithmetic.types import Factors
 from exactmerge.client.http.transport import QUIET_S, Transport
 from exactmerge.client.http.uploading import send_upload
-from exactmerge.client.http.versions import get_latest
 from exactmerge.errors import Refused
 from exactmerge.flow.constants import LONGEST_RETURN_S
 from exactmerge.formats.upload import Cover, upload_buffers
@@ -128,23 +128,26 @@ def test_a_site_that_has_missed_a_close_goes_to_another_node_next():
     assert chosen != before
 
 
-def connections_of_a_site_that_stalls(cluster):
-    token = next(iter(set_up(cluster, 3)))
+def nodes_asked_by_a_site_that_stalls(cluster):
+    token, asked = next(iter(set_up(cluster, 3))), []
 
-    async def stall():
-        for _ in range(6):
-            asyncio.get_running_loop().spend(1.5 * QUIET_S)
-            await asyncio.sleep(0)
+    async def stall(*_):
+        asyncio.get_running_loop().spend(4 * QUIET_S if len(asked) == 1 else 0)
+        await asyncio.sleep(0)
 
-    async def ask():
-        loop = asyncio.get_running_loop()
-        before = loop.machine.connections
+    async def ask(attempt):
+        asked.append(attempt.url)
+        await attempt.read("GET", "/live")
+
+    async def call():
         async with Transport(cluster.urls, token) as transport:
-            await asyncio.gather(get_latest(transport, MODEL), stall())
-        return loop.machine.connections - before
+            transport.traces.append(trace := aiohttp.TraceConfig())
+            trace.on_connection_create_start.append(stall)
+            await transport.call(ask)
 
-    return cluster.world.wait_for(ask())
+    cluster.world.wait_for(call())
+    return len(asked)
 
 
 def test_a_site_does_not_leave_a_node_for_its_own_stall():
-    assert simulate(connections_of_a_site_that_stalls) == 1
+    assert simulate(nodes_asked_by_a_site_that_stalls) == 1
