@@ -67,9 +67,12 @@ On three nodes each inherits half of a node's round, so that is a matter of prod
 | The flags' contexts have an allocation of their own | With the words, it was just over the 32 MiB from which glibc maps fresh pages | 0.2 ns there, and nothing in an aged round |
 | `-fno-trapping-math` | Two loops of the head's patch were vector code only with AVX-512. One took 23 ns a value | Not timed alone. That loop was 0.7 ns a weight at 4096 x 4096, on a Xeon |
 | A tile completes its sum while its head is made | A head of 21504 x 5376 takes 0.7 s of one core, and each tile's last products and check, of 0.4 s, waited for it | Not timed alone. At most the head's time |
-| A head's priority no longer keeps a small model from the reserve | By reading: a claim that did not fit stopped all behind it | Not timed alone |
+| A head's priority no longer keeps a small model from the reserve | By reading: a claim that did not fit stopped all behind it | The slowest of 40 closes took 0.40 and 0.54 s in two runs on the busy Xeon. Those are too few to rule the longer waits out |
 
 With the first two, `benchmarks.finishing` went from 11.3 to 9.5 ns a weight in a young round, and from 13.4 to 11.0 in an aged one. These are medians of three on the EPYC, which is twice as quick as our busy Xeon.
 With all five, three runs of `pilot` in turns went from 8.6, 6.6 and 8.0 s to 6.3, 5.2 and 5.9 s, and from 37, 32 and 28 CPU s to 29, 25 and 28. Its residuals take 3.1 GB, which is 4 to 5 s of a disk like ours.
 
 Packing each run by its entropy, and not by its largest value, would save a computed 1.2 of the residual's 26 bits. We did not build it.
+
+Noisy runs had suggested that `stand-in` was slower than with 0.6.0. It is not. In three runs in turns on the EPYC, its turnaround p99 was 17.0, 17.2 and 16.8 s against 20.5, 19.6 and 20.9,
+with 229 to 234 CPU s against 253 to 270. Its probed error was 3e-7 to 4e-7, where 0.6.0 had 2e-7. We did not trace that.
