@@ -144,4 +144,4 @@ AVX2, ranks 4, 16 and 64 made 0.34, 0.66 and 0.57 Gbit/s before, and 0.35, 0.70 
 | A decoded head is transposed from a padded copy | 0.16 ms against 0.83, which is a tenth of a head's decoding | Yes |
 | Leaving out the error's cross term, which is about 1/4096 of it | Not built. It would save a tenth at rank 64, and make the stated error an estimate. | No |
 
-What a site waits for is [the whole push](../docs/performance.md#a-whole-push-on-a-fast-link), which also decodes the heads and waits for the node's checks.
+What a site waits for is [the whole push](earlier-figures.md#050s-push-on-a-fast-link), which also decodes the heads and waits for the node's checks.

@@ -1,6 +1,7 @@
-# Figures that the manual gave for 0.4.0
+# Figures that the manual gave for earlier releases
 
-The manual states today's figures, once each. These are the ones that it gave before 0.5.0, with its remarks on those runs. One of the remarks was wrong:
+The manual states today's figures, once each. These are the ones that it gave before, with its remarks on those runs. Those of [0.5.0](#050-at-the-full-size) come last,
+and their runs of `bench` had `--keep-uploads 0 --keep-versions 2`. All before them are of 0.4.0 or earlier. One of the remarks was wrong:
 it says that the cores set the pace of a round within 0.1, and a later trace found them idle for 45% of it.
 
 ## The full size
@@ -222,3 +223,93 @@ With uploads within 0.1 and no counted records, the small model ended at 2.162 (
 | Combined faults | 232 faults, 181 versions, no broken promise, and one failure [in a restore](independent-check.md). Two more versions came a median of 8.1 s after a healing, and 22.2 s at worst. |
 | One lasting fault | 3 to 9 s until two more versions, but 27 s with a slow link on three nodes |
 | 500 rounds | Memory, disk and ledger grew 1.029, 0.957 and 1.012 times. Nodes had no worker processes then. |
+
+## 0.5.0 at the full size
+
+2,000 sites of ranks 4 to 64 train 224 matrices of 4096 x 4096, the trained part of a 7B model. Uploads are float32, and all sites finish
+training at the same moment. There are 64 nodes and 100 load machines, each a VM of 4 AMD EPYC cores and 16 GiB, and 3 ledger hosts, with TLS and etcd.
+
+    exactmerge bench --url URLS --part I/100 --coordinator HOST:7100 --floors floors.json --preset full --model full \
+        --rounds 3 --links clinic --upload-tolerance 0.1
+
+| On clinic links: 100 Mbit/s down, 20 up | Commit | Turnaround p99, by round | What the links alone need | From the last upload's last byte to the publish | Then to 99% held | CPU a node |
+|---|---|---|---|---|---|---|
+| Uploads [within 0.1](../docs/uploads.md) | `5cf92c0` | **38.0, 37.7, 39.0 s** | 27 s | 7.0 to 8.5 s | 8.5 s | 54 s |
+| The same, with results copied as they are now | `ec8b641` | **36.8, 36.0 s** | 27 s | 4.2 s | 9.3 s | 57 to 60 s |
+| Lossless uploads | `5cf92c0` | **185, 179 s** | 164 s | 8.2 and 11.7 s | 8.9 s | 152 to 164 s |
+
+Those commits led to 0.5.0. Later changes have been timed on one machine and [on nine](../docs/failures.md#on-separate-machines).
+
+| In those rounds | |
+|---|---|
+| An upload of rank 64 | 373 MB lossless, and 46 MB within 0.1 |
+| A version's download | 88 to 90 MB. These are early rounds, and [later ones are larger](../docs/patches.md#figures). |
+| A node's peak memory | 4.5 GB |
+| A node's own speed | 506 GFLOPS, and 274 MB/s each way at once |
+| The load's own queueing, which is not subtracted | Up to 5 s for small uploads, and none for the last to end |
+| A real site of rank 4, with `Site.pull` on a VM of its own | Its folders are ready 26 and 27 s after the publish, since it needs 65 s of CPU there |
+
+The machines are uneven, since their hosts take up to half of some nodes' CPU time. Mixed links and links without a limit were last run at this size on
+[release 0.4.0](earlier-figures.md#040-at-the-full-size). Lossless uploads do not suit mixed links: at 5 Mbit/s, rank 64 needs 10 minutes.
+
+## 0.5.0 on one machine
+
+Nodes and sites share one VM of 32 AMD EPYC cores, and talk over loopback with no limit. Its speed varies from hour to hour.
+Unless a row says otherwise, it is the median of three runs of `05a560d` on a quiet machine, in turns with [older commits](short-calls.md#where-it-stands).
+
+| `exactmerge bench` with | Load | Turnaround p99 | Runs |
+|---|---|---|---|
+| `--preset small --rounds 4` | 20 sites, one node, 28 matrices of 1024 x 1024 | **1.11 s** | The worst round took 1.19 s |
+| `--preset stand-in` | 2,000 sites, 8 nodes, the same matrices | **16.0 s** | The worst took 16.2 s |
+| The same with 0.6.0, at `3653904`, on a busier host | | 21.8 s | 18.3 to 24.8 s, [in turns with 0.5.0](cost-of-the-fixes.md), which took 16.9 to 23.0 s |
+| The same, with nodes on [free-threaded Python 3.14](../docs/deployment.md#2-set-up-each-host) | | 12.0 s | Median of three, at the earlier `2d5570d`, before such a node gave freed memory back at once |
+| `--preset stand-in --baseline` | That load on [a plain server](../docs/benchmarking.md#what-to-compare-with), which keeps nothing durable and sends dense weights | 96.5 s | One, from release 0.4.0 |
+
+The stand-in's bytes and products alone need [5.6 s](../docs/bench-report.md#floors). On links this fast a node is bound by its CPU time and by Python's lock, and
+coding the uploads only costs time. The largest node takes 1.5 GB with its workers.
+
+## 0.5.0's push on a fast link
+
+A real site on 4 cores sends 224 matrices of 4096 x 4096 in float32 at 1 Gbit/s, to one node with TLS on the same quiet AMD EPYC VM.
+The seconds run from the call to the receipt: the median of three, and the worst.
+
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.push
+
+| Rank | Within 0.1 | Lossless | Uncoded |
+|---|---|---|---|
+| 4 | 0.35, 0.71 (2 MB) | 0.58, 1.24 (22 MB) | 0.38, 0.49 (29 MB) |
+| 16 | 0.61, 0.67 (8 MB) | 1.61, 1.81 (89 MB) | 1.16, 1.20 (118 MB) |
+| 64 | 2.20, 2.76 (34 MB) | 4.40, 6.93 (356 MB) | 4.25, 8.26 (470 MB) |
+
+On a link this fast, rounding halves a large push, and lossless coding saves no time. A site [codes everything](../docs/upload-format.md#speed) before it sends, so a rounded
+push is bound by the cores, and not by the link. Sites always code; the benchmark turns that off for the last column.
+
+## 0.5.0 with slow senders, and many matrices
+
+From `python benchmarks/flow.py`: one run each on a busy machine, unless the row says otherwise.
+
+| With | Load | Result |
+|---|---|---|
+| `senders --nodes 2 --matrices 80 --rounds 1` | 90 uploads of 42 MB at 20 Mbit/s each, on 8 cores | 21.0 s, or 1.19 times what the links need |
+| `senders --coding --nodes 1 --rounds 1` | 90 whole clients that code, keep and send 42 MB each, on 32 idle vCPUs with one disk | 1.24 to 1.32 times what the links need, in five runs. The first byte leaves after 2 s, and the receipt comes 1.4 s after the last, while the node merges |
+| `matrices 400 4000` | One upload to a model of 400, then 4,000 tiny matrices | 4.0 and 39.8 s to the publish |
+
+## 0.5.0's everyday operations
+
+Seconds from Python, on three local nodes with TLS on a quiet VM of 32 AMD EPYC cores. Each figure is the slower of two runs. The small model has the shapes of
+SmolLM2-135M, and the wide one four matrices of 4096 x 4096. Pulls and exports are checked against a float64 sum.
+
+    python -m benchmarks.operations --dir /scratch --sizes tiny,135m,wide --tls yes --repeats 1
+
+| | Tiny, 0.2 MB | Small, 269 MB | Wide, 134 MB |
+|---|---|---|---|
+| Create | 0.14 | 1.7 | 0.5 |
+| First pull; a new version | 0.15; 0.11 | 1.6; 0.8 | 0.7; 0.3 |
+| Push | 0.06 | 0.2 | 0.07 |
+| Close and merge; roll back | 0.08; 0.11 | 0.9; 2.2 | 1.1; 0.9 |
+| Status, report, exclude or approve | 0.04 | 0.03 | 0.04 |
+| Export; with `--lora 32` | 0.07; 0.05 | 1.2; 1.3 | 1.9; 2.0 |
+| Audit | 0.10 | 2.0 | 2.9 |
+| Backup; restore | 0.19; 0.31 | 2.3; 5.2 | 1.6; 1.9 |
+
+The command takes 0.3 to 0.8 s longer in most cases, for its start-up. Plain HTTP takes about as long as Python.

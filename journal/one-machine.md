@@ -54,7 +54,7 @@ for their coding, and the last began to send after 4.7 and 3.4 s.
 ## 0.4.0 is slower than 0.3.0 where links cost nothing
 
 0.4.0 spends cores to save bytes, which is the right trade on a clinic's link. Over loopback only the cost shows.
-These ran in turns on a quiet VM of 32 AMD EPYC vCPUs, with the commands of [the performance page](../docs/performance.md#on-one-machine).
+These ran in turns on a quiet VM of 32 AMD EPYC vCPUs, with the commands of [0.5.0's figures](earlier-figures.md#050-on-one-machine).
 The stand-in is commit 3876417 and the pilot 8a85861, against b617721.
 
 | Three runs | 0.3.0 | 0.4.0 |
