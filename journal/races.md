@@ -7,10 +7,11 @@ quiet machine, three had a failure there. We wanted its result to depend on the 
 
 | Method | What it found |
 |---|---|
-| Reading the supervisor, and asking at each `await` what another call may do meanwhile | Six of the eight faults of the product below |
-| Holding a random process still for 0.05 to 5 s, several times a second | One fault of the product, and four of tests |
+| Reading the supervisor, and asking at each `await` what another call may do meanwhile | Six of the nine faults of the product below |
+| Holding a random process still for 0.05 to 5 s, several times a second | Two faults of the product, and four of tests |
 | Freezing the file system for up to 3 s at random | Four of tests, of which one was known |
 | Making a node's background tasks, threads and syncs late at random | One of a test |
+| Shuffling the tests, as workers do that take over each other's | One of a test |
 | Running on tmpfs, where all is as quick as it can be | Nothing |
 
 We held processes with `ptrace`, since a `SIGCONT` of ours would also have woken those that a test had paused. None of these runs hit the
@@ -28,6 +29,7 @@ race that had failed the gate: its window is the few milliseconds before etcd ma
 | A survey overlaps the first election | `cluster found` asked for a recovery of a sound ledger | A survey that begins after an election sees its voters, so one more is made |
 | A thread writes the charter after its task was cancelled | It could make the moved folder anew | It is written on the loop |
 | Leaders change while a member is unreachable | Each election began `remove_after_s` anew. With an election every 10 s or so, 11 of 150 runs removed nobody in 40 s | Every voter keeps the time |
+| On the dashboard, a question follows at once on a refusal | It stated a revision from before that refusal, and was refused as stale | A refusal is shown once the figures are fresh |
 
 **Empty or damaged?** We weighed three ways to tell a folder that never had a log from one that has lost it.
 
@@ -61,6 +63,8 @@ take up to 50 s for the first election.
 | Every use of `voters` and `leader` | The member asked has applied the last change, and no election is under way | They wait for both |
 | A cluster that went back, in `test_backup_faults.py` | A round's uploads have expired before its status is taken | It waits for that |
 | Two recoveries that read a node's note | The note has the model already | They wait for that |
+| A blocked round on the dashboard | No other test has used its cluster | It chooses its own model |
+| Dialogs keep up with the uploads | The browser answers in 1 s | The text must be there at the first look |
 | A site of two processes | A port that the kernel had chosen stays free | It comes from the counter that all tests share |
 
 **Wrong guesses.** We expected clashes of ports between the stages of the gate. They share one counter, which hands out 20,000 before it repeats.

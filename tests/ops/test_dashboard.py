@@ -24,6 +24,10 @@ from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, un
 MARKUP, WIDE, ARABIC = "<img src=x onerror=alert(1)>", "W" * 64, 'عيادة "الأمل" \'); 7'
 ODD = {MARKUP: (1, 4.35), WIDE: (9, 0.45), ARABIC: (5, 2.1)}  # times the usual update, and the loss
 ROUNDS = 6
+SLOW_FIGURES = """
+const usual = fetch, later = (answer) => new Promise((give) => setTimeout(give, 500, answer));
+fetch = (url, options) => usual(url, options).then((answer) => (/overview/.test(url) ? later(answer) : answer));
+"""
 
 expect.set_options(timeout=60_000)
 
@@ -201,6 +205,7 @@ def test_a_blocked_round_offers_its_way_out_and_a_site_sees_only_itself(cluster,
     expect(page.get_by_role("alert")).to_contain_text("That token is wrong")
     assert federation.model not in page.content()
     sign_in(page, cluster.admin_token)
+    page.get_by_label("Model").select_option(federation.model)
     expect(page.get_by_role("button", name="Close the round")).to_be_disabled()
     expect(page.locator("#versions tbody tr").first).to_contain_text("%")
     expect(page.locator("#plot-rounding circle")).to_have_count(1)
@@ -264,6 +269,7 @@ def test_a_dialog_does_what_it_showed_or_nothing(cluster, tmp_path, page):
     federation.advance(2)
     admin.set_policy(model, hold=True)
     upload_all(federation, "a", 1, {})
+    page.add_init_script(SLOW_FIGURES)  # Each question follows at once on the last one's refusal.
     open_at(page, federation)
 
     ask_for(page, "Roll back to version 1", f"Roll {model} back to version 1?")
@@ -482,11 +488,11 @@ def test_dialogs_keep_up_with_the_uploads(cluster, tmp_path, page):
     page.get_by_role("button", name="Cancel").click()
 
     ask_for(page, "Exclude odd", f"Exclude 1 site from round 1 of {federation.model}?")
-    expect(page.get_by_role("dialog")).to_contain_text("the round waits for you", timeout=1000)
+    assert "the round waits for you" in page.get_by_role("dialog").inner_text()
     page.get_by_role("button", name="Cancel").click()
 
     ask_for(page, "Discard the round", f"Discard round 1 of {federation.model}?")
-    expect(page.get_by_role("dialog")).to_contain_text("and all that still come", timeout=1000)
+    assert "and all that still come" in page.get_by_role("dialog").inner_text()
     upload_with(federation, names[-1])
     page.locator("#confirm-yes").click()
     expect(page.locator("#round")).to_have_text("Round 2 is open")

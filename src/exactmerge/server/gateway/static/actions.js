@@ -116,8 +116,9 @@ async function send(path, key, afterwards) {
   const isRefused = error.refused && !(wasInDoubt && INCONCLUSIVE.includes(error.code));
   question.mayHaveLanded = !isRefused;
   const outcome = isRefused ? "Nothing was changed." : "It may or may not take effect; trying again is safe.";
+  const refreshed = afterwards();
+  if (isRefused) await refreshed; // The ledger records a refusal, which makes any question from the old figures stale.
   enter(isRefused ? "refused" : "asking", `${sentence(error.message)} ${outcome}`);
-  afterwards();
 }
 
 export function confirm(state, data, afterwards) {
