@@ -43,6 +43,7 @@ from exactmerge.rounds.view import Model, View
 T = TypeVar("T")
 Withheld = Literal["role", "sealed"]
 
+STORED = "backed_up"  # the key of the time of the newest snapshot that a backup is known to hold
 AT_ONCE = 40  # facts in one transaction; lines of the log can be long
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
@@ -214,6 +215,17 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         asked=replace(model.asked, shown=model.round.number) if may_be_shown else model.asked,
         ranking=model.ranking,
     )
+
+
+def last_stored(view: View) -> float:
+    return float(view.raw[STORED].value or 0) if STORED in view.raw else 0.0
+
+
+def note_stored(view: View, taken_at: float) -> Transaction | None:
+    """No snapshot carries this, so a cluster that is restored on empty disks asks for a backup of its own."""
+    if taken_at <= last_stored(view):
+        return None
+    return Transaction((view.unchanged(STORED),), (Put(STORED, encode(taken_at)),))
 
 
 def stamp(at: float) -> str:

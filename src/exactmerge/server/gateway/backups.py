@@ -77,6 +77,17 @@ async def read_blob(call: Call) -> web.StreamResponse:
     return response
 
 
+class StoredSnapshot(Struct):
+    time: float
+
+
+@routes.add("POST", "/v1/backup/done", Access.AUDITOR | Access.OWNER, body=StoredSnapshot)
+async def note_backup(call: Call) -> None:
+    """Say that the snapshot of this time is stored with all its versions, for the metric of the backup's age."""
+    taken_at = min((await call.json(StoredSnapshot)).time, host.wall())
+    await call.services.mirror.transact(partial(backup.note_stored, taken_at=taken_at))
+
+
 async def _facts(call: Call, kind: type[T]) -> T:
     return decode(await Source(call.body()).read(call.length(FACTS_BYTES)), kind, "the backup")
 

@@ -14,7 +14,7 @@ from prometheus_client.registry import Collector
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import ClusterStatus, LedgerMember
-from exactmerge.rounds import report, status
+from exactmerge.rounds import backup, report, status
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway import access
@@ -27,6 +27,7 @@ MODEL_GAUGES = {
     "version": "The newest version.",
     "round_open": "1 while the round takes uploads, 0 while it is merged.",
     "round_state_seconds": "How long the round has been open, or closed.",
+    "round_overdue_seconds": "How long ago the round under way closed or ran out of time; 0 if it has done neither.",
     "round_stalled": "1 while the round is past its time, held or out of sites, and waits for more or for the admin.",
     "sites_flagged": "Sites whose upload in the round under way stands apart or is a copy, and is not excluded.",
     "sites": "Sites with a valid token.",
@@ -68,6 +69,9 @@ def _of_node(services: Services, cluster: ClusterStatus) -> Iterator[Metric]:
     yield _gauge("ready", "1 if this node is part of a working quorum.", services.problem() is None)
     known = ("up", "slow", "draining", "drained", "down")
     yield _labelled("nodes", "The cluster's nodes, by state.", "state", ((state, states[state]) for state in known))
+    yield _gauge("models", "Models in the cluster.", sum(model.version >= 0 for model in services.view.models.values()))
+    help = "The time of the newest snapshot that a backup has stored with all versions; 0 if there is none."
+    yield _gauge("backup_timestamp_seconds", help, backup.last_stored(services.view))
     yield _gauge("blobs", "Blobs in the cluster.", cluster.blobs)
     yield _gauge(
         "blobs_short_of_copies", "Blobs with fewer copies than they should have.", cluster.blobs_short_of_copies
@@ -92,10 +96,12 @@ def _of_ledger(members: list[LedgerMember]) -> Metric:
 
 def _of_model(view: View, model: Model, now: float) -> dict[str, float]:
     current, figures = model.round, round_figures(view, model.name)
+    time_ends_at = current.opened_at + model.round_s if model.round_s and not model.has_ended else now
     values: dict[str, float] = {
         "version": model.version,
         "round_open": current.open,
         "round_state_seconds": now - (current.opened_at if current.open else current.closed_at),
+        "round_overdue_seconds": max(0, now - min(time_ends_at, now if current.open else current.closed_at)),
         "round_stalled": status.told_to_sites(model, now)[1] or bool(status.waits_in_vain(model)),
         "sites_flagged": sum(row.suspect and not row.excluded for row in report.under_way(model).sites),
         "sites": model.valid_tokens,

@@ -19,7 +19,7 @@ from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
-from exactmerge.errors import Damaged, Refused, Unavailable, quote, unless_landed
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote, unless_landed
 from exactmerge.rounds import salvage, snapshots
 from exactmerge.rounds.backup import Backup
 from exactmerge.rounds.facts import BlobId
@@ -141,6 +141,13 @@ def _warn_of_withheld(backup: Backup) -> None:
             )
 
 
+def _report_stored(admin: Admin, snapshot: Snapshot) -> None:
+    try:
+        admin.run(admin.transport.ask("POST", route("backup", "done"), object, {"time": snapshot.backup.time}))
+    except ExactMergeError as error:
+        log.warning("snapshot %s is stored, but the cluster's metrics may not show that: %s", snapshot.id, error)
+
+
 def _deleted(cluster: Backup, archive: Archive) -> set[str]:
     return {*cluster.deleted, *snapshots.deleted(archive.read().only())} - {model.id for model in cluster.models}
 
@@ -170,6 +177,7 @@ def back_up(
                 f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {place} has all else, "
                 f"but it lacks {'; '.join(gaps)}"
             )
+        _report_stored(admin, snapshot)
         has_others = archive.blobs().model_ids - {model.id for model in snapshot.backup.models}
         deleted = snapshots.deleted(archive.read().snapshots) if has_others else {}
     return replace(Summary.of(place, snapshot, snapshot.backup.models), moved_bytes=run.moved_bytes, deleted=deleted)
