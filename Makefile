@@ -31,7 +31,7 @@ export OPENBLAS_THREAD_TIMEOUT := 4
 export OMP_WAIT_POLICY := passive
 
 .PHONY: demo test test-real test-simulated test-setup lint dist test-wheel test-wheel-on-newest test-wheels-on-oldest \
-	test-free-threaded test-newer-etcd test-sanitized clean test-programs
+	test-free-threaded test-newer-etcd test-sanitized test-image test-kubernetes clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
@@ -52,6 +52,16 @@ test-simulated: test-setup
 test-newer-etcd: test-setup
 	tests/fetch_etcd.sh trixie build/etcd
 	PATH=$(abspath build/etcd/usr/bin):$$PATH $(PYTEST) -n $(call workers,1) tests/ledger
+
+# These two need root, and are not part of .ci/run. docs/kubernetes.md says what they cover.
+test-image: TEST_PROGRAMS += buildah:buildah debootstrap:debootstrap runc:runc
+test-image: test-setup
+	tests/platform/build_image.sh build/image
+	unshare --net --mount $(PYTEST) tests/platform/try_image.py
+
+test-kubernetes: test-setup
+	test -x build/kubernetes/bin/kubectl || $(CONDA) $(abspath build/kubernetes) kubernetes-server=1.34 kubernetes-client=1.34
+	unshare --net --mount $(PYTEST) tests/platform/try_kubernetes.py
 
 lint: $(VENV)/.installed-for-tests
 	$(BIN)/ruff check .

@@ -145,3 +145,9 @@ def test_a_changed_blob_is_found_and_copied_again_and_a_changed_snapshot_can_be_
         verify(folder, key_file=key)
     assert prune(folder, drop=[first.snapshot], key_file=key).dropped == [first.snapshot]
     verify(folder, key_file=key)
+    flip(label := next(folder.glob("*.encrypted")))
+    with pytest.raises(Damaged, match=label.name):
+        back_up(federation.admin, folder, key_file=key)
+    label.unlink()
+    back_up(federation.admin, folder, key_file=key)
+    assert label.exists()

@@ -1,0 +1,3 @@
+{{- define "exactmerge.labels" -}}
+app.kubernetes.io/name: exactmerge, app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
