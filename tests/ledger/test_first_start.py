@@ -91,6 +91,18 @@ def test_nor_does_one_whose_supervisor_died_before_it_saw_the_first_entry(used, 
         read(used, data)
 
 
+@pytest.mark.parametrize("left", ["db", "*.wal"])
+@pytest.mark.parametrize("byte", [b"\0", b"\xff"])
+def test_nor_if_all_that_it_has_left_is_a_file_with_a_damaged_beginning(used, data, left, byte):
+    (data / UNUSED).touch()
+    content = (damaged := min(data.glob(f"member/*/{left}"))).read_bytes()
+    for file in data.glob("member/*/*"):
+        file.unlink()
+    damaged.write_bytes(512 * byte + content[512:].rstrip(b"\0"))
+    with pytest.raises(Unavailable, match="cannot read the ledger"):
+        read(used, data)
+
+
 def test_a_database_that_the_leader_had_just_sent_is_read(used, data):
     index = max(data.glob("member/snap/*.snap")).stem.partition("-")[2]
     (data / DATABASE).rename(data / f"member/snap/{index}.snap.db")

@@ -100,8 +100,11 @@ def _is_unused(data: Path) -> bool:
     if not exists(data / UNUSED) or LogReader(data).read().position[1]:
         return False
     with suppress(FileNotFoundError, *_SENSELESS):
-        return not _applied_index(_database(data))
-    return True
+        if _applied_index(_database(data)):
+            return False
+    # A file whose beginning is damaged reads like one that was never finished, but it still has the facts' keys.
+    files = (_database(data), *files_in(data / "member/wal", ".wal"))
+    return not any(wire.ROOT in path.read_bytes() for path in files if exists(path))
 
 
 def _database(data: Path) -> Path:
