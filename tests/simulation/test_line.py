@@ -49,12 +49,12 @@ EVENTS = {
 }
 
 
-def rush(cluster, nodes, *events, sync_s=0.1):
+def rush(cluster, nodes, *events, sync_s=0.1, urls_known=None):
     """All go to the first node. Returns what they were told, when the last was, and their connections."""
     packs, sites = set_up(cluster, nodes, sync_s), []
 
     async def one(token):
-        async with Transport(cluster.urls, token, first=0) as transport:
+        async with Transport(cluster.urls[:urls_known], token, first=0) as transport:
             return await push(transport, packs[token])
 
     async def everyone():
@@ -86,6 +86,11 @@ def test_an_upload_that_waits_for_long_needs_one_connection(alone):
 
 def test_idle_nodes_get_the_end_of_the_line(alone, among_four):
     assert among_four[0] == {"accepted"} and among_four[1] < 0.7 * alone[1]
+
+
+def test_a_site_that_can_reach_no_other_node_is_sent_away_only_once():
+    told, _, connections = simulate(rush, 4, urls_known=1)
+    assert told == {"accepted"} and connections <= 2 * SITES
 
 
 @pytest.mark.parametrize("event", ["pause", "kill", "cut"])

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_left, insort
 from collections.abc import Hashable
-from itertools import count
+from itertools import count, islice
 from typing import Generic, TypeVar
 
 from exactmerge.flow.constants import (
@@ -27,6 +27,7 @@ class Line(Generic[T]):
         self._places: dict[T, tuple[float, int, T]] = {}
         self._numbers = count()
         self._began_at, self._gone = -math.inf, 0
+        self._moved_at: dict[T, float] = {}  # when each was sent to another node, oldest first
 
     def __len__(self) -> int:
         return len(self._order)
@@ -38,6 +39,14 @@ class Line(Generic[T]):
     @property
     def last(self) -> T:
         return self._order[0][2]
+
+    def choose_to_move(self, now: float, most: int) -> list[T]:
+        """The last in line, to be sent to an idle node. One that has come back from that has no such node to go to."""
+        while self._moved_at and self._moved_at[oldest := next(iter(self._moved_at))] < now - LONGEST_RETURN_S:
+            del self._moved_at[oldest]
+        chosen = list(islice((who for _, _, who in self._order if who not in self._moved_at), most))
+        self._moved_at |= dict.fromkeys(chosen, now)
+        return chosen
 
     @property
     def notice_s(self) -> int:

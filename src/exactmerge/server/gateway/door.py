@@ -121,8 +121,9 @@ class Door:
         admission, line, moved_at = self._services.admission, self._line, host.now()
         while line:
             if host.now() > moved_at + TICK_S and self._services.store.health.knows_a_peer_without_a_queue():
-                self._send_elsewhere()
                 moved_at = host.now()
+                for site in line.choose_to_move(moved_at, MOVED_A_TICK):
+                    self._turn_away(*self.leave(site))
             if self._is_unfit():
                 self._send_elsewhere()
             elif not all(self._let_the_first_in() for _ in range(SITES_A_TURN)):
