@@ -22,7 +22,7 @@ from aiohttp import web
 
 from exactmerge import failpoints
 from exactmerge.errors import Unavailable
-from exactmerge.server.files import File
+from exactmerge.server.files import File, Files
 from exactmerge.server.node.tuning import exec_with_tunables
 
 DURABLE_STEPS = ("blob_sync", "accept", "reply", "close", "result", "record", "manifest", "publish", "collect")
@@ -91,6 +91,7 @@ def ail_disk(path: Path) -> None:
         return call_when_well
 
     File.read, File.append, File.sync = ailing(File.read, True), ailing(File.append, False), ailing(File.sync, False)
+    Files.create_synced = ailing(Files.create_synced, False)
 
 
 def mention_transfers() -> None:

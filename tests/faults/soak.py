@@ -2,6 +2,7 @@
 
 import json
 import random
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
+from exactmerge.rounds.books import LOOSE_ROWS
 from tests.drivers.programs import wait_until
 from tests.faults import checker
 from tests.faults.cluster import Cluster, fetch, is_whole
@@ -64,6 +66,7 @@ def run(folder: Path, seed: int, rounds: int, shards: bool) -> tuple[Record, lis
             crashes += 1
         load.finish()
         _compare_replicas(cluster, load.record)
+        _check_books(cluster, load.record)
     for name, most in MOST_GROWTH.items():
         if rounds >= SETTLED_ROUNDS and growth(samples)[name] > most:
             load.record.complain("growth", f"{name} grew {growth(samples)[name]} times")
@@ -100,6 +103,19 @@ def _compare_replicas(cluster: Cluster, record: Record) -> None:
     wait_until(lambda: not faults(), DEADLINE_S, 0.5)
     for fault in faults():
         record.complain("replicas", fault)
+
+
+def _check_books(cluster: Cluster, record: Record) -> None:
+    """Their rows are left out of the ledger's growth, so they must keep to their own bound."""
+
+    def are_bounded() -> bool:
+        log, rows = cluster.ledger_entries("log/"), cluster.ledger_entries("row/")
+        if log is None or rows is None:
+            return False
+        return max([len(log), *Counter(tuple(key.split(b"/")[3:5]) for key in rows).values()]) <= LOOSE_ROWS
+
+    if not wait_until(are_bounded, DEADLINE_S, 0.5):
+        record.complain("growth", f"a book keeps more than {LOOSE_ROWS} rows in the ledger")
 
 
 def growth(samples: list[Sample]) -> dict[str, float]:

@@ -45,6 +45,7 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
     federation.site("gone")
     federation.admin.revoke_token(model, "gone")
     push(federation, "zz", "a", "mmm")
+    logged = [line.hash for line in federation.admin.log()]
     taken = command(federation.cluster, "backup", "--out", folder, "--json", *as_auditor(federation.admin))
     assert stat.S_IMODE(folder.stat().st_mode) == 0o700
     assert "Nothing is wrong" in command(None, "restore", "--from", folder, "--check")
@@ -59,10 +60,8 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
 
     assert versions(admin) == versions(federation.admin)
     assert recorded_sites(admin, model) == recorded_sites(federation.admin, model)
-    saved = {line.hash for line in snapshots(folder)[0].backup.log}
-    assert len(saved) > 8 and saved <= {line.hash for line in admin.log()} & {
-        line.hash for line in federation.admin.log()
-    }
+    assert len(logged) > 8 and [line.hash for line in admin.log() if line.hash in logged] == logged
+    assert admin.verify_log(logged[-1]).lines > len(logged)
     admin.confirm_sites(model)
     with pytest.raises(Refused):
         Site(cluster.url, federation.tokens["gone"], ca=cluster.ca).whoami()

@@ -239,6 +239,7 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
     usual = {"model": federation.model, "site": "other", "version": "1", "round": "2", "file": "head", "name": "f" * 64}
     usual |= {"blob": f"a.0.{'f' * 64}"}
     site = federation.admin.add_sites(federation.model, ["a", "spare"])["a"]
+    tokens = {Access.SITE: site, Access.AUDITOR: auditor(federation.admin).transport.token}
 
     def text():
         return quote(generator.choice(TEXTS), safe="", errors="surrogatepass")
@@ -256,7 +257,7 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
         path = re.sub(r"\{(\w+)[^}]*\}", fill, route.path) + "?" + query
         path = path.replace("/sites/other?", "/sites/spare?")  # Erasing `other` would leave nothing to audit.
         headers = {generator.choice(["Range", "If-Range", "Content-Type"]): f"bytes={text()}-{text()}"}
-        token = site if route.access is Access.SITE else cluster.admin_token
+        token = tokens.get(route.access, cluster.admin_token)
         answer = request(
             cluster.url, route.method, path, generator.choice([token] * 9 + [f"ems.{text()}.x"]), body, headers
         )

@@ -8,6 +8,18 @@ import pytest
 
 from exactmerge.server.files import Files
 
+# In the place of the C library's. It fails for a file that has the size in FAILING_SIZE.
+FAILING_SYNC = """
+#include <errno.h>
+#include <stdlib.h>
+#include <unistd.h>
+int fdatasync(int fd) {
+    if (lseek(fd, 0, SEEK_END) != atoi(getenv("FAILING_SIZE"))) return 0;
+    errno = EIO;
+    return -1;
+}
+"""
+
 
 def open_in(folder):
     return [fd for fd in os.listdir("/proc/self/fd") if os.path.realpath(f"/proc/self/fd/{fd}").startswith(str(folder))]
@@ -34,3 +46,17 @@ def test_a_write_that_is_cut_short_is_an_error(tmp_path):
     )
     ended = subprocess.run([sys.executable, "-c", program], cwd=tmp_path, capture_output=True, text=True)
     assert "File too large" in ended.stderr
+
+
+def test_each_file_is_synced_once_it_is_whole_and_a_failed_sync_is_an_error(tmp_path):
+    library = tmp_path / "failing.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=FAILING_SYNC, text=True, check=True)
+    program = (
+        "from exactmerge.server import _batch; "
+        "_batch.create_synced(tuple((b'%d' % size, bytes(size)) for size in (1, 2, 3)))"
+    )
+    for size in "0123":
+        (folder := tmp_path / size).mkdir()
+        environment = os.environ | {"LD_PRELOAD": f"{os.getenv('LD_PRELOAD', '')} {library}", "FAILING_SIZE": size}
+        ended = subprocess.run([sys.executable, "-c", program], cwd=folder, env=environment, capture_output=True)
+        assert (b"[Errno 5]" in ended.stderr) == (size != "0")
