@@ -49,7 +49,7 @@ An upload that finds the queue full stays at the door, unparsed. The node sends 
 | Any change of a node's capacity made every merger walk all uploads | 2% of the lock at 10,000 sites, and 5% at 50,000 | Only a change of the reachable nodes does. |
 | Each held poll had a timer, and woke a pump | 4% of the lock at 50,000 | Looks within a quarter of a second share a timer. |
 | The window let in hundreds of tiny uploads, which then waited inside for so long that they probed | 0.42 probes an upload at 50,000 | Those beyond three batches count as queued. |
-| A node answers polls five times as fast as it serves the fetches that follow | At 50,000, 5.4 connections for each site's download | At most 800 polls a second hear the news. |
+| A node answers polls far faster than it serves the fetches that follow | At 50,000, 5.4 connections for each site's download. But see the wrong guesses. | At most 800 polls a second hear the news. |
 | A client took its own stall for the node's silence | With TLS, 15,000 handshakes were made and given up, and nothing was accepted for 40 s | A timer that is 0.5 s late proves nothing. Uploads then began within 20 s. |
 | One streamed upload among 64 sent a request for slices to the files | 6% of the lock on 24 nodes | Each slice comes from memory if it is there. |
 | A claim on a budget took a future, a queue and a generator even with room | 2.6% of the lock | It takes none of them. |
@@ -62,7 +62,30 @@ A handshake took 5.2 ms at the node and 5.5 ms at the site, where we had assumed
 these machines' OpenSSL settings prefer P-384, for which OpenSSL 3.0 has no fast code. An X25519 exchange takes 0.05 ms in `openssl speed`.
 The choice of groups is the operator's policy, so nodes and sites follow it, and all our figures with TLS include that cost. Resumed sessions would not help, since TLS 1.3 exchanges keys for them too.
 
+## Where it stands
+
+On a quiet VM of 32 AMD EPYC vCPUs, with `--full-checks 0`, so that only probes checked the merges. The first two rows ran in turns with adc52a0. The others are single runs, beside earlier figures from other days.
+
+| | Before | Now | Goal |
+|---|---|---|---|
+| `nodes-4`, ms an upload | 11.4, 11.6, 11.5 | 6.9, 6.7, 6.7 | 5 |
+| Its turnaround, s | 33.0, 36.0, 30.4 | 21.6, 21.2, 20.4 | |
+| `nodes-24`, ms an upload | 28 | 23.4 | 15 |
+| `bystander`, ms | 0.32 to 0.36 | 0.27 | 0.15 |
+| `sites-50000`, s | 308, on the Xeon | 103 on the Xeon, with eight load processes in place of four. On the EPYC our time limit ended it during the downloads, after over 110. | 100 |
+| `tls-20000`, until all are accepted | 15,500 in 360 s, on the Xeon | 185 s, which is 19 times `tls-2000`. This was before the sites had their own addresses. | 11 times |
+
+**Every goal is still missed.**
+
+- A node is bound by the interpreter's lock. Without TLS an upload now makes one request and one poll, and no function stands out. Checking and summing take 1.2 to 1.6 ms, much of it in small numpy calls. Checking a batch in a worker would free about a seventh of the lock, and is untried.
+- On 24 nodes, every node applies every event, and reads and decodes its own record of each upload.
+- With TLS the line works only while there are places: 12,500 with 20,000 open files. Each site beyond them comes back for its upload and for its poll, at 5 ms a handshake.
+  The kernel's backlog then stays full, and an admin's calls time out. More files are untried, since that is our machines' hard limit.
+
 ## Wrong guesses
+
+- Pacing the news did not end the collapse of 50,000 downloads. It ended once the benchmark's sites had their own addresses: the load had stalled, most likely in the kernel's search for a free port. We did not measure the pacing by itself.
+- With TLS the pumps were two thirds idle, so we let [four times as many handshakes](code/more_handshakes.patch) begin in a turn. The pumps worked harder, but 20,000 uploads took 262 s on the Xeon, which is no gain. It is left out.
 
 The simulated crowd with an outage, whose limit is about 161 s, failed on four drafts.
 
