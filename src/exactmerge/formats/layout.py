@@ -203,6 +203,17 @@ class Layout(Document, frozen=True, dict=True):
         """Each matrix's rows plus its columns: the values in one component of its factors."""
         return tuple(spec.rows + spec.columns for spec in self.matrices)
 
+    @cached_property
+    def largest_part_share(self) -> float:
+        """Of an upload that has one rank throughout."""
+        return max(sum(self.sides[matrices.start : matrices.stop]) for matrices in self.parts) / sum(self.sides)
+
+    @cached_property
+    def largest_whole_values(self) -> int:
+        """In the record of a tensor that is sent whole, at most."""
+        whole = (at for at, spec in enumerate(self.matrices) if spec.whole)
+        return max((self.largest_rank(at) * self.sides[at] for at in whole), default=0)
+
     def largest_rank(self, matrix: int) -> int:
         """Of an upload's record. The change of a whole tensor is sent as a product with one or two identities."""
         spec = self.matrices[matrix]

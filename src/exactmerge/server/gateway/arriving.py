@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
+from exactmerge import limits
 from exactmerge.arithmetic.types import Head
 from exactmerge.flow.constants import SMALL_UPLOAD_BYTES
 from exactmerge.formats import upload
@@ -14,9 +15,18 @@ from exactmerge.rounds.facts import BlobId, Placed
 from exactmerge.server.gateway.inspecting import Inspection
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store import intake
-from exactmerge.server.store.disk import Partial
+from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.intake import Cut, Source
 from exactmerge.server.store.waiting import spawn
+
+REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
+UNEVENNESS = 1.25  # of a part's bytes for each value, over the upload's mean
+
+
+def buffer_bytes(layout: Layout, size: int) -> int:
+    """About the memory that an upload of this size holds at once, if it has one rank throughout."""
+    largest_part = max(int(UNEVENNESS * layout.largest_part_share * size), 4 * layout.largest_whole_values)
+    return REQUEST_BYTES + min(size, max(STEP_BYTES, largest_part))
 
 
 @dataclass(frozen=True)
@@ -38,7 +48,10 @@ class Arrival:
                 records = await source.read(header.total_size - header.offsets[1])
             if records is not None:
                 return await self._in_company(cover, records)
-        return await self._streamed(cover, source, unkept)
+        if (excess := max(header.sizes) - buffer_bytes(self.layout, header.total_size)) <= 0:
+            return await self._streamed(cover, source, unkept)
+        async with services.bulk.claim(excess, limits.QUEUE_S):
+            return await self._streamed(cover, source, unkept)
 
     async def _heads(self, parts: range) -> dict[int, Head]:
         sent = (matrix for part in parts if self.header.sizes[part] for matrix in self.layout.parts[part - 1])

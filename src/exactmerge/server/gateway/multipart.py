@@ -29,9 +29,9 @@ from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
 from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
+from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.spooling import spooled
-from exactmerge.server.gateway.uploads import buffer_bytes
 from exactmerge.server.store.disk import STEP_BYTES, Disk
 from exactmerge.server.store.intake import Source
 from exactmerge.verify.judging import judge_folder

@@ -13,18 +13,17 @@ from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.flow.constants import SLOW_S
 from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
-from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
 from exactmerge.rounds import refusals
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.gateway import refusing, watching
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
+from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.internal import PartsQuery, parts_asked
 from exactmerge.server.store import intake
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.disk import STEP_BYTES
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.waiting import all_of
 
@@ -33,8 +32,6 @@ PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
 PARTS_A_READ, READS_AT_ONCE = 8, 4
 START_IDLE_S = 5.0
 START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
-
-REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
 
 routes = Routes()
 
@@ -47,14 +44,6 @@ class OffsetQuery(AdapterQuery):
     offset: Number = 0  # of the body within the pack
     waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
     again: Number = 0  # the number of the site's last refusal, to send an upload that was refused before
-
-
-def buffer_bytes(layout: Layout, size: int) -> int:
-    """About the memory that an upload of this size holds at once."""
-    largest_record = 4 * max(
-        layout.largest_rank(at) * (spec.rows + spec.columns) for at, spec in enumerate(layout.matrices)
-    )
-    return REQUEST_BYTES + min(size, max(STEP_BYTES, largest_record))
 
 
 def _incoming(call: Call, again: int = 0) -> Incoming:

@@ -24,16 +24,18 @@ def _updates(model: Model, version: int, results: Iterable[Result]) -> list[Addr
 
 
 async def _fetch(cache: PieceCache, wanted: list[Address], lanes: int, goes_on: Callable[[], bool]) -> None:
-    """Empties `wanted`. Each node takes its own order, or all would ask the same holder."""
+    """Empties `wanted`, which is in the order in which sites ask.
 
-    async def lane() -> None:
+    Half of the lanes keep ahead of the sites. The others choose at random, or all nodes would ask the same holders.
+    """
+
+    async def lane(is_in_order: bool) -> None:
         while wanted and goes_on():
             with suppress(ExactMergeError):
-                async with cache.hold(wanted.pop()):
+                async with cache.hold(wanted.pop(0 if is_in_order else host.random().randrange(len(wanted)))):
                     pass
 
-    host.random().shuffle(wanted)
-    await all_of(*(lane() for _ in range(lanes)))
+    await all_of(*(lane(number % 2 == 0) for number in range(lanes)))
 
 
 async def warm(catalog: Catalog, model: Model) -> None:
@@ -47,7 +49,7 @@ async def warm(catalog: Catalog, model: Model) -> None:
 
 
 async def warm_early(store: Store, catalog: Catalog, name: str) -> None:
-    """For a closed round, result by result. Most nodes are idle then, while the last few finish."""
+    """For a closed round, result by result. After the publish a peer's link is shared with all its sites."""
     model, milestone = store.mirror.view.model(name), store.mirror.signals(name).milestone
     current, taken, room_bytes = model.round, set[str](), catalog.updates.limit_bytes // 2
     wanted: list[Address] = []
@@ -58,7 +60,7 @@ async def warm_early(store: Store, catalog: Catalog, name: str) -> None:
         return is_followed and model.round == current and not current.open and not model.held
 
     def is_free() -> bool:
-        return is_merging() and not (is_stuck or store.health.is_finishing() or store.health.is_degraded())
+        return is_merging() and not (is_stuck or store.health.is_degraded())
 
     if not is_merging():
         return await milestone.wait(None)
