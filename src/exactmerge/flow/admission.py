@@ -3,10 +3,12 @@
 When sites are the limit, as clinics are, every one must be let in. When the node is, a few at full speed let the merge
 begin at once, and those that wait can still go to a quicker node. A node cannot see which it is. So it finds out as TCP
 does: it doubles the window, keeps that only if its intake grows, and backs off when queues build up.
+An upload that has shown its own link to be its limit takes only memory, and no longer fills the window.
 """
 
 import statistics
 from collections import deque
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from exactmerge import limits
@@ -26,8 +28,10 @@ from exactmerge.flow.constants import (
     REDIRECTS_PER_S,
     RETRY_TICKS,
     SAMPLES,
+    SLOW_STREAM_BYTES_PER_S,
     TICK_S,
 )
+from exactmerge.flow.rates import Rate
 
 
 class IntakeSample(NamedTuple):
@@ -53,6 +57,29 @@ class IntakeSample(NamedTuple):
     def speed(self) -> float:
         """Of the streams, for each byte of the window."""
         return self.uploads / max(1.0, self.held)
+
+
+class Stream:
+    """One upload's speed while the node waits for its bytes. The node's own delays do not show in it."""
+
+    def __init__(self) -> None:
+        self._bytes, self._waited_s = 0, 0.0
+
+    def note(self, size: int, waited_s: float) -> None:
+        self._bytes += size
+        self._waited_s += waited_s
+
+    def seconds_for(self, size: int) -> float:
+        return size * self._waited_s / max(1, self._bytes)
+
+    @property
+    def is_slow(self) -> bool:
+        return self._waited_s >= TICK_S and self._bytes < SLOW_STREAM_BYTES_PER_S * self._waited_s
+
+
+def self_paced_bytes(buffers: Mapping[Stream, int], intake: Rate) -> int:
+    """Of the streams that are slow although the node's link has room, and so are held back by their own."""
+    return sum(size for stream, size in buffers.items() if stream.is_slow) if GROWTH * intake.per_s < intake.peak else 0
 
 
 class Reading(NamedTuple):
@@ -119,6 +146,10 @@ class Window:
     def capacity(self) -> float | None:
         """The intake while uploads had to wait. Without a queue, intake shows only what sites asked for."""
         return statistics.median(self._saturated) if len(self._saturated) >= FEWEST_SAMPLES else None
+
+    def size_beside(self, slow_bytes: int) -> int:
+        """With room for `self_paced_bytes`."""
+        return min(self._most, max(self.size, min(self.size, FIRST_WINDOW_BYTES) + slow_bytes))
 
     def observe(self, sample: IntakeSample, weight: float) -> None:
         self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)

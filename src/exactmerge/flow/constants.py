@@ -38,6 +38,7 @@ FIRST_WINDOW_BYTES = 84 * MIB  # forty: a node's share of the clinics. A rush of
 CONGESTED_S = 0.05  # added to a probe's best time: queues have formed. A whole tick of it shrinks the window.
 LEAST_SLOT_BYTES = MIB  # However small an upload is, it takes two connections and a file.
 FAST_PER_S = 8  # times that a stream fills its buffer, or 16 MB/s. Only such senders are worth queueing.
+SLOW_STREAM_BYTES_PER_S = 3 * MIB  # over a clinic's 20 Mbit/s, and under a share of any rush that a busy loop limits
 GROWTH, CONGESTED_GROWTH = 2.0, 1.5  # of the window in one try
 LEAST_TRY = 0.25  # of the window. A try that added less, for want of memory, shows no gain.
 LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturated node gains nothing

@@ -2,13 +2,13 @@
 
 import asyncio
 import socket
-from collections.abc import AsyncIterator, Callable, Hashable
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.admission import IntakeMeter, Reading, Window, redirect_after_s
+from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced_bytes
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
@@ -30,6 +30,7 @@ class Admission:
         self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
         self._began, self._expected = Signal(), dict[Hashable, float]()
         self.moved = Signal()  # when an upload ends
+        self._streams: dict[Stream, int] = {}  # with their buffers' bytes
         health.evict, health.hang_up = self._evict, self._hang_up
 
     def has_enough_waiting(self, further_on: int = 0) -> bool:
@@ -65,14 +66,23 @@ class Admission:
                 raise self._health.degraded() from None
             raise
 
-    async def compute(self, left_bytes: int, work: Callable[[], T]) -> T:
+    @contextmanager
+    def streaming(self, stream: Stream, buffer_bytes: int) -> Iterator[None]:
+        """Within a `slot`, for an upload that is long enough to show its link's speed."""
+        self._streams[stream] = max(buffer_bytes, LEAST_SLOT_BYTES)
+        try:
+            yield
+        finally:
+            del self._streams[stream]
+
+    async def compute(self, left_s: float, work: Callable[[], T]) -> T:
         """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
 
-        The upload with most left to send goes first: its link cannot make up for a wait, and the round ends with it.
+        The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
         """
         self._intake.count_checks(1)
         try:
-            async with self._checking.claim(1, None, priority=left_bytes):
+            async with self._checking.claim(1, None, priority=int(1e6 * left_s)):
                 return await self._checkers.run(work)
         finally:
             self._intake.count_checks(-1)
@@ -117,7 +127,7 @@ class Admission:
                 self._evict()
                 continue
             self._window.observe(sample, health.weight)
-            self._budget.resize(self._window.size)
+            self._budget.resize(self._window.size_beside(self_paced_bytes(self._streams, self._meters.received.rate)))
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
         self._window.settle(health.weight)

@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 
 from exactmerge import limits
@@ -48,9 +48,12 @@ class Arrival:
                 records = await source.read(header.total_size - header.offsets[1])
             if records is not None:
                 return await self._in_company(cover, records)
-        if (excess := max(header.sizes) - buffer_bytes(self.layout, header.total_size)) <= 0:
-            return await self._streamed(cover, source, unkept)
-        async with services.bulk.claim(excess, limits.QUEUE_S):
+        reserved = buffer_bytes(self.layout, header.total_size)
+        async with AsyncExitStack() as stack:
+            if (excess := max(header.sizes) - reserved) > 0:
+                await stack.enter_async_context(services.bulk.claim(excess, limits.QUEUE_S))
+            if header.total_size > SMALL_UPLOAD_BYTES:
+                stack.enter_context(services.admission.streaming(source.stream, reserved))
             return await self._streamed(cover, source, unkept)
 
     async def _heads(self, parts: range) -> dict[int, Head]:
@@ -106,7 +109,9 @@ class Arrival:
             heads = await self._heads(parts)
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
             services.store.meters.note_end("byte")
-            on = functools.partial(services.admission.compute, partial.size - partial.written)
+            on = functools.partial(
+                services.admission.compute, source.stream.seconds_for(partial.size - partial.written)
+            )
             await partial.append(functools.partial(prepare, parts, chunks, heads), on)
             self.check_wanted()
         if self.inspection:

@@ -8,6 +8,7 @@ from aiohttp.http import HttpProcessingError
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
+from exactmerge.flow.admission import Stream
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Checker, Digests, Header
 from exactmerge.rounds.facts import BlobId
@@ -48,15 +49,16 @@ class Source:
     """A stream that is read in exact amounts."""
 
     def __init__(self, chunks: AsyncIterator[bytes]) -> None:
-        self._chunks = chunks
+        self._chunks, self.stream = chunks, Stream()
         self.held: list[bytes] = []  # arrived and not yet taken
 
     async def take(self, size: int) -> list[bytes]:
         have = sum(map(len, self.held))
         while have < size:
-            chunk = await anext(self._chunks, None)
+            asked_at, chunk = host.now(), await anext(self._chunks, None)
             if chunk is None:
                 raise Cut("the body is cut short")
+            self.stream.note(len(chunk), host.now() - asked_at)
             self.held.append(chunk)
             have += len(chunk)
         taken, self.held = self.held, []
