@@ -8,7 +8,7 @@ An upload that has shown its own link to be its limit takes only memory, and no 
 
 import statistics
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from exactmerge import limits
@@ -77,9 +77,9 @@ class Stream:
         return self._waited_s >= TICK_S and self._bytes < SLOW_STREAM_BYTES_PER_S * self._waited_s
 
 
-def self_paced_bytes(buffers: Mapping[Stream, int], intake: Rate) -> int:
-    """Of the streams that are slow although the node's link has room, and so are held back by their own."""
-    return sum(size for stream, size in buffers.items() if stream.is_slow) if GROWTH * intake.per_s < intake.peak else 0
+def self_paced(buffers: Mapping[Stream, int], intake: Rate) -> list[int]:
+    """The buffers of the streams that are slow although the node's link has room, and so are held back by their own."""
+    return [size for stream, size in buffers.items() if stream.is_slow] if GROWTH * intake.per_s < intake.peak else []
 
 
 class Reading(NamedTuple):
@@ -147,9 +147,10 @@ class Window:
         """The intake while uploads had to wait. Without a queue, intake shows only what sites asked for."""
         return statistics.median(self._saturated) if len(self._saturated) >= FEWEST_SAMPLES else None
 
-    def size_beside(self, slow_bytes: int) -> int:
-        """With room for `self_paced_bytes`."""
-        return min(self._most, max(self.size, min(self.size, FIRST_WINDOW_BYTES) + slow_bytes))
+    def size_beside(self, self_paced: Sequence[int], step_bytes: int) -> int:
+        """With room for those buffers. One that holds a step is only half used, since slow streams take half steps."""
+        unused_bytes = sum(step_bytes // 2 for size in self_paced if step_bytes <= size < step_bytes + LEAST_SLOT_BYTES)
+        return min(self._most + unused_bytes, max(self.size, min(self.size, FIRST_WINDOW_BYTES) + sum(self_paced)))
 
     def observe(self, sample: IntakeSample, weight: float) -> None:
         self._best_uploads, self._most_held = max(self._best_uploads, sample.uploads), max(self._most_held, sample.held)

@@ -8,10 +8,11 @@ from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced_bytes
+from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced
 from exactmerge.flow.constants import LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
 from exactmerge.server import host
 from exactmerge.server.host import Threads
+from exactmerge.server.store.disk import STEP_BYTES
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.mirror import Mirror
@@ -127,7 +128,8 @@ class Admission:
                 self._evict()
                 continue
             self._window.observe(sample, health.weight)
-            self._budget.resize(self._window.size_beside(self_paced_bytes(self._streams, self._meters.received.rate)))
+            slow = self_paced(self._streams, self._meters.received.rate)
+            self._budget.resize(self._window.size_beside(slow, STEP_BYTES))
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
         self._window.settle(health.weight)

@@ -105,7 +105,7 @@ class Arrival:
             return [data]
 
         beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in self.layout.parts] if unkept else ()
-        for parts in intake.runs_of_parts(header, 1, beside):
+        for parts in intake.runs_of_parts(header, 1, beside, source.stream):
             heads = await self._heads(parts)
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
             services.store.meters.note_end("byte")

@@ -87,15 +87,15 @@ def checked_packs(data: Buffer, blobs: Sequence[BlobId]) -> dict[BlobId, Buffer]
     return packs
 
 
-def runs_of_parts(header: Header, first: int, beside: Sequence[int] = ()) -> Iterator[range]:
+def runs_of_parts(header: Header, first: int, beside: Sequence[int] = (), stream: Stream | None = None) -> Iterator[range]:
     """Consecutive parts, grouped so that each group is worth a trip to a thread.
 
-    `beside` is the memory that each part from `first` on takes beside its own bytes.
+    `beside` is the memory that each part from `first` on takes beside its own bytes. A slow `stream` gets half steps.
     """
     start, size = first, 0
     for part in range(first, len(header.sizes)):
         size += header.sizes[part] + (beside[part - first] if beside else 0)
-        if part + 1 == len(header.sizes) or size >= STEP_BYTES:
+        if part + 1 == len(header.sizes) or size >= (STEP_BYTES // 2 if stream and stream.is_slow else STEP_BYTES):
             yield range(start, part + 1)
             start, size = part + 1, 0
 
