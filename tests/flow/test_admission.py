@@ -5,8 +5,9 @@ from random import Random
 
 import pytest
 
-from exactmerge.flow.admission import IntakeMeter, IntakeSample, Reading, Window
+from exactmerge.flow.admission import IntakeMeter, IntakeSample, Reading, Stream, Window, self_paced
 from exactmerge.flow.constants import PROBE_BYTES, TICK_S
+from exactmerge.flow.rates import Rate
 from exactmerge.limits import MIB
 
 BUFFER, STEPS = 2 * MIB + 65536, 25
@@ -122,3 +123,32 @@ def test_a_tick_is_sampled_from_what_began_and_ended_in_it():
     meter.count_checks(-1)  # For a moment no check waits.
     meter.count_checks(1)
     assert meter.end_tick(Reading(12.5, 1100, 5300), False, 0.01) == IntakeSample(400, False, 0, 0, 1.5, False)
+
+
+def streams(count, bytes_per_s, waited_s=2.0):
+    made = [Stream() for _ in range(count)]
+    for stream in made:
+        stream.note(int(bytes_per_s * waited_s), waited_s)
+    return dict.fromkeys(made, BUFFER)
+
+
+def intake(per_s):
+    """Of a node that once took in 400 MB/s."""
+    rate = Rate()
+    for now, count in enumerate((0, 400e6, 400e6 + per_s, 400e6 + 2 * per_s)):
+        rate.observe(now, count)
+    return rate
+
+
+@pytest.mark.parametrize(
+    ("inside", "per_s", "places"),
+    [
+        pytest.param(streams(48, CLINIC), 150e6, 88, id="clinics"),
+        pytest.param(streams(48, CLINIC), 300e6, 40, id="slow because the node's link is full"),
+        pytest.param(streams(48, NEAR), 150e6, 40, id="fast, and waiting for the cores"),
+        pytest.param(streams(48, CLINIC, waited_s=0.1), 150e6, 40, id="only just begun"),
+        pytest.param(streams(420, 1e5), 150e6, 421, id="as many as the memory holds in half steps"),
+    ],
+)
+def test_uploads_that_their_own_links_hold_back_leave_the_window_to_others(inside, per_s, places):
+    assert Window(450 * MIB).size_beside(self_paced(inside, intake(per_s)), 2 * MIB) // BUFFER == places

@@ -52,7 +52,7 @@ def register(commands: Commands) -> None:
     add("--upload-tolerance", type=float, metavar="X", help="by which sites round (default 0)")
     add("--code-ahead", action=switch, help="code uploads off the clock, and charge each site its own time")
     add("--late-uploads", action=switch, help="in a slice, wait for the other layers and then send at the whole rate")
-    add("--lanes", type=int, metavar="N", help="requests at once in a site's download (default: 4 times --scale)")
+    add("--lanes", type=int, metavar="N", help="requests at once in a site's download (default: 4 times --scale, or 2)")
     add("--dense", type=int, metavar="N", help="sites that fetch the dense base in place of the patch")
     add("--pulls", type=int, metavar="N", help="real sites, which take each version whole (default 3)")
     add("--real", action=switch, help="every site is a real one, which pushes too")
@@ -186,7 +186,7 @@ def _plan(args: argparse.Namespace) -> "Plan":
         raise Refused(f"--layers must be from 1 to the model's {len(layers)}")
     options["shapes"] = tuple(shape for layer in layers[:count] for shape in layer)
     options["site_cores"] = options.get("site_cores", 0) * options.setdefault("scale", count / len(layers))
-    options.setdefault("lanes", math.ceil(LANES * options["scale"]))
+    options.setdefault("lanes", max(2, math.ceil(LANES * options["scale"])))  # One could not leave a slow node.
     options |= {"spread_s": args.spread, "patience_s": args.patience, "timeout_s": args.timeout, "parts": args.part[1]}
     if args.url:
         options |= {"node_cores": 0, "node_gib": 0}

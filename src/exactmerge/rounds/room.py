@@ -12,7 +12,7 @@ from exactmerge.rounds.facts import BlobId, BlobKind, Copies
 from exactmerge.rounds.totals import Sizes
 from exactmerge.rounds.view import Model, View
 
-UNEVENNESS = 1.5  # of a node's share of a version, over the mean
+UNEVENNESS = 1.5  # of a node's share of the copies that a publish needs, over the mean. Later ones go where room is.
 LEAST_UPLOADS_SHARE = 0.25  # of a version's size is expected of a round's uploads, since the last may not be kept
 RECORD_BYTES = 1024  # of each result, for its header and its entry in the manifest
 
@@ -78,7 +78,7 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
         elif model.version >= 0 and model_id in (None, model.round.model_id):
             idle.append(size)
     serving, told = placement.serving(view), view.presence.get(node)
-    share = min(1.0, UNEVENNESS * view.copies / max(1, len(serving)))
+    share = min(1.0, max(UNEVENNESS * view.quorum, view.copies) / max(1, len(serving)))
     neighbours = sum(view.presence[other].volume == told.volume for other in serving) if told and told.volume else 1
     size = begun + max(idle)
     return Reserve(int(share * size), int(min(view.quorum, share * max(1, neighbours)) * size))

@@ -87,7 +87,9 @@ def checked_packs(data: Buffer, blobs: Sequence[BlobId]) -> dict[BlobId, Buffer]
     return packs
 
 
-def runs_of_parts(header: Header, first: int, beside: Sequence[int] = (), stream: Stream | None = None) -> Iterator[range]:
+def runs_of_parts(
+    header: Header, first: int, beside: Sequence[int] = (), stream: Stream | None = None
+) -> Iterator[range]:
     """Consecutive parts, grouped so that each group is worth a trip to a thread.
 
     `beside` is the memory that each part from `first` on takes beside its own bytes. A slow `stream` gets half steps.
