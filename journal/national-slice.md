@@ -10,3 +10,4 @@ One machine of 32 cores holds two layers on three nodes. It left four questions 
 4. If a zone is away for a minute at the peak, how soon after its return is the version out?
 
 The smallest cluster for them is ten layers: 16 servers of 4 cores, 3 ledger hosts, 3 machines for real sites, and enough load machines to take in 10 GB/s.
+The fourth is asked of 96 nodes, six on each of those servers, with tiny matrices. There the ledger's hosts are apart too, so its share of a round can be counted.
