@@ -14,6 +14,7 @@ from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.limits import MIB
+from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.merger.keeping import AtHand, Kept
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.heads import Heads
@@ -149,3 +150,8 @@ def test_a_cache_forgets_the_least_recent_by_size_and_keeps_a_few_of_any_size():
     for key in range(150, 200):
         cache.put(key, "large", 1 << 30)
     assert [key for key in range(200) if cache.get(key)] == list(range(200 - FEWEST, 200))
+
+
+def test_a_node_has_buffers_for_twice_its_share_of_the_sites_of_a_wide_model():
+    wide = Layout(tensors=(), files=(), matrices=(Matrix("key", "module", "linear", "BF16", 21504, 5376),) * 250)
+    assert 2 * 5000 / 96 * buffer_bytes(wide, 178_000_000) < MemoryPlan(16 << 30).transfers
