@@ -99,3 +99,12 @@ def test_without_a_quorum_no_upload_is_read_and_the_first_token_is_logged_later(
     line = until(lambda: [line for line in federation.admin.log() if "/v1/status" in line.detail], "the line")[0]
     assert (line.actor, line.address, line.action) == ("root", "127.0.0.1", "without_quorum")
     assert federation.admin.verify_log() and "read_uploads" not in {line.action for line in federation.admin.log()}
+
+
+def test_one_line_stands_for_a_read_through_every_node(start_cluster, tmp_path):
+    """Lines are written one at a time, so one for each of 96 nodes made an export's requests time out."""
+    federation = Federation(cluster := start_cluster(nodes=3), tmp_path, width=16)
+    for node in cluster.nodes:
+        path = f"/v1/models/{federation.model}/versions/0/base"
+        assert request(node.url, "GET", path, cluster.admin_token).status == 200
+    assert [line.action for line in federation.admin.log()].count("export") == 1

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from operator import attrgetter
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow.rationing import Rations
@@ -34,6 +35,13 @@ def _unless_logged(view: View, lines: list[Action]) -> Transaction | None:
     return trail.adding(line for line in lines if identity(line) not in known)
 
 
+def _unless_repeated(view: View, line: Action) -> Transaction | None:
+    """A read goes through many nodes, and lines are written one at a time."""
+    said = attrgetter("action", "detail", "actor", "address", "forwarded_for")
+    recent = (said(other) for other in view.log.values() if abs(other.time - line.time) < SAME_READ_S)
+    return None if said(line) in recent else trail.adding([line])
+
+
 class Clerk:
     def __init__(self, store: Store) -> None:
         self._store, self._rations = store, Rations()
@@ -61,11 +69,9 @@ class Clerk:
                 wanted = iter(self._new(reading, own | self._wanted.pop(reading, {})).items())
                 batch = dict(islice(wanted, SITES_A_LINE))
                 sites = listed([site for site in batch.values() if site], SITES_A_LINE)
-                await self._write(actor.sign(Action(host.wall(), action, f"{subject} {sites}".strip())))
+                line = actor.sign(Action(host.wall(), action, f"{subject} {sites}".strip()))
+                await self._store.mirror.transact(partial(_unless_repeated, line=line))
                 self._logged.update({(reading, thing): host.now() for thing in batch})
-
-    async def _write(self, line: Action) -> None:
-        await self._store.mirror.transact(lambda _: trail.adding([line]))
 
     async def note(self, line: Action, has_quorum: bool) -> None:
         """For what must be answered in any case. Until the ledger has the line, it waits on this node's disk."""
