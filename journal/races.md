@@ -65,6 +65,7 @@ take up to 50 s for the first election.
 | Two recoveries that read a node's note | The note has the model already | They wait for that |
 | A blocked round on the dashboard | No other test has used its cluster | It chooses its own model |
 | Dialogs keep up with the uploads | The browser answers in 1 s | The text must be there at the first look |
+| The chart's pods | Its probe, which binds a port, never meets the member that is about to | It connects instead |
 | A site of two processes | A port that the kernel had chosen stays free | It comes from the counter that all tests share |
 
 **Wrong guesses.** We expected clashes of ports between the stages of the gate. They share one counter, which hands out 20,000 before it repeats.

@@ -11,7 +11,7 @@ import pytest
 import yaml
 
 from exactmerge.deploy import bundle
-from exactmerge.deploy.ports import is_listening, ports_in_a_row, take_ports
+from exactmerge.deploy.ports import accepts_connections, ports_in_a_row, take_ports
 from exactmerge.server.node.config import load_config
 from tests.client.federation import Federation
 from tests.ops.tools import ROOT, request, until
@@ -66,7 +66,7 @@ def test_the_pods_settings_and_commands_wait_to_be_founded_and_then_run_a_round(
             running.enter_context(process)
             running.callback(process.terminate)
         until(lambda: probed("livenessProbe") == {200}, "the nodes", 240)
-        until(lambda: all(is_listening("127.0.0.1", row[2]) for row in ports), "the members", 240)
+        until(lambda: all(accepts_connections(f"https://127.0.0.1:{row[2]}") for row in ports), "the members", 240)
         until(lambda: probed("readinessProbe") == {503}, "the nodes to say that they are not ready")
         assert "is founded" in run(*EXACTMERGE, "cluster", "found", "--config", tmp_path / "merge-ledger-0/ledger.toml")
         until(lambda: probed("readinessProbe") == {200}, "a quorum", 240)
