@@ -26,6 +26,9 @@ A renewal is two times and an HMAC over them and the token's hash, under a key o
 ended tokens, staged bodies and the accept's guard are unchanged, and a revocation ends every renewal. A request costs one more HMAC, 7 µs with its parsing, if the model has a
 lifetime, and no ledger write or round trip. Whoever has both a backup and an expired token can forge a renewal.
 
+We kept that. Signing renewals, with only the public key in a backup, would end it. But each restore would then need a new key, and a second restore of the same
+snapshot would lock out every site that had renewed since the first. The forgery takes two separate leaks, a revocation ends it, and a backup can be encrypted.
+
 - A token is renewed when an eighth to a quarter of its life has passed, by its hash. Of 6,229 sites that were enrolled together with 32 days, a quarter renew on each of four days.
 - The ledger notes a renewal only when a site shows it. Noting it when it is sent would list a client that ignores renewals as safe.
 - That note has a key of its own. In the enrolment, each would have failed the guard of a close and thrown away the round's tally.

@@ -65,3 +65,26 @@ def test_no_token_is_revived_by_a_takeover_or_by_a_restore_of_the_old_model(star
         site = Site(old.urls, old.tokens["active"], tmp_path / "active")
         assert site.latest() and site.model == new.model
     assert [old.me(old.tokens[name]).json["code"] for name in ("off", "leaked")] == ["unauthorized", "locked"]
+
+
+def test_a_lifetime_that_begins_for_the_new_models_own_sites_revives_no_token_that_comes_later(start_cluster, tmp_path):
+    old = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    new, admin = Federation(old.cluster, tmp_path), old.admin
+    old.site("off"), new.site("pilot")
+    old.go_to(40)
+    admin.set_policy(new.model, token_lifetime="30d")
+    admin.take_over_sites(new.model, old.model)
+    assert old.ends(new.model) == {"off": 30, "pilot": 70} and old.me(old.tokens["off"]).status == 401
+    for lifetime in (None, "10d"):
+        admin.set_policy(new.model, token_lifetime=lifetime)
+    assert old.ends(new.model) == {"off": 50, "pilot": 50}
+
+
+def test_sites_whose_uploads_are_sealed_move_only_to_a_model_that_seals_them(cluster, tmp_path):
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    old.site("a")
+    old.admin.set_policy(old.model, seal_uploads=True)
+    with pytest.raises(Refused, match=f"{new.model} --seal-uploads"):
+        old.admin.take_over_sites(new.model, old.model)
+    old.admin.set_policy(new.model, seal_uploads=True)
+    assert old.admin.take_over_sites(new.model, old.model).moved == 1

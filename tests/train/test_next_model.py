@@ -1,12 +1,19 @@
 """What `exactmerge train` does when a new model takes its site over."""
 
+import itertools
+
 import pytest
 
+from exactmerge import Refused, Site
+from exactmerge.train import shifts
+from exactmerge.train.evaluator import Evaluator
+from exactmerge.train.options import Options
 from tests.train.federation import Federation
 from tests.train.test_command import after_each_push, command
+from tests.train.test_scoring import evaluate, held_out
 from tests.train.test_spending import PRIVATE, charged
 
-__all__ = ["command"]
+__all__ = ["command", "evaluate", "held_out"]
 
 
 @pytest.fixture
@@ -36,3 +43,37 @@ def test_a_new_folder_cannot_start_afresh_at_the_new_model(successor, command):
         code, _, said = command(*options, folder="elsewhere")
         assert code == 3 and cause in said
     assert successor.admin.sites(successor.model)[0].receipt is None
+
+
+def test_a_private_site_sends_the_new_model_no_score_without_noise(federation, successor, command, tmp_path):
+    command(*PRIVATE, "--rounds", 1)
+    site = Site(federation.url, federation.token("site"), tmp_path / "elsewhere")
+    with pytest.raises(Refused, match="trains privately"):
+        site.report(site.latest().version, {"loss": 1.0}, 5)
+    assert not successor.admin.scores(successor.model)
+
+
+def test_a_site_that_waits_for_its_hours_follows_too(federation, successor, command, monkeypatch):
+    def is_on(_):
+        if next(looks):  # The first comes before the site has heard from any model.
+            successor.admin.take_over_sites(successor.model, federation.model)
+        return False
+
+    successor.admin.set_policy(successor.model, ended=True)
+    looks = itertools.count()
+    monkeypatch.setattr(shifts, "is_on", is_on)
+    monkeypatch.setattr(Options, "is_over", lambda _, latest: latest.ended)
+    code, _, said = command("--hours", "20:00-06:00")
+    assert code == 0, said
+
+
+def test_evaluate_follows_too(federation, successor, evaluate, monkeypatch):
+    def take_over_and_wait(*arguments):
+        successor.admin.take_over_sites(successor.model, federation.model)
+        wait(*arguments)
+
+    successor.admin.set_policy(successor.model, ended=True)
+    wait = Evaluator._wait
+    monkeypatch.setattr(Evaluator, "_wait", take_over_and_wait)
+    assert evaluate("--follow") == [0, 0]
+    assert [score.site for score in successor.admin.scores(successor.model)] == ["site"]

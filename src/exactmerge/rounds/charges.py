@@ -20,10 +20,10 @@ EARLIER_KEPT = 64  # budgets of a site, beside the one that paid last
 def standing(model: Model, site: str) -> Standing:
     cap, known = obstacles.cap_of(model, site) or None, refusals.of(model, site)
     most = None if cap else obstacles.most_uncapped(model, site)
-    return Standing(cap, most, known.charge, dict(known.earlier), _paid_before(model, site))
+    return Standing(cap, most, known.charge, dict(known.earlier), paid_before(model, site))
 
 
-def _paid_before(model: Model, site: str) -> int | None:
+def paid_before(model: Model, site: str) -> int | None:
     """It holds until the site pays or pushes at this model."""
     enrolment, entry = model.sites[site], model.entries.get(site)
     has_pushed = refusals.of(model, site).charge or (entry and entry.round >= enrolment.first_round)
@@ -33,7 +33,7 @@ def _paid_before(model: Model, site: str) -> int | None:
 def paid_on_last_records(model: Model, site: str) -> int | None:
     """The private rounds behind the site's last upload or payment. None if it has made neither."""
     entry, charge = model.entries.get(site), refusals.of(model, site).charge
-    if (before := _paid_before(model, site)) is not None or not (entry or charge):
+    if (before := paid_before(model, site)) is not None or not (entry or charge):
         return before
     uploaded = int(entry.measures.metrics.get(PRIVATE_ROUNDS, 0)) if entry else 0
     return max(uploaded, charge.rounds if charge and (entry is None or charge.round > entry.round) else 0)

@@ -30,6 +30,7 @@ EARLIEST, LATEST = 1 / 8, 1 / 4
 class Terms(Struct, frozen=True):
     key: str
     grace_until: float = 0.0  # No token expires before, so those that were in use without a lifetime can be renewed.
+    graces: int = 0  # how often one was given
 
 
 def _terms_key(name: str) -> str:
@@ -62,8 +63,9 @@ def new_terms(view: View, model: Model, policy: Policy, now: float) -> list[Put]
     if after is None or after == before:
         return []
     old = terms_of(view, model.name) or Terms(secrets.token_hex(32))
-    grace_until = now + after if before is None and model.sites else min(old.grace_until, now + after)
-    return [Put(_terms_key(model.name), encode(Terms(old.key, grace_until)))]
+    if before is None and model.sites:
+        return [Put(_terms_key(model.name), encode(Terms(old.key, now + after, old.graces + 1)))]
+    return [Put(_terms_key(model.name), encode(replace(old, grace_until=min(old.grace_until, now + after))))]
 
 
 def end_of_new(model: Model, now: float) -> float:
@@ -82,7 +84,8 @@ def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) 
         return None
     key = _key(terms, enrolment)
     renewed_until = renewal.expires_at if renewal and renewal.is_sealed(key, enrolment.token_hash) else 0
-    return max(enrolment.expires_at, terms.grace_until, renewed_until)
+    came_later = enrolment.moved is not None and enrolment.moved.graces == terms.graces
+    return max(enrolment.expires_at, 0.0 if came_later else terms.grace_until, renewed_until)
 
 
 def known_end(view: View, model: Model, site: str) -> float | None:

@@ -192,6 +192,7 @@ class Moved(Struct, frozen=True):
     made_for: str  # the model that it names
     times: int
     renewal_key: str | None  # that has sealed its renewals so far, and so goes on doing that
+    graces: int = 0  # that this model gave before the token came, and that are not for it; see expiry.py
 
 
 class Enrolment(Struct, frozen=True):

@@ -49,6 +49,12 @@ def check(old: Model, new: Model) -> None:
             f"`exactmerge model policy {new.name} --token-lifetime TIME`",
             "conflict",
         )
+    if old.policy.seal_uploads and not new.policy.seal_uploads:
+        raise Refused(
+            f"the uploads to {old.name} are sealed, and at {new.name} an auditor could read them; first run "
+            f"`exactmerge model policy {new.name} --seal-uploads`, or lift the seal of {old.name}",
+            "conflict",
+        )
 
 
 def can_move(old: Model, new: Model, site: str) -> bool:
@@ -81,6 +87,7 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
 def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: float) -> Enrolment:
     was, terms = old.sites[site], expiry.terms_of(view, old.name)
     earlier = was.moved or Moved(old.name, 0, None)
+    key, new_terms = earlier.renewal_key or (terms.key if terms else None), expiry.terms_of(view, new.name)
     there = new.sites.get(site) or Enrolment(None, unused=True, number=number)
     return replace(
         was,
@@ -89,6 +96,6 @@ def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: fl
         numbered_in=there.numbered_in,
         first_round=new.round.number + (not new.round.open),
         expires_at=expiry.end_of(view, old, site) or expiry.end_of_new(new, now),
-        moved=Moved(earlier.made_for, earlier.times + 1, earlier.renewal_key or (terms.key if terms else None)),
+        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0),
         paid_before=charges.paid_on_last_records(old, site),
     )

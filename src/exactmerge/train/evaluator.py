@@ -15,7 +15,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.scores import ScoreRequest
-from exactmerge.train import metrics
+from exactmerge.train import metrics, troubles
 from exactmerge.train.loading import Load, load_tokenizer
 from exactmerge.train.options import for_scoring
 from exactmerge.train.patience import patiently
@@ -56,6 +56,9 @@ class Evaluator:
 
     def follow(self) -> None:
         """A restart repeats nothing that was sent."""
+        troubles.following(self._site, self._follow_one_model)
+
+    def _follow_one_model(self) -> None:
         site, done = self._site, (files.read_document(self._answered, Answered) or Answered()).requests
         while True:
             latest = patiently(site.latest)

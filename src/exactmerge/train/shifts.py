@@ -18,6 +18,7 @@ from typing import Any
 
 from exactmerge.client.site.site import Site
 from exactmerge.errors import ExactMergeError
+from exactmerge.formats.api import Latest
 from exactmerge.train import troubles
 from exactmerge.train.hours import Hours
 from exactmerge.train.options import SHIFT, Options, Report
@@ -43,12 +44,15 @@ def work_in_shifts(site: Site, hours: Hours, options: Options, work: Work, repor
         done += options.epsilon is None  # A private site's rounds are counted in its budget.
         report(result)
 
+    def rest() -> Latest:
+        return troubles.watch(site, lambda now: is_on(hours) or options.is_over(now))
+
     with stop.on_sigterm():
         while done != options.rounds:
             if not is_on(hours):
                 log.info("waiting for the hours %s", hours)
                 site.transport.presence.say("off_hours")
-                if options.is_over(troubles.watch(site, lambda now: is_on(hours) or options.is_over(now))):
+                if options.is_over(troubles.following(site, rest)):
                     break
             left = dataclasses.replace(options, rounds=options.rounds and options.rounds - done)
             with stop.deferred():

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import wait_for_version
@@ -17,6 +17,8 @@ from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.charges import Standing
 from exactmerge.formats.presence import TROUBLES, Activity, Trouble
 from exactmerge.train.patience import patiently
+
+T = TypeVar("T")
 
 # These take another token, folder or release, which no running process can get.
 FINAL = ("unauthorized", "forbidden", "not_found", "duplicate", "upgrade", "moved")
@@ -96,6 +98,16 @@ def watch(site: Site, is_over: Callable[[Latest], bool], for_s: float = math.inf
         with contextlib.suppress(Unavailable):
             site.run(wait_for_version(site.transport, site.model, latest.version, None, left_s, is_news))
     return latest
+
+
+def following(site: Site, action: Callable[[], T]) -> T:
+    """For an action that keeps nothing of a model: it begins anew when another takes the site over."""
+    while True:
+        try:
+            return action()
+        except Refused as refusal:
+            if refusal.code != "moved" or not patiently(site.follow):
+                raise
 
 
 def tell(site: Site, state: Activity, trouble: Trouble | None = None) -> None:

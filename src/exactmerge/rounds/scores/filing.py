@@ -4,7 +4,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, refusals, settings
+from exactmerge.rounds import books, charges, refusals, settings
 from exactmerge.rounds.facts import Generation, Version
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
@@ -28,6 +28,8 @@ def why_private(model: Model, site: str) -> str:
         return f"the admin's settings ask for an epsilon of {quote(asked)}"
     if (entry and EPSILON in entry.measures.metrics) or (charge and charge.round > (entry.round if entry else 0)):
         return "this site trains privately"
+    if site in model.sites and charges.paid_before(model, site):
+        return "this site trains privately, as it did for the model that it came from"
     return ""
 
 
