@@ -1,6 +1,7 @@
 """A site is erased from a running cluster."""
 
 import json
+import secrets
 from pathlib import Path
 
 import pytest
@@ -90,3 +91,37 @@ def test_nothing_of_it_is_left_and_all_else_goes_on(start_cluster, tmp_path, com
     admin.delete_model(model, admin.model_status(model).id)
     restore(admin := Admin(cluster.url, cluster.admin_token), later)
     assert admin.close_round(model, wait=True, timeout=120).sites == 2 and admin.round_report(model, 1).sites
+
+
+def test_it_names_the_model_that_the_site_came_from_and_erases_it_there_after_a_deletion(cluster, tmp_path, command):
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin, key, backup = old.admin, tmp_path / "key", tmp_path / "backup"
+    admin.add_sites(old.model, [LEAVER, "stayer"])
+    admin.take_over_sites(new.model, old.model)
+    key.write_text(secrets.token_hex(32))
+    taken = back_up(admin, backup, key_file=key)
+    admin.delete_model(old.model, admin.model_status(old.model).id)
+    head, where = admin.verify_log().head, ("--backup", backup, "--key-file", key)
+
+    said = command(cluster, "site", "erase", new.model, LEAVER, *where)
+    assert f"site erase {old.model} " in said and taken.snapshot in said
+    assert "there is no model" in command(cluster, "site", "erase", old.model, "mistyped", code=3)
+    said = command(cluster, "site", "erase", old.model, LEAVER, *where)
+    assert "site erase" not in said and taken.snapshot in said
+    lines = json.dumps(command(cluster, "log", "--json"))
+    assert "Leaver" not in lines and lines.count("stayer") == 2 and admin.verify_log(head)
+
+
+def test_a_restore_says_whom_it_brings_back_and_does_not_merge_the_erased_upload(start_cluster, tmp_path, caplog):
+    federation = Federation(start_cluster(nodes=1), tmp_path, width=16)
+    admin, model = federation.admin, federation.model
+    push(federation, LEAVER, "a", "revoked")
+    back_up(auditor(admin), tmp_path / "backup")
+    admin.revoke_token(model, "revoked")
+    admin.erase_site(model, LEAVER)
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, tmp_path / "backup")
+    assert federation.close().sites == 2 and admin.site_history(model, LEAVER).set_aside == [1]
+    assert f"has brought back {LEAVER!r}, whom" in caplog.text
+    admin.erase_site(model, LEAVER)
+    assert not any("Leaver" in line.detail for line in admin.log())

@@ -1,16 +1,20 @@
 """The log on real clusters."""
 
 import json
+import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import Admin, ExactMergeError
 from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
+from exactmerge.deploy.local import down
 from exactmerge.flow.rationing import BURST, EVERY_S
+from exactmerge.formats import chain
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.rounds import books
 from exactmerge.server.gateway.clerk import UNLOGGED
@@ -108,3 +112,40 @@ def test_one_line_stands_for_a_read_through_every_node(start_cluster, tmp_path):
         path = f"/v1/models/{federation.model}/versions/0/base"
         assert request(node.url, "GET", path, cluster.admin_token).status == 200
     assert [line.action for line in federation.admin.log()].count("export") == 1
+
+
+def test_lines_that_were_lost_with_a_disk_stop_no_restore_backup_or_erasure(start_cluster, tmp_path):
+    def add_lines(times):
+        lines = [{"time": n, "action": "pin", "detail": f"old: version {n}"} for n in times]
+        assert request(cluster.url, "POST", "/v1/restore/log", cluster.admin_token, json.dumps(lines)).status == 204
+        until(lambda: admin.status().ledger_keys < books.LOOSE_ROWS + 50, "the lines to leave the ledger")
+
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
+    admin, model, folder = federation.admin, federation.model, tmp_path / "backup"
+    federation.site("a")
+    add_lines(range(1, 500))
+    back_up(admin, folder)
+    add_lines(range(500, 900))
+    down(cluster.dir)
+    shutil.rmtree(Path(cluster.nodes[0].dir, "data"))
+    start_cluster(dir=cluster.dir)
+
+    assert admin.log()[0].action == "lost"
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, folder)
+    federation.advance()
+    assert {*range(1, 500), 899} <= {line.time for line in admin.log() if line.action == "pin"}
+    assert not back_up(admin, folder).gaps and admin.erase_site(model, "a")
+    with pytest.raises(ExactMergeError, match=r"from line 1 to .* all others match"):
+        admin.verify_log()
+    *lines, last = admin.log()
+    with pytest.raises(ExactMergeError, match="does not match its hash"):
+        chain.verify([*lines, replace(last, actor="another")])
+
+
+def test_an_import_of_sites_is_not_logged_as_a_backup(cluster, federation, command):
+    (sites := federation.folder / "sites.csv").write_text("site\na\n")
+    start = len(federation.admin.log())
+    for _ in range(2):
+        command(cluster, "site", "import", federation.model, sites, "--out", federation.folder / "tokens.csv")
+    assert "backup" not in {line.action for line in federation.admin.log()[start:]}

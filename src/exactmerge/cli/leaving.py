@@ -3,6 +3,7 @@
 import argparse
 
 from exactmerge.cli.admin import add_model_command
+from exactmerge.cli.backup import add_key_option
 from exactmerge.cli.common import Commands, add_group, open_admin, show, table
 from exactmerge.cli.status import moment
 
@@ -14,8 +15,9 @@ def register(commands: Commands) -> None:
     for parser in (history, erase):
         parser.add_argument("site", help="the site's name")
     erase.add_argument(
-        "--backup", action="append", default=[], metavar="FOLDER", help="say which of its snapshots have the site"
+        "--backup", action="append", default=[], metavar="PLACE", help="say which of its snapshots have the site"
     )
+    add_key_option(erase)
 
 
 def _history(args: argparse.Namespace) -> None:
@@ -32,7 +34,7 @@ def _history(args: argparse.Namespace) -> None:
 
 
 def _erase(args: argparse.Namespace) -> None:
-    done = open_admin(args).erase_site(args.model, args.site, args.backup)
+    done = open_admin(args).erase_site(args.model, args.site, args.backup, key_file=args.key_file)
     lines = [f"Erased {done.site} from {done.model}. The nodes delete its files within seconds."]
     if done.set_aside:
         lines.append(f"Its upload to round {done.set_aside} is set aside.")

@@ -246,7 +246,7 @@ def _write_tokens(path: Path, tokens: Iterable[tuple[str, str]]) -> None:
 
 def _dead(admin: Admin, model: str, tokens: dict[str, str]) -> dict[str, str]:
     """Of sites that were enrolled otherwise, or whose token has ended. Only a backup's facts have the hashes."""
-    models = admin.run(admin.transport.get(route("backup"), Backup)).models if tokens else []
+    models = admin.run(admin.transport.get(route("backup", look="true"), Backup)).models if tokens else []
     known = {name: site.token_hash for saved in models if saved.name == model for name, site in saved.sites.items()}
     return {name: token for name, token in tokens.items() if name in known and known[name] != token_hash(token)}
 

@@ -13,11 +13,12 @@ from collections.abc import Callable, Iterable
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, quote
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 
 SALT_BYTES, DIGEST_DIGITS = 12, 32
+LOST = "lost"  # the action of a line that stands for a lost one
 # As `quote` writes it: whole, or cut at 200 characters.
 QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*\1)""")
 
@@ -45,6 +46,17 @@ def erased(line: Action, text: str | None = None) -> Action:
     return replace(line, detail=QUOTED.sub(hide, line.detail), salts=tuple(kept))
 
 
+def models_naming(line: Action, site: str) -> set[str]:
+    """Those that the line is about, if it names such a site."""
+    if quote(site) not in line.detail:
+        return set()
+    return {leading or inner for leading, inner in re.findall(r"^([\w.-]+): | of ([\w.-]+) \(", line.detail)}
+
+
+def lost(number: int) -> Action:
+    return Action(0.0, LOST, "no node has a copy of this line", "(node)", number=number)
+
+
 def hash_of(line: Action) -> str:
     who = (line.actor, line.address, line.forwarded_for)
     return _sha256(line.previous, f"{line.time:.6f}", *who, line.action, erased(line).detail)
@@ -67,14 +79,22 @@ def _broken(cause: str) -> ExactMergeError:
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
     seen, tips, found = set[str](), dict[str, int](), Verified(0, "")
+    first_lost = last_lost = 0
     for place, line in enumerate(lines, 1):
+        if line == lost(place):
+            first_lost, last_lost = first_lost or place, place
+            continue
         if hash_of(line) != line.hash:
             raise _broken(f"line {place} does not match its hash")
-        if line.number != place or not seen.issuperset(line.previous):
+        if line.number != place or not (last_lost or seen.issuperset(line.previous)):
             raise _broken(f"a line is missing or out of place before line {place}")
         seen.add(line.hash)
         tips = {tip: at for tip, at in tips.items() if tip not in line.previous} | {line.hash: place}
         found = Verified(place, line.hash)
+    if last_lost:
+        raise _broken(
+            f"lines were lost with their disks, from line {first_lost} to {last_lost}; all others match their hashes"
+        )
     if len(tips) > 1:
         raise _broken(f"no line follows line {min(tips.values())}")
     if head is not None and head not in seen:

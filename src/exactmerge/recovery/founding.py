@@ -12,13 +12,14 @@ from exactmerge import failpoints
 from exactmerge.deploy.member.voters import LEAVING
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
+from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, lineage, people, tokens, trail
+from exactmerge.rounds import admin, ended_tokens, erasure, lineage, people, tokens, trail
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.seals import sealed
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 ATTEMPTS = 20
 BLOB, BLOBS_AT_ONCE = "blob/", 100
@@ -44,6 +45,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
 
     if view.cluster is None:
         put(Put("cluster", encode(new)))
+    for later in survey.later_than(chosen):
+        view.apply(list(rewritten.changes(view, later.view, survey.blobs)))
     views = [candidate.view for candidate in survey.candidates]
     marks = set[str]().union(*map(ended_tokens.marks, views))
     for step in ended_tokens.carry_over(view, marks, now):
@@ -51,6 +54,10 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     for model in [model for model in view.models.values() if model.version >= 0]:
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
+        current, without = erasure.set_aside_again(current, model.entries, tokens.all_ended(view, current.model_id))
+        if without:
+            _withdraw_merge(view, model)
+            apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
         put(Put(f"model/{model.name}", encode(lineage.forked(current, now))))
     if not is_lossless:  # A revocation may be among the losses.
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
@@ -62,6 +69,12 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.source))))
     return view
+
+
+def _withdraw_merge(view: View, model: Model) -> None:
+    for delete in (write for write in admin.redirect(view, model, model.round).writes if isinstance(write, Delete)):
+        keys = [key for key in view.raw if (key.startswith(delete.key) if delete.prefix else key == delete.key)]
+        view.apply([Change(key, None, view.revision) for key in keys])
 
 
 def _signed(fact: Put) -> bytes:

@@ -11,6 +11,7 @@ from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
+from exactmerge.recovery.rewritten import superseded
 from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
@@ -131,6 +132,12 @@ class Survey:
             if not any(seen[other] != seen[each] and seen[each].is_settled_by(other.view) for other in seen)
         ]
 
+    def later_than(self, candidate: Candidate) -> list[Candidate]:
+        """The furthest of each history that has gone on from it."""
+        position = candidate.view.position
+        whole = (other for other in self.candidates if other.is_whole and position != NOWHERE)
+        return _ends(other for other in whole if other.view.lineage.includes(position))
+
     def furthest(self) -> Candidate | None:
         best = filter(self.descends_from_all, self.candidates)
         return max(best, key=lambda each: (each.is_quorate, each.view.revision), default=None)
@@ -171,7 +178,8 @@ class Survey:
         for node, seen in self.witnesses.items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
-        if absent := sum(blob not in self.blobs for blob in _needed_blobs(view)) * (not candidate.is_snapshot):
+        at_hand = self.blobs.union(*(superseded(view, later.view, self.blobs) for later in self.later_than(candidate)))
+        if absent := sum(blob not in at_hand for blob in _needed_blobs(view)) * (not candidate.is_snapshot):
             losses.append(f"{absent} of its own files, which are on no node that answered")
         return list(dict.fromkeys(losses))
 

@@ -20,7 +20,7 @@ from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, books, expiry, history, participation, people, rules, tokens, trail
+from exactmerge.rounds import admin, books, erasure, expiry, history, participation, people, rules, tokens, trail
 from exactmerge.rounds.facts import (
     LOG_ID,
     Asked,
@@ -363,13 +363,15 @@ class Finishing:
         saved = self._saved
         # An open round gets its whole time again, or the outage would have used it up.
         current = forked(replace(saved.round, opened_at=now) if saved.round.open else saved.round, now)
+        current, without = erasure.set_aside_again(current, saved.entries, tokens.all_ended(view, saved.id))
         if (transaction := self.add(view, [Put(self._begun.key, encode(current))])) is None:
             return None
         if short := missing(view, saved):
             raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
         if any(fact.key not in view.raw for facts in self.batches for fact in facts):
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
-        return admin.logged(transaction, now, "restore", f"{saved.name}: version {saved.version}")
+        detail = f"{saved.name}: version {saved.version}" + (f"; {without}" if without else "")
+        return admin.logged(transaction, now, "restore", detail)
 
 
 def add_lines(view: View, lines: Sequence[Action], now: float) -> Transaction | None:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats import chain
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
@@ -77,6 +78,15 @@ def rows_in(data: Buffer) -> list[Row]:
 
 def blob_of(view: View, title: Title, volume: Volume) -> BlobId:
     return BlobId(view.model(title.model).round.model_id if title.model else LOG_ID, volume.round, volume.hash)
+
+
+def stand_ins(view: View, title: Title, volume: Volume) -> list[Row]:
+    """For the lines of a volume of the log that no node holds. Unlike a model, the log cannot be begun anew."""
+    copies = view.blobs.get(blob_of(view, title, volume))
+    if title != LOG or copies is None or not view.members.keys().isdisjoint(copies.holders):
+        return []
+    numbers = range(int(volume.first), int(volume.last) + 1)
+    return [(f"{number:012}", msgspec.Raw(encode(chain.lost(number)))) for number in numbers]
 
 
 def place(view: View, title: Title) -> tuple[str, int]:

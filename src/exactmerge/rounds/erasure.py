@@ -3,6 +3,7 @@
 A revoked site with a made-up name stays in its place. So the default `min_sites` does not fall, and receipts add up.
 """
 
+from collections.abc import Collection, Mapping
 from itertools import islice
 
 import msgspec
@@ -13,9 +14,10 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.rounds import admin, books, participation, rules, trail
-from exactmerge.rounds.facts import BlobId, Enrolment, Entry, Placed, tag
+from exactmerge.rounds import admin, books, participation, rules, tokens, trail
+from exactmerge.rounds.facts import BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
+from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
 from exactmerge.rounds.view import Model, View
@@ -43,6 +45,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
     writes += [Put(key, encode(replace(left, unused=True))), *map(Delete, _own_keys(name, site))]
+    writes.append(tokens.ended(current.model_id, tokens.erased(site)))
     if not old.erased:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
@@ -60,12 +63,25 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         dropped = current.dropped - {site, tag(site)} | {tag(alias)}
         current = replace(current, dropped=dropped, erased=(*current.erased, *doomed))
         writes += [Put(f"entry/{name}/{alias}", encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
+        writes.append(tokens.ended(current.model_id, tokens.erased(entry.upload)))
         writes += admin.redirect(view, model, current).writes
         detail += f"; its upload to round {entry.round} is set aside"
     elif current != model.round:
         writes.append(Put(f"model/{name}", encode(current)))
     guards = tuple(map(view.unchanged, (f"model/{name}", key, *_own_keys(name, site))))
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
+
+
+def set_aside_again(current: Round, entries: Mapping[str, Entry], ended: Collection[str]) -> tuple[Round, str]:
+    """A round that comes back from before some erasures, and words for the log if that changes it."""
+    sites = [
+        site
+        for site, entry in entries.items()
+        if entry.round == current.number and not current.sets_aside(site, entry.round)
+        if tokens.any_in(ended, [tokens.erased(entry.upload)])
+    ]
+    words = f"round {current.number} goes on without the erased {listed(sites, 100)}" if sites else ""
+    return replace(current, dropped=current.dropped.union(map(tag, sites))), words
 
 
 def receipt_in(receipts: Receipts, site: str) -> Receipt | None:
@@ -101,8 +117,7 @@ def leave_version(view: View, name: str, receipt: Receipt, old: BlobId, placed: 
 
 def leave_line(value: bytes, name: str, site: str) -> bytes:
     line = msgspec.json.decode(value, type=Action)
-    is_of_model = line.detail.startswith(f"{name}: ") or f" of {name} (" in line.detail
-    return encode(chain.erased(line, quote(site))) if is_of_model and quote(site) in line.detail else value
+    return encode(chain.erased(line, quote(site))) if name in chain.models_naming(line, site) else value
 
 
 def leave_batch(value: bytes, number: int) -> bytes:

@@ -33,6 +33,11 @@ def taken_over(model_id: str, by_id: str) -> Put:
     return ended(model_id, TAKEN_OVER + by_id)
 
 
+def erased(site_or_upload: str) -> str:
+    """Stands in the set for an erased site's name, or for the upload that its erasure has set aside."""
+    return digest(encode(["erased", site_or_upload]))
+
+
 def all_ended(view: View, model_id: str) -> frozenset[str]:
     prefix = ended(model_id, "").key
     return frozenset(key.removeprefix(prefix) for key in view.raw if key.startswith(prefix))

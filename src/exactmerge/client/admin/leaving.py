@@ -1,9 +1,11 @@
 """What stays of an erased site, in words."""
 
-from collections.abc import Iterable, Iterator, Sequence
+import shlex
+from collections.abc import Container, Iterable, Iterator, Sequence
 
 from exactmerge.errors import quote
 from exactmerge.formats.api import Action, ClusterStatus
+from exactmerge.formats.chain import models_naming
 from exactmerge.formats.people import SiteHistory
 
 MOST_NAMED = 20
@@ -27,7 +29,13 @@ def _some(items: Sequence[object]) -> str:
     return f"{items[0]}, {items[-1]} and {len(items) - 2:,} between them"
 
 
-def what_stays(history: SiteHistory, snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> Iterator[str]:
+def in_other_models(lines: Iterable[Action], site: str, present: Container[str]) -> Iterator[str]:
+    for model in sorted({model for line in lines for model in models_naming(line, site)}):
+        what = f"All that model {model} has" if model in present else f"What the log of the deleted model {model} has"
+        yield f"{what} of a site of that name, until `exactmerge site erase {model} {shlex.quote(site)}`."
+
+
+def in_the_model(history: SiteHistory) -> Iterator[str]:
     if versions := [each.version for each in history.versions]:
         yield (
             f"What it taught the model in version {_some(versions)}, in every version and export that is built on "
@@ -39,6 +47,9 @@ def what_stays(history: SiteHistory, snapshots: list[str], were_read: bool, clus
         f"Under the name {history.alias}: the rounds that it took part in and, while their versions are kept, its "
         "number of examples and the hashes of its uploads."
     )
+
+
+def elsewhere(snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> Iterator[str]:
     yield "Digests of its tokens and its name, against which a guess can be tested."
     yield "Its address in the log, if it has called an admin's route."
     if snapshots:

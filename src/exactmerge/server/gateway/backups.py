@@ -20,7 +20,7 @@ from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
-from exactmerge.server.store import intake
+from exactmerge.server.store import binding, intake
 from exactmerge.server.store.intake import Source
 
 T = TypeVar("T")
@@ -125,6 +125,7 @@ async def finish_restore(call: Call) -> None:
     if backup.is_restored(mirror.view, saved):
         return
     finishing = backup.Finishing(mirror.view, saved)
+    await binding.give_up_lost_lines(call.services.store)  # The backup's own lines have been added by now.
     for facts in finishing.batches:
         if finishing.add(mirror.view, facts):
             await mirror.transact(partial(finishing.add, facts=facts))

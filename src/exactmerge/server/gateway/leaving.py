@@ -3,6 +3,7 @@
 from functools import partial
 
 from exactmerge.errors import unless_landed
+from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
@@ -48,22 +49,38 @@ async def erase_site(call: Call) -> None:
     """Remove a site's uploads, name, metrics and scores, and set its upload to the round under way aside.
 
     Its history stays, under the `alias` that it gave beforehand. If this is cut, repeat it.
+    Of a deleted model, only the lines in the log are left to change.
     """
-    name, site, store = call.model.name, check_site_name(call.path("site")), call.services.store
+    name, site, store = call.path("model"), check_site_name(call.path("site")), call.services.store
+    if name not in store.mirror.view.models and await _is_in_log(store, name, site):
+        return await _leave_log(store, name, site, "a site of the deleted model")
+    name = call.model.name
     await change(call, about(SITES, site), lambda view: erasure.begin(view, name, site, host.wall()), step="erase")
     if (alias := erasure.alias_during(call.model, site)) is None:
-        return
+        return None
     with unless_landed(lambda: "the erasure has begun"):
         for number in sorted(call.model.versions):
             if number in call.model.versions:
                 await _leave_version(call, number, site, alias)
         await _leave_scores(store, name, call.model.sites[alias].number)
-        # The newest line stays in the ledger, so it must be one without the name.
-        await store.mirror.transact(lambda _: trail.adding([Action(host.wall(), "erase_name", f"{name}: of {alias}")]))
-        through = f"{store.mirror.view.trail.lines - 1:012}"
-        await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
+        await _leave_log(store, name, site, alias)
         while erasure.alias_during(call.model, site) == alias:
             await store.mirror.transact(partial(erasure.next_write, name=name, site=site, alias=alias), "erased")
+    return None
+
+
+async def _is_in_log(store: Store, name: str, site: str) -> bool:
+    async for line in binding.rows(store, books.LOG, Action):
+        if name in chain.models_naming(line, site):
+            return True
+    return False
+
+
+async def _leave_log(store: Store, name: str, site: str, whose: str) -> None:
+    # The newest line stays in the ledger, so it must be one without the name.
+    await store.mirror.transact(lambda _: trail.adding([Action(host.wall(), "erase_name", f"{name}: of {whose}")]))
+    through = f"{store.mirror.view.trail.lines - 1:012}"
+    await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
 
 
 async def _leave_version(call: Call, number: int, site: str, alias: str) -> None:

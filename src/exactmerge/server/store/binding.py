@@ -23,10 +23,12 @@ async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[
         (data,) = await store.reader.read(books.blob_of(store.mirror.view, title, volume), [0])
     except Unavailable:
         await store.mirror.sync()
+        if stand_ins := books.stand_ins(store.mirror.view, title, volume):
+            return stand_ins
         if (now := store.mirror.view.volumes.get(f"{title.volumes}{index}")) is None or now == volume:
             raise
         return (await _read(store, title, index, now))[: volume.rows]
-    return books.rows_in(data)
+    return books.rows_in(data)[: volume.rows]  # After a recovery, it may have rows of the history that was left.
 
 
 async def rows(store: Store, title: Title, kind: type[T], first: str = "", last: str = "~") -> AsyncIterator[T]:
@@ -80,6 +82,13 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
         found = await _read(store, title, index, volume)
         if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
             await _write(store, title, index, volume, changed, ())
+
+
+async def give_up_lost_lines(store: Store) -> None:
+    """Until then a disk may return with them, and each backup fails for want of them."""
+    for index, volume in enumerate(books.volumes(store.mirror.view, books.LOG)):
+        if stand_ins := books.stand_ins(store.mirror.view, books.LOG, volume):
+            await _write(store, books.LOG, index, volume, stand_ins, ())
 
 
 async def keep_bound(store: Store) -> None:

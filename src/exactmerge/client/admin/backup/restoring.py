@@ -23,7 +23,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Header
-from exactmerge.rounds import books, snapshots
+from exactmerge.rounds import books, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
@@ -88,6 +88,16 @@ def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
         log.warning(
             "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
             listed(ended, 100),
+        )
+
+
+def _warn_of_erased(restored: SavedModel) -> None:
+    revoked = (site for site, enrolment in restored.sites.items() if not enrolment.token_hash)
+    if erased := [site for site in revoked if tokens.any_in(restored.ended, [tokens.erased(site)])]:
+        log.warning(
+            "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`",
+            listed(erased, 100),
+            restored.name,
         )
 
 
@@ -174,11 +184,15 @@ def restore(
         cluster = facts_of(admin, look=True)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking or not chosen else 0
-    ids = {model.id for model in chosen}
+    ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
+    present = [model for model in facts_of(admin, look=True).models if model.id in ids]
+    for model in present:
+        if model.name in restored:
+            _warn_of_erased(model)
     return replace(
         Summary.of(place, taken, chosen),
         moved_bytes=moved_bytes,
         deleted={model_id: name for model_id, name in snapshots.deleted(offered).items() if model_id not in ids},
-        restored=tuple(model.name for model in lacking),
-        locked=tuple(model.name for model in facts_of(admin, look=True).models if model.locked and model.id in ids),
+        restored=restored,
+        locked=tuple(model.name for model in present if model.locked),
     )
