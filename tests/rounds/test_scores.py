@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, backup, exposure, retention
+from exactmerge.rounds import admin, backup, erasure, exposure, retention
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
@@ -173,3 +173,43 @@ def test_dropping_a_lost_upload_after_a_fetch_is_refused_too(held):
 def test_a_backup_takes_a_held_version_that_was_asked_for_as_fetched(held):
     (saved,) = backup.snapshot(held.view(), 0).models
     assert (held.model().asked.shown, saved.asked.shown) == (0, 1)
+
+
+def test_an_erasure_does_not_slip_past_a_fetch(held):
+    erasing = erasure.begin(held.view(), "m", "z", 0)
+    assert held.commit(asking.show(held.view(), "m", "x", 1, 0)) and not held.commit(erasing)
+
+
+def test_a_publish_does_not_miss_a_request_whose_scores_it_must_mark_as_published(held):
+    assert held.commit(asking.cancel(held.view(), "m", 0))
+    approving = admin.approve(held.view(), "m", 1, None, 0)
+    assert held.commit(asking.request(held.view(), "m", ["held"], ["x"], 0)) and not held.commit(approving)
+
+
+@pytest.mark.parametrize("slips", [["los:min"], ["loss:max"], ["loss:max", "los:min"]])
+def test_a_mistyped_goal_does_not_cost_the_best_version(slips):
+    programme = Programme()
+    programme.go(3, 1, 2, 2, 2)
+    for goal in (*slips, "loss"):
+        assert programme.toy.commit(admin.set_policy(programme.toy.view(), "m", {"best": goal}, 0))
+        model = programme.go(2)
+    assert model.best == 2
+
+
+def test_a_best_version_is_kept_for_a_fleet_that_has_outgrown_its_scores():
+    programme = Programme()
+    for version, loss in ((1, 1), (2, 2)):
+        programme.toy.round()
+        assert programme.score(version, x=loss).best == 1
+    assert programme.go(2, 2, 2, 2).best == 3
+    assert programme.score(1, x=1, y=2, z=11).best == 1
+
+
+def test_a_rollback_or_a_discard_does_not_count_toward_the_plateau():
+    programme = Programme(plateau=2)
+    programme.go(1, 5)
+    for number, restored in ((3, 1), (4, 3)):
+        assert programme.toy.commit(admin.rollback(programme.toy.view(), "m", number, restored, True, 0))
+        programme.toy.finish()
+        assert not programme.score(number, x=1, y=2, z=11).has_ended
+    assert programme.go(5).has_ended

@@ -68,7 +68,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         detail += f"; its upload to round {entry.round} is set aside"
     elif current != model.round:
         writes.append(Put(f"model/{name}", encode(current)))
-    guards = tuple(map(view.unchanged, (f"model/{name}", key, *_own_keys(name, site))))
+    guards = tuple(map(view.unchanged, (f"model/{name}", f"asked/{name}", key, *_own_keys(name, site))))
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
 
 

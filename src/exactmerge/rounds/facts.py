@@ -300,6 +300,7 @@ class Ranking(Struct, frozen=True):
     spared: int | None = None  # the best of the older versions, which late scores may yet prefer
     stale: tuple[int, ...] = ()  # the scored versions since the best
     counts_after: int = 0  # the version at which an admin last reopened the programme
+    unbeaten: tuple[int, ...] = ()  # former bests that a new goal or a larger fleet has put out of the running
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

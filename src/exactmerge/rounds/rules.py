@@ -405,7 +405,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
     if metrics.means or current.restores is not None:
         writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
-    return Transaction(_same_results(view, model), tuple(writes))
+    return Transaction((*_same_results(view, model), view.unchanged(f"asked/{name}")), tuple(writes))
 
 
 def publish(

@@ -47,7 +47,11 @@ def manifest_for(model: Model, site: str, number: int, named: str | None) -> str
     if named is None and number not in model.versions:
         raise Refused(f"version {number} is held and may be merged again, so a score must name its manifest")
     if named not in (None, manifest):
-        raise Refused(f"this cluster's version {number} is another merge than the one that was scored", "conflict")
+        raise Refused(
+            f"this cluster's version {number} is another merge than the one that was scored; "
+            f"score it again, from `pull --version {number}`",
+            "conflict",
+        )
     return manifest
 
 

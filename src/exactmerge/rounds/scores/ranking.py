@@ -17,6 +17,7 @@ from exactmerge.rounds.scores.sheets import Column, Sheet, mean
 from exactmerge.rounds.view import View
 
 SETTLED = 2  # versions after which a version's scores are no longer waited for
+UNBEATEN = 3  # the most former bests that are kept
 
 
 def _beats(goal: Goal, new: Column, old: Column, enough: int) -> bool:
@@ -46,12 +47,15 @@ def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float
             continue
         if best is None or _beats(goal, column, columns[best], enough):
             best = number
-        elif len(column) >= usual or number <= newest - SETTLED:
+        elif model.versions[number].restores is None and (len(column) >= usual or number <= newest - SETTLED):
             judged.add(number)
         if number <= newest - model.versions_kept:
             spared = best
     stale = tuple(sorted(number for number in judged if number > max(best or 0, was.counts_after)))[-PLATEAU:]
     ranking = replace(was, by=policy.best, newest=newest, best=best, spared=spared, stale=stale)
+    is_out = was.by != policy.best or len(columns.get(was.best or 0, ())) < enough
+    former = (*was.unbeaten, was.best) if was.best and is_out else was.unbeaten
+    ranking = replace(ranking, unbeaten=tuple(number for number in former if number != best)[-UNBEATEN:])
     ends = policy.plateau is not None and len(stale) >= policy.plateau and not policy.ended
     if ranking == was and not ends:
         return None
