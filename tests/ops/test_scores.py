@@ -213,3 +213,27 @@ def test_a_score_that_is_not_valid_is_refused(federation, score):
     path, body = f"/v1/models/{federation.model}/versions/0/score", {"metrics": {"f1": 1}, "examples": 1} | score
     assert request(federation.urls[0], "PUT", path, federation.tokens["a"], json.dumps(body)).status == 400
     assert rows(federation) == []
+
+
+def test_a_withdrawn_merges_score_is_not_filed_under_the_version_that_was_pulled_since(federation):
+    admin, model, site = federation.admin, federation.model, federation.site("a")
+    admin.set_policy(model, hold=True)
+    push(federation, *"abc")
+    federation.close()
+    admin.request_scores(model, "held", ["a"])
+    site.pull(0, version="held")
+    admin.exclude(model, ["c"], accept_exposure=True)
+    admin.approve(model)
+    assert site.pull(4).version == 1
+    with pytest.raises(Refused, match="another merge"):
+        site.report(1, {"f1": 0.2}, 5)
+    site.report(site.pull(0, version=1).version, {"f1": 0.9}, 5)
+    assert rows(federation) == [("a", 1, {"f1": 0.9})]
+
+
+def test_the_end_of_a_paused_programme_says_what_its_last_round_needs(federation, command):
+    push(federation, "a")
+    federation.admin.pause(federation.model)
+    assert "`round close`" in command(federation.cluster, "model", "end", federation.model)
+    federation.close()
+    assert federation.admin.model_status(federation.model).ended

@@ -1,6 +1,8 @@
 """Learners, `train` and `evaluate` score each version itself, and file that under its number."""
 
 import json
+import time
+from types import SimpleNamespace
 
 import pytest
 from opacus import GradSampleModule
@@ -11,8 +13,8 @@ from exactmerge.train import metrics, steps
 from exactmerge.train.evaluator import Evaluator
 from examples.clinic_notes import CLINICS, training_notes
 from tests.ops.tools import until
-from tests.train.federation import take_version, train
-from tests.train.test_command import PRIVATE, after_each_push, command  # noqa: F401
+from tests.train.federation import Federation, take_version, train
+from tests.train.test_command import PRIVATE, after_each_push, command, interrupt  # noqa: F401
 from tests.train.test_overlap import push_for
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
@@ -145,3 +147,63 @@ def test_evaluate_sends_a_private_sites_score_only_of_public_records(federation,
     assert evaluate("--no-send") == [0] and filed(federation) == {}
     assert evaluate("--public-records", "--metric", f"{tmp_path}/own.py:size") == [0]
     assert filed(federation) == {0: {"size": len(NOTES)}}
+
+
+def test_a_held_version_whose_score_was_refused_is_scored_once_it_is_published(federation, evaluate, monkeypatch):
+    admin, model, score = federation.admin, federation.model, metrics.score
+    push_for(federation.learner("trainer", rank=4))
+    admin.set_policy(model, hold=True, ended=True)
+    federation.close()
+    acts = [lambda: admin.request_scores(model, "held", ["site"]), lambda: admin.approve(model)]
+    monkeypatch.setattr(metrics, "score", lambda *arguments: (admin.cancel_requests(model), score(*arguments))[1])
+    monkeypatch.setattr(Evaluator, "_wait", lambda *_: acts.pop(0)())
+    assert evaluate("--follow") == [0, 1]
+
+
+def test_evaluate_sends_nothing_beside_a_private_train_that_has_yet_to_pay(
+    federation,
+    command,  # noqa: F811
+    evaluate,
+    monkeypatch,
+    tmp_path,
+):
+    with monkeypatch.context() as patched:
+        patched.setattr("exactmerge.train.job.run_job", lambda *_: interrupt())
+        assert command(*PRIVATE, "--budget", tmp_path / "elsewhere.json")[0] == 130
+    assert "trains privately" in evaluate(code=3) and filed(federation) == {}
+    assert command("--rounds", 1, "--steps", 1)[0] == 0
+    assert evaluate() == [0]
+
+
+@pytest.mark.parametrize("options", [{"targets": ["q_proj"]}, {"fresh": True}])
+def test_scores_stay_true_through_a_second_merge_and_a_rollback(cluster, tmp_path, tiny_model, options):
+    federation = Federation(cluster, tmp_path, tiny_model(), extras=["norm"])
+    admin, model, other = federation.admin, federation.model, federation.learner("other", rank=16)
+    learner = federation.learner(
+        "site", rank=2, held_out=lambda it: metrics.loss(it, learner.tokenizer, NOTES), **options
+    )
+    for round in learner.rounds(overlap=True):
+        train(learner, round)
+        take_version(round)
+        if round.number == 4 and not round.is_put_off:
+            admin.rollback(model, 1)
+        train(learner, round)
+        round.push(10)
+        if round.receipt:
+            push_for(other)
+            admin.set_policy(model, hold=round.number == 2, ended=round.number == 5)
+            if federation.close().held:
+                admin.exclude(model, ["site"])
+                admin.approve(model)
+    assert filed(federation) == {version: {"loss": true_loss(federation, version)} for version in range(6)}
+
+
+def test_the_time_for_a_score_is_not_taken_for_that_of_a_step(federation, monkeypatch):
+    def slowly(_):
+        clock.monotonic = lambda: time.monotonic() + 2000
+        return 1.0
+
+    monkeypatch.setattr("exactmerge.train.round.time", clock := SimpleNamespace(monotonic=time.monotonic))
+    federation.admin.set_policy(federation.model, round_every_s=3600)
+    for round in federation.learner("site", rank=4, evaluate=slowly).rounds(1):
+        assert 0 < round.seconds_left < 1600 and not round.time_is_up()

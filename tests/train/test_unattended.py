@@ -3,6 +3,7 @@
 import multiprocessing
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from functools import partial
 
@@ -15,7 +16,7 @@ from exactmerge.train import Round, privacy, shifts, steps, stopping, troubles
 from exactmerge.train.hours import Hours
 from exactmerge.train.schedule import Schedule
 from tests.ops.tools import until
-from tests.train.test_command import command, interrupt, when_blocked
+from tests.train.test_command import after_each_push, command, interrupt, when_blocked
 from tests.train.test_spending import PRIVATE, after_first_steps, charged, push_as
 
 __all__ = ["command"]
@@ -141,6 +142,19 @@ def test_an_unmended_site_tries_again_ever_more_rarely(federation, command, monk
     assert (waits, troubles.retry_s(10_000)) == ([600, 1200, 2400], 12 * 3600)
 
 
+def test_an_accepted_upload_makes_the_next_mistake_the_first_again(federation, command, monkeypatch):
+    def watch(site, _, for_s):
+        waits.append(for_s)
+        change(federation, learning_rate=None)
+        return site.latest()
+
+    waits = []
+    change(federation, learning_rate=1e30)
+    monkeypatch.setattr(troubles, "watch", watch)
+    after_each_push(monkeypatch, lambda: (change(federation, learning_rate=1e30), federation.close()))
+    assert (command("--steps", 3, "--rounds", 2, "--no-overlap")[0], waits) == (0, [600, 600])
+
+
 def test_a_private_site_pays_once_for_a_mistake_however_often_it_is_restarted(
     federation, command, monkeypatch, tmp_path
 ):
@@ -205,6 +219,29 @@ def test_a_pause_ends_the_steps_and_the_next_round_waits_for_its_end(federation,
     assert "which is paused" in said
 
 
+def test_a_site_whose_steps_are_done_ahead_of_their_version_says_that_it_waits(federation, command, monkeypatch):
+    def close():
+        try:
+            until(lambda: status(federation).receipt and status(federation).state == "waiting", "the site's word")
+        finally:
+            federation.close()
+
+    federation.token("site")
+    monkeypatch.setattr("exactmerge.client.http.versions.POLL_S", 0.1)
+    with ThreadPoolExecutor() as pool:
+        closing = pool.submit(close)
+        assert command("--rounds", 2)[0] == 0
+        closing.result()
+
+
+def test_a_site_heeds_a_new_deadline_at_its_next_poll(federation, monkeypatch):
+    monkeypatch.setattr("exactmerge.train.deadline.ASK_EVERY_S", 3600)
+    monkeypatch.setattr("exactmerge.client.http.versions.POLL_S", 0.1)
+    for round in federation.learner("site", rank=2).rounds(1):
+        federation.admin.set_policy(federation.model, round_every_s=3600)
+        until(lambda: not round.time_is_up() and round.seconds_left < 3600, "the news of the deadline")  # noqa: B023
+
+
 @pytest.mark.parametrize("number", [1, 2])  # The second begins beside the first one's upload.
 def test_sigterm_keeps_every_step(federation, command, monkeypatch, number):
     at_step(monkeypatch, number, 0.6, terminate)
@@ -214,6 +251,25 @@ def test_sigterm_keeps_every_step(federation, command, monkeypatch, number):
         federation.close()
     _, (line,), _ = command("--rounds", 1)
     assert (line["round"], line["steps"], line["examples"]) == (number, 2, 40)
+
+
+@pytest.mark.parametrize("number", [1, 2])
+def test_sigterm_in_the_last_step_has_no_step_taken_twice(federation, command, monkeypatch, number):
+    def step(*arguments, real=steps.mean_loss):
+        taken.append(arguments)
+        if len(taken) == 5 * number:
+            terminate()
+        return real(*arguments)
+
+    taken = []
+    monkeypatch.setattr(steps, "mean_loss", step)
+    code, lines, _ = command()
+    assert (code, len(lines)) == (143, number - 1)
+    if lines:
+        federation.close()
+    _, (line,), _ = command("--rounds", 1)
+    assert (line["round"], line["accepted"], line["examples"], len(taken)) == (number, True, 40, 5 * number)
+    assert not status(federation).receipt.unverified
 
 
 def test_sigterm_pushes_work_that_no_restart_would_resume(command, monkeypatch):

@@ -106,6 +106,8 @@ def _end(args: argparse.Namespace) -> None:
         text = (
             f"Round {model.round} of {model.name} has uploads, so it is finished first. Its version will be the last."
         )
+        if model.policy.paused and model.open:
+            text += " The model is paused, so that takes `round close`, `round discard` or `model resume`."
     else:
         text = f"The programme of {model.name} goes on in round {model.round}. Start the sites that have stopped."
     show(args, model, text)

@@ -15,7 +15,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import decode, encode
 
-ASK_EVERY_S = 20.0  # while training, since the admin may move the deadline
+ASK_EVERY_S = 20.0  # while training, since a round may run past its deadline
 PAUSE_S = 1.0
 
 
@@ -46,10 +46,6 @@ class Uplink:
         write_whole(self._path, [encode(self._pushes)], durable=False)
 
 
-def _stops_training(latest: Latest) -> bool:
-    return latest.paused or not latest.open
-
-
 class Deadline:
     """When training must stop in one round, by this machine's monotonic clock."""
 
@@ -59,7 +55,11 @@ class Deadline:
         self._following: asyncio.Task[None] | None = None
         self._heed(latest, asked_at)
 
+    def _is_news(self, latest: Latest) -> bool:
+        return latest.paused or not latest.open or latest.deadline != self._told
+
     def _heed(self, latest: Latest, now: float) -> None:
+        self._told = latest.deadline
         if latest.version > self._version or not latest.open:
             self.closes_at = self.stop_at = -math.inf
         elif latest.paused:
@@ -84,7 +84,7 @@ class Deadline:
                 with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
                     site, version = self._site, self._version
                     latest = await wait_for_version(
-                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=_stops_training
+                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=self._is_news
                     )
                     self._heed(latest, time.monotonic())
                 await asyncio.sleep(PAUSE_S)

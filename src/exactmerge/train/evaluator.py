@@ -60,13 +60,16 @@ class Evaluator:
 
     def _follow_one_model(self) -> None:
         site, done = self._site, (files.read_document(self._answered, Answered) or Answered()).requests
+        refused = set[ScoreRequest]()  # A version whose request was withdrawn may yet be published.
         while True:
             latest = patiently(site.latest)
             wanted = _wanted(latest)
             # A held version that is published needs no second score.
             done |= {ScoreRequest(each.version, each.manifest, 0.0) for each in done}
-            if request := next((each for each in wanted if each not in done), None):
-                self._answer(request, latest)
+            if request := next((each for each in wanted if each not in done | refused), None):
+                if not self._answer(request, latest):
+                    refused = {request, *refused.intersection(wanted)}
+                    continue
                 done = frozenset(each for each in wanted if each in done or each.manifest == request.manifest)
                 self._answered.parent.mkdir(exist_ok=True)
                 files.write_whole(self._answered, [encode(Answered(requests=done))], durable=False)
@@ -75,13 +78,15 @@ class Evaluator:
             else:
                 self._wait(latest)
 
-    def _answer(self, request: ScoreRequest, latest: Latest) -> None:
+    def _answer(self, request: ScoreRequest, latest: Latest) -> bool:
         try:
             self._score(request.version, latest, patiently)
         except Refused as refusal:  # The version may have gone meanwhile, or diverged.
             if refusal.code not in ("not_found", "conflict", "not_finite"):
                 raise
             log.warning("version %d gets no score: %s", request.version, refusal)
+            return False
+        return True
 
     def _wait(self, latest: Latest) -> None:
         def is_news(now: Latest) -> bool:

@@ -17,7 +17,7 @@ from exactmerge.client import files
 from exactmerge.client.settings import Settings
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
-from exactmerge.client.site.workspace import BUDGET_FILE
+from exactmerge.client.site.workspace import BUDGET_FILE, PRIVACY_MARK
 from exactmerge.client.units import time_text
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
@@ -301,7 +301,7 @@ class Job:
         settings, steps_ahead = self._settings, 0
         one_pass = math.ceil(len(self._pieces) / settings.step_size)
         whole = settings.steps or one_pass
-        earlier = min(whole - 1, math.floor(round.resumed * whole + 0.5))  # before a restart
+        earlier = min(whole, math.floor(round.resumed * whole + 0.5))  # before a restart
         planned = whole - earlier
         log.info("round %d: training for %d steps", round.number, planned)
 
@@ -313,10 +313,11 @@ class Job:
         order = steps.shuffled_batches(self._pieces, settings.step_size, f"{self._options.seed}/{round.number}")
         batches, round.progress = steps.Until(itertools.islice(order, earlier, None), stop), 0.0
         try:
-            loss = steps.train_by(settings, round.model, batches, planned, self._group)
+            loss = steps.train_by(settings, round.model, batches, planned, self._group) if planned else None
         except Refused:
             self._learner.carrier.forget()  # Or a restart would resume a run that has diverged.
             raise
+        round.progress = (earlier + batches.taken) / whole  # `stop` is not asked after the last step.
         if batches.taken < planned:
             log.info("round %d: stopped after %d steps", round.number, batches.taken)
         if round.is_ahead or self._is_to_stop():  # A push that waits for its version must hold no unsaved steps.
@@ -327,9 +328,9 @@ class Job:
                 raise Terminated
         records = len({piece.record for piece in self._pieces})
         round.share = _weight(records, earlier + batches.taken, min(whole, one_pass)) / records
-        told = {"steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
+        told = {"loss": loss, "steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
         with self._stop.deferred(not round.is_ahead):
-            self._push(round, records, {"loss": loss}, told)
+            self._push(round, records, {} if loss is None else {"loss": loss}, told)
         if self._is_to_stop():
             self._learner.settle()
 
@@ -389,6 +390,8 @@ class Job:
                     "duplicate",
                 )
             self._report(_result(round, {**metrics, **told, IDLE_SHARE: round.idle_share}, answer.receipt is not None))
+            if answer.receipt:
+                self._failures = 0
             if answer.code == "outlier":  # If all sites follow one bad setting, no next round would come.
                 raise Mendable(f"round {round.number} refused this site: {MISSED[answer.code]}", answer.code)
 
@@ -427,6 +430,7 @@ class Job:
                     f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
             check_privacy(None, latest.settings)
+            (self._site.workspace.folder / PRIVACY_MARK).unlink(missing_ok=True)
         return latest
 
     @contextlib.contextmanager

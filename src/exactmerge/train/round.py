@@ -190,6 +190,7 @@ class Round:
         is_private = self._is_private(metrics)
         learner.scorer.may_file = learner.send_losses and not is_private
         if self._awaited:
+            learner.site.transport.presence.say("waiting", learner.trouble)
             self._take_version(self._awaited)
             trained, called_at = frozen.fingerprint(learner.live.trained()), time.monotonic()
         if not (deadline := self._deadline):
@@ -227,6 +228,8 @@ class Round:
         self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
         self._score, loss = self._learner.measure()
         self.metrics |= {} if loss is None else {OF_START: loss}
+        if len(self._step_ends) == 1:  # The scoring is no part of the first step.
+            self._step_ends[0] = time.monotonic()
 
     def take_work(self, fate: Fate | None) -> None:
         """Add what no round has of the site's earlier steps. This round's own may then be carried in turn."""

@@ -40,8 +40,8 @@ def share_base(one: Workspace, other: Workspace) -> None:
 
 
 def pulled_manifest(workspace: Workspace, version: int) -> str | None:
-    """Of the last pull of this version, if either of the folder's two places still holds it."""
-    places = sorted((workspace, workspace.scoring), key=Workspace.pulled_ns, reverse=True)
+    """The place for scoring comes first, since the training may have pulled another merge of this number meanwhile."""
+    places = workspace.scoring, workspace
     return next((stamp.manifest for place in places if (stamp := place.stamp()) and stamp.version == version), None)
 
 

@@ -28,7 +28,7 @@ from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
-from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
+from exactmerge.client.site.workspace import BUDGET_FILE, PRIVACY_MARK, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
@@ -325,8 +325,8 @@ class Site(Client):
     def check_may_score(self, latest: Latest) -> None:
         """Refuses if a figure about this site's records must not leave it without noise."""
         with disk_errors(self.workspace.folder, "the privacy budget"):
-            has_budget = exists(budget := self.workspace.folder / BUDGET_FILE)
-        check_not_private(f"{budget} shows that this site trains privately" if has_budget else latest.why_private)
+            sign = next(filter(exists, (self.workspace.folder / name for name in (BUDGET_FILE, PRIVACY_MARK))), None)
+        check_not_private(f"{sign} shows that this site trains privately" if sign else latest.why_private)
 
     def export_lora(
         self, out: str | Path, rank: int, version: int | str | None = None, dtype: object = None

@@ -37,6 +37,7 @@ log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
 BUDGET_FILE = "privacy.json"
+PRIVACY_MARK = "trains-privately"  # A budget is written only once the model has loaded, and may be kept elsewhere.
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
 
@@ -125,9 +126,6 @@ class Workspace:
 
     def is_for_scoring(self) -> bool:
         return bool((record := self._record()) and record.for_scoring)
-
-    def pulled_ns(self) -> int:
-        return (self._current / RECORD).stat().st_mtime_ns if self._record() else 0
 
     def untouched_base(self, model_id: str) -> list[Path]:
         """The files of `base` that are as a pull of this model left them."""
