@@ -28,6 +28,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.formats.api import Latest
+from exactmerge.formats.presence import Announcer
 from exactmerge.train import Learner
 from exactmerge.train import round as round_module
 from exactmerge.train.live import LiveModel
@@ -78,6 +79,7 @@ class StandIn:
 
     def __init__(self, folder, layout, moved):
         self.workspace, self.layout, self._moved, self._version = Workspace(folder), layout, moved, 0
+        self.transport = SimpleNamespace(presence=Announcer())
 
     def latest(self):
         return Latest(self._version, f"v{self._version}", True, None, [], model_id="model")
@@ -86,7 +88,7 @@ class StandIn:
         self._version += 1
 
     def fate(self, work, onto):
-        return Fate("counted", "", 1, work.stamp.version)
+        return Fate("counted", "", work.stamp.version)
 
     def run(self, listening):
         listening.close()

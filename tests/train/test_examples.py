@@ -1,9 +1,12 @@
 import argparse
 import json
+import subprocess
+import sys
 
 from examples import compare, overlap, report, small_model
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from examples.federate import federate
+from tests.ops.tools import ROOT
 
 
 def test_held_out_notes_are_never_trained_on():
@@ -39,3 +42,8 @@ def test_in_the_same_time_carrying_learns_more_than_waiting(tmp_path):
             federation.round(number)
         losses[rule] = federation.loss()
     assert losses["carry"] < losses["wait"]
+
+
+def test_the_benchmark_of_a_switch_keeps_up_with_the_learner():
+    words = [sys.executable, "-m", "benchmarks.switch", "--layers", "1", "--narrow", "16", "--rank", "4"]
+    assert "rank 4: stopped for" in subprocess.check_output([*words, "--tokens", "8"], cwd=ROOT, text=True)
