@@ -14,7 +14,7 @@ A program's first save hashes everything, since a base is changed in the set-up 
 and hash only a tensor whose sample differs. Each switch and push still hashes all, and its refusal now deletes the saved work.
 
 One case gets through. A program changes a few entries of the base after its first save, and is killed before its next push or switch. The restart resumes those steps on the true base.
-They are then stale, as all carried steps are. `exactmerge train` runs no code that could do this.
+They are then stale, as all carried steps are. `exactmerge train` runs no code that could do this. It is a known issue, with a test that is expected to fail.
 
 With 0.21 G weights in the matrices, on two busy cores (`python -m benchmarks.switch --layers 8 --narrow 4`), the whole check takes 0.3 to 0.4 s, and a save now takes 0.02 s.
 That alone brings the saves from every 300 to 400 s down to the shortest interval, 30 s.

@@ -78,7 +78,7 @@ A backup counts a held version that was asked for as fetched, since the fetch ma
 These were weighed on paper. A version takes part if more than half of the median number of sites scored it. Late scores can hand the
 lead back, so the best of the older versions is kept beside the overall best. That costs the room of one version at most.
 
-If a fleet more than doubles, an old best has too few scores and is passed over. Ask the new sites to score it.
+If a fleet more than doubles, an old best has too few scores and is passed over, though it is kept. Ask the new sites to score it.
 
 ## The end
 

@@ -92,6 +92,7 @@ In a run before those, the download alone took a whole round, by mistake. Sites 
 By a clock of steps, with half of each round in transfer, carrying reached waiting's final loss of 2.189 in 70% of the time, and ended at 2.138. With real processes and links
 (`benchmarks.overlap learn`, three sites and three seeds) it took 67% of the time, and ended at 2.205 against 2.326. We expected a waiting site to compute for the 56% that transfers leave.
 It computed for 31%, since the margin before the deadline is large in a round of 24 s. In all six runs the first round, whose deadline the benchmark sets as it begins, counted only one site.
+The sites [heard of that deadline too late](programme-as-a-user.md), under both rules. The runs were not repeated after the mend.
 
 ## Private training does not overlap
 
