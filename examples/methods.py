@@ -83,7 +83,8 @@ class ExactMerge:
         sizes = []
         for holder, records in uploads.items():
             site = self._sites[holder.name]
-            receipt = site.push_factors(records, holder.records, self._stamps[holder])
+            # It was trained on the first site's pull, and only this site sends it.
+            receipt = site.push_factors(records, holder.records, self._stamps[holder], assume_start=True)
             sizes.append(len(site.workspace.outbox.read(receipt.round, receipt.upload)))
         self._admin.close_round("code", wait=True)
         newest = max(self._admin.model_status("code").versions, key=lambda kept: kept.version)
