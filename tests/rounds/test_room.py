@@ -93,6 +93,6 @@ def test_the_room_for_a_version_grows_to_what_the_last_one_took(estimate, after)
     assert room.reserve(toy.view(), "a", Need.NEW).own_bytes == after
 
 
-def test_a_node_among_many_keeps_room_for_half_as_much_again_as_its_share_of_a_publish():
-    toy = Toy("abcdef", "123123")
+def test_a_node_among_many_keeps_room_for_half_as_much_again_as_its_share_once_another_is_lost():
+    toy = Toy("abcdefg", "1231231")
     assert room.reserve(toy.view(), "a", Need.NEW).own_bytes == toy.model().round.version_bytes // 2

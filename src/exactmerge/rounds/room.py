@@ -78,7 +78,7 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
         elif model.version >= 0 and model_id in (None, model.round.model_id):
             idle.append(size)
     serving, told = placement.serving(view), view.presence.get(node)
-    share = min(1.0, max(UNEVENNESS * view.quorum, view.copies) / max(1, len(serving)))
+    share = min(1.0, max(UNEVENNESS * view.quorum, view.copies) / max(1, len(serving) - 1))  # One may yet be lost.
     neighbours = sum(view.presence[other].volume == told.volume for other in serving) if told and told.volume else 1
     size = begun + max(idle)
     return Reserve(int(share * size), int(min(view.quorum, share * max(1, neighbours)) * size))
