@@ -130,3 +130,23 @@ What is left in the national slice:
 
 - With late uploads it is the products. They need about 1,050 CPU s with AVX2, and the three nodes have 1,008 during the uploads.
 - With all uploads open it is the intake. They take 233 s where the links need about 80, and the last 88 of them take 53 s. We have not traced why.
+
+## Large matrices, in turns
+
+`62e09ac` and `e0455fe` took three turns each on the same kind of VM, which waited 14 CPU s for its host in 0.6.0's first turn and at most 1.3 in the others. Every merge passed its probes, at 2e-7 or less.
+0.6.0 needs three to seven minutes for each of these goals, so it ran a different one in each turn. The goals had 20 cores, and `small-model` the other 12. Only with 0.6.0 did those run at the same time.
+
+| Seconds from close to publish | 0.6.0 | Now |
+|---|---|---|
+| `70b` | Not run again | 4.8, 4.5, 4.7 |
+| `70b-on-three` | 65.4 | 3.6, 3.5, 8.1 |
+| `70b-loss` | 116.3 | 8.2, 4.9, 9.7 |
+| `head` | Refused | 3.6, 3.4, 3.4 |
+| `small-model`, the slowest of 20 | 36.9, 24.6, 29.7 | 0.24, 0.28, 0.27 |
+| `learner --node-cores 3` | 63.7 | 7.6, 6.1, 5.8 |
+| Its site, from the last byte to ready | 3.4 | 0.4, 0.4, 0.4 |
+
+- The single runs above had suggested that a lost node adds 1.5 s. Turn by turn it added 4.6, 1.4 and 1.6 s, and 6.2 from the best healthy run to the worst with a loss.
+- The three slow runs on three nodes took no more CPU time than the quick ones, so they waited. The nodes share one disk, but we did not trace it.
+- The learner's CPU time hardly fell: 4.7 s then, and 4.3 to 4.6 now. It gains by using its eight cores.
+- The large model of `small-model` plays two rounds with 0.6.0, and twelve now.
