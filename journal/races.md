@@ -1,7 +1,7 @@
 # Races in the gate
 
-**The problem.** Twice the gate passed, and then failed on the same commit, both times in `tests/ledger`. Of five other full runs on a
-quiet machine, three had a failure there. We wanted its result to depend on the code alone, with no retry and no fault test made easier.
+**The problem.** Twice the gate passed, and then failed on the same commit, both times in `tests/ledger`. Of five other full runs,
+three had a failure there. We wanted its result to depend on the code alone, with no retry and no fault test made easier.
 
 ## How we looked
 
@@ -75,4 +75,4 @@ We also took a member that was never removed for a hung call, until a dump of th
 
 Some tests are about real time, and a long enough stall fails them rightly: a lease of 3 s through a failover, the 5 s in which a sole member listens
 for its successor, and a site that makes a round's deadline. Beside other work, with about 100 runnable threads on 32 cores, a sync took up to 3.4 s and a sleep
-overran by up to 2.2 s. With stalls of up to 1 s, the ledger's tests passed on both releases of etcd. With stalls of up to 3 s, the failover of a paused leader failed once.
+overran by up to 2.2 s. With stalls of up to 0.7 s, the ledger's tests passed on both releases of etcd. With stalls of up to 3 s, the failover of a paused leader failed once.
