@@ -42,6 +42,26 @@ it is read, so `get` has a loop of its own. A listing of the top also gives the 
 One gap is left. A delete that timed out, and was repeated, could still take effect after its prune has ended and a backup has copied the same blob again.
 `snapshot verify` would find that, and the next backup would mend it.
 
+## Trying to break it
+
+A trial against MinIO on loopback found five faults.
+
+| Trial | What happened | Mend |
+|---|---|---|
+| One bit changed on MinIO's own disk | MinIO answers 503, or cuts the body. The check crashed inside botocore or said "cannot reach", and marked nothing, so each later backup succeeded and could not be restored | An object that fails twice, with a good listing after each failure, is damaged. Responses' checksums are off, since botocore applied them to the error's body |
+| Two first backups at once, one with a key and one without | In both tries both reported success, and one was then refused when read | A run writes its label, looks for one of the other kind, and withdraws if it finds one |
+| `s3://bucket//x` | MinIO dropped the slash on a put and then listed nothing, so the run blamed expiring versions | Doubled slashes count as one, as in a folder's path |
+| A prune cut after it dropped the last snapshot | No later prune would delete the blobs | A prune needs only the label |
+| Credentials in the URL | The error repeated them | They are refused, and not shown |
+
+S3 has no error for a damaged object, so the first mend is an inference. A link that cuts one object ten times but passes listings looks the same.
+That costs a blob's copy, or a refusal that goes away on the next try. A restore would go on without such a blob of the log, with a warning.
+Two first runs with different keys still both go on. They share no object, and each can be read with its own key.
+
+These held: a failure at each write of a backup (18) and of a prune (19), and at each call of a restore (27); two backups, two prunes and a check side by side
+through 19 rounds, with 21 kills; HTTPS with a private CA; a restore with credentials that only list and get; `recover --backup`; and a backup of 0.6.0 that was
+copied into a bucket. Putting an encrypted blob of 600 MiB peaked at 1.9 GiB of memory, and getting it at 1.3 GiB.
+
 ## Cost
 
 CPU seconds of the command, with its start, for a model of 103 MB on one node and MinIO on loopback. One run of each, on a busy machine.

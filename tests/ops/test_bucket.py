@@ -17,20 +17,25 @@ from exactmerge import Admin, Site
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, bucket, prune, snapshots, verify
 from exactmerge.deploy.ports import take_ports
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.limits import MIB
 from tests.client.federation import Federation
 from tests.client.link import Link
 from tests.ops.test_backup import admin_of, push
-from tests.ops.test_encrypted import new_key
+from tests.ops.test_encrypted import flip, new_key
 from tests.ops.tools import request, tool, until
 
 USER, PASSWORD = "tester", secrets.token_hex(16)
 
 
 @pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    folder, (port,) = tmp_path_factory.mktemp("minio"), take_ports(1)
+def minio_folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("minio")
+
+
+@pytest.fixture(scope="module")
+def minio(minio_folder):
+    folder, (port,) = minio_folder, take_ports(1)
     settings = {"ROOT_USER": USER, "ROOT_PASSWORD": PASSWORD, "UPDATE": "off", "BROWSER": "off"}
     environment = {f"MINIO_{name}": value for name, value in settings.items()} | {"HOME": folder, "GOMAXPROCS": "2"}
     arguments = [tool("minio"), "server", "--quiet", "--address", f"127.0.0.1:{port}", folder / "data"]
@@ -161,10 +166,41 @@ def test_a_cut_put_or_get_is_repeated_and_never_leaves_a_part(store, relay, monk
     with pytest.raises(ConnectionError):
         store.put("blobs/a", bytes(size))
     cut(relay, "down", *range(MIB // 2, 20 * MIB, MIB // 2))
-    with pytest.raises(ConnectionError):
+    with pytest.raises(Damaged, match="though the store answers"):
         store.get("blobs/a")
     cut(relay, "down")
     assert (store.list("blobs/"), store.get("blobs/a"), store.get("blobs/b")) == ({"a": size}, data, None)
+
+
+def test_an_outage_is_not_taken_for_damage_even_if_it_ends_during_the_read(store, relay):
+    store.put("blobs/a", b"whole")
+    relay.rule = lambda *_: None
+    with pytest.raises(ConnectionError):
+        store.get("blobs/a")
+    store._client.meta.events.register("before-parameter-build.s3.ListObjectsV2", lambda **_: cut(relay, "down"))
+    assert store.get("blobs/a") == b"whole"
+
+
+def test_what_rots_on_the_stores_disk_is_copied_again_or_can_be_dropped(start_cluster, tmp_path, url, minio_folder):
+    admin = Federation(start_cluster(nodes=1), tmp_path, width=1024).admin
+    first, disk = back_up(admin, url), minio_folder / "data" / url.removeprefix("s3://")
+    for at in (100, -10):  # MinIO answers the first with status 503, and cuts the body at the second.
+        flip(max(disk.glob("blobs/**/part.1"), key=lambda path: path.stat().st_size), at)
+        with pytest.raises(Refused, match="1 missing or damaged blob"):
+            verify(url)
+        last = back_up(admin, url)
+        assert 0 < last.moved_bytes < first.bytes
+        verify(url)
+    flip(disk / f"snapshots/{first.snapshot}.json/xl.meta", -10)
+    verify(url, last.snapshot)
+    assert prune(url, drop=[first.snapshot]).dropped == [first.snapshot]
+    verify(url)
+
+
+def test_doubled_slashes_name_the_same_place(cluster, url):
+    root = url.rpartition("/")[0]
+    taken = back_up(admin_of(cluster), f"{root}//a//b/")
+    assert (taken.folder, taken.snapshot) == (f"{root}/a/b", verify(f"{root}/a/b").snapshot)
 
 
 def test_a_listing_has_all_its_pages_even_if_one_is_cut(store, relay):
@@ -190,6 +226,8 @@ def test_each_mistake_is_named(cluster, url, store, command, monkeypatch):
     assert "NoSuchBucket" in command(cluster, "backup", "--out", "s3://absent/x", code=1)
     assert "Invalid bucket name" in command(cluster, "backup", "--out", "s3://a b", code=1)
     assert "s3://BUCKET/PREFIX" in command(cluster, "backup", "--out", "s3://", code=3)
+    refusal = command(cluster, "backup", "--out", f"s3://{USER}:{PASSWORD}@bucket/x", code=3)
+    assert "AWS_SECRET_ACCESS_KEY" in refusal and PASSWORD not in refusal
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
     assert "SignatureDoesNotMatch" in command(cluster, "backup", "--out", url, code=1)
     monkeypatch.delitem(sys.modules, bucket.__name__)

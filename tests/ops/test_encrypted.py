@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from exactmerge.client.admin.backup import back_up, prune, snapshots, verify
+from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.backup.encrypted import Encrypted, read_key
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.errors import Damaged, Refused
@@ -129,6 +130,34 @@ def test_a_wrong_or_missing_key_is_named_and_changes_nothing(federation, tmp_pat
     assert stored(tmp_path) == before
     monkeypatch.setenv("EXACTMERGE_BACKUP_KEY_FILE", str(key))
     assert taken.snapshot in command(None, "recover", "--dir", cluster.dir, "--list", "--backup", taken.folder)
+
+
+@pytest.mark.parametrize("step", [(Archive, "claim"), (Folder, "put")])
+@pytest.mark.parametrize("order", [1, -1])
+def test_of_two_first_backups_with_and_without_a_key_only_one_goes_on(federation, tmp_path, monkeypatch, step, order):
+    folder, (loser, winner) = tmp_path / "backup", [None, new_key(tmp_path / "key")][::order]
+    real, left = getattr(*step), {}
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(*step, real)
+        back_up(federation.admin, folder, key_file=winner)
+        left.update(stored(folder))
+        return real(*arguments)
+
+    monkeypatch.setattr(*step, overtaken)
+    with pytest.raises(Refused):
+        back_up(federation.admin, folder, key_file=loser)
+    assert stored(folder) == left
+    verify(folder, key_file=winner)
+
+
+def test_a_prune_that_was_cut_after_it_dropped_the_last_snapshot_can_be_finished(federation, tmp_path, monkeypatch):
+    folder, key = tmp_path / "backup", new_key(tmp_path / "key")
+    taken = back_up(federation.admin, folder, key_file=key)
+    with monkeypatch.context() as patched, pytest.raises(ZeroDivisionError):
+        patched.setattr(Archive, "sweep", lambda _: 1 / 0)
+        prune(folder, drop=[taken.snapshot], key_file=key)
+    assert prune(folder, key_file=key).freed_bytes == taken.bytes
 
 
 def test_a_changed_blob_is_found_and_copied_again_and_a_changed_snapshot_can_be_dropped(federation, tmp_path):

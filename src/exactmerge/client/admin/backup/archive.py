@@ -14,7 +14,7 @@ A run copies a condemned blob under another name, and so never waits for a sweep
 
 import contextlib
 import secrets
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain, count
 from pathlib import Path
 from typing import ClassVar, NamedTuple
@@ -22,7 +22,7 @@ from typing import ClassVar, NamedTuple
 import msgspec
 
 from exactmerge.client import files
-from exactmerge.client.admin.backup.encrypted import read_key, unlocked
+from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
 from exactmerge.client.admin.backup.store import Folder, Store
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import pack
@@ -150,8 +150,9 @@ class Blobs:
 
 
 class Archive:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, has_other_label: Callable[[], bool] = lambda: False) -> None:
+        """The other label is an encrypted one if this backup is plain, and a plain one if it is encrypted."""
+        self._store, self._has_other_label = store, has_other_label
 
     def __str__(self) -> str:
         return str(self._store)
@@ -178,6 +179,13 @@ class Archive:
             self._store.put(f"{SNAPSHOTS}{name}.json", data)
         if earlier or LABEL not in names:
             self._store.put(LABEL, _LABEL)
+        if self._has_other_label():  # After the write, so that one of two first runs always sees the other.
+            if not names:
+                self._store.delete(LABEL)
+            raise Refused(f"both a plain and an encrypted backup were begun in {self}; give each a place of its own")
+
+    def is_claimed(self) -> bool:
+        return LABEL in self._store.list("")
 
     def read(self) -> Listing:
         """The models are still to be checked, so that a faulty one does not keep the others from being restored."""
@@ -260,4 +268,8 @@ def _store_at(place: Path | str, job: str) -> Iterator[Store]:
 def archive_in(place: Path | str, job: str, key_file: str | Path | None) -> Iterator[Archive]:
     key = None if key_file is None else read_key(key_file)
     with _store_at(place, job) as store:
-        yield Archive(unlocked(store, key))
+
+        def has_other_label() -> bool:
+            return any(name == LABEL if key else STORED_NAME.fullmatch(name) for name in store.list(""))
+
+        yield Archive(unlocked(store, key), has_other_label)

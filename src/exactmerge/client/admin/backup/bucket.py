@@ -9,20 +9,21 @@ from boto3.s3.transfer import TransferConfig
 from botocore import exceptions
 from botocore.config import Config
 
-from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.errors import Damaged, ExactMergeError, Unavailable
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
 
 TRIES = 5
-CLIENT = Config(retries={"mode": "standard", "total_max_attempts": TRIES}, connect_timeout=20, max_pool_connections=16)
+CLIENT = Config(
+    retries={"mode": "standard", "total_max_attempts": TRIES},
+    connect_timeout=20,
+    max_pool_connections=16,
+    # Blobs and snapshots have hashes of their own, and botocore crashes on an error that comes with a checksum.
+    response_checksum_validation="when_required",
+)
 TRANSFER = TransferConfig(multipart_threshold=64 * MIB, multipart_chunksize=64 * MIB, use_threads=False)
 # boto3 repeats a request by itself, but not once it has handed over the body.
-CUT_BODY = (
-    exceptions.ResponseStreamingError,
-    exceptions.IncompleteReadError,
-    exceptions.ReadTimeoutError,
-    exceptions.FlexibleChecksumError,
-)
+CUT_BODY = (exceptions.ResponseStreamingError, exceptions.IncompleteReadError, exceptions.ReadTimeoutError)
 
 
 @contextlib.contextmanager
@@ -66,8 +67,18 @@ class Bucket:
     def put(self, name: str, data: Buffer) -> None:
         self._client.upload_fileobj(io.BytesIO(data), self._bucket, self._prefix + name, Config=TRANSFER)
 
-    @_as_os_errors()
     def get(self, name: str) -> Buffer | None:
+        """A store reports a bad disk as it does an outage, with status 503 or a cut body. A listing tells which."""
+        for _ in range(2):  # An outage may end between a read and its listing.
+            try:
+                return self._read(name)
+            except ConnectionError as error:
+                cause = str(error)
+            self.list("")
+        raise Damaged(f"{self}/{name} cannot be read, though the store answers other requests: {cause}")
+
+    @_as_os_errors()
+    def _read(self, name: str) -> Buffer | None:
         for tries_left in reversed(range(TRIES)):
             try:
                 body = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"]

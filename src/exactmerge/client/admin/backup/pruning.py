@@ -38,7 +38,8 @@ def prune(
     """
     keep = None if keep is None else whole_number(keep, "the number of snapshots to keep", 1)
     with archive_in(place_of(source), "the prune", key_file) as archive:
-        found, dropped = archive.read_some(), list(dict.fromkeys(drop))
+        found = archive.read() if archive.is_claimed() else archive.read_some()  # A cut prune may have left only blobs.
+        dropped = list(dict.fromkeys(drop))
         for name in dropped:
             if not found.unreadable.pop(name, None):
                 found.snapshots.remove(*found.only(name))

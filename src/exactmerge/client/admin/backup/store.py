@@ -34,7 +34,9 @@ class Store(Protocol):
 def place_of(place: str | Path) -> Path | str:
     """A folder, or the URL of a place in a bucket."""
     if match := re.fullmatch(r"(?is)s3://?([^/].*)", str(place)):  # A Path has already made one slash of a URL's two.
-        return f"s3://{match[1].rstrip('/')}"
+        if re.match(r"[^/]*:.*@", match[1]):
+            raise Refused("an s3:// URL takes no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+        return "s3://" + "/".join(filter(None, match[1].split("/")))
     if re.match(r"[A-Za-z][A-Za-z0-9+.-]+:/", str(place)):
         raise Refused(f"{quote(str(place))} is a URL, and a backup must be a folder or s3://BUCKET/PREFIX")
     folder = Path(place).expanduser().resolve()
