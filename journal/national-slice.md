@@ -77,7 +77,7 @@ which took 0.02 CPU s a GB where a write to fresh pages took 2.9.
 
 **A node lost in the uploads added 40 s to them.** Nearly all its sites went on from the copy on a second node. But five of the largest uploads seem to have begun again, and the round waited for them.
 Sites were told 232 times that a start was gone. The disks were nearly full, and a node then deletes such starts; we have not shown that this was the cause.
-Another node also joined the cluster anew in that round.
+Two other nodes joined anew to make room, and about 1,000 uploads left a busy node whose probe was late. The run should be repeated on larger disks.
 
 **Scores that come with the rush cost more than 2%**: the uploads took 108 s where four other rounds took 89 to 92. Each score opens a second TLS connection
 in the busiest seconds, and a node of this slice has six times the target's sites. That is one round, on a later commit. `train` files long before the rush, and a `Learner` with it.
