@@ -34,3 +34,6 @@ Two of the ledger's tests failed in that run, and we had first blamed a slow mac
 - A compaction got 2 s, which is too little whenever the same members have run the test of a very large round.
 - etcd 3.5 serves its newest write from memory, so damage to its file did not show. Our first mend wrote another key before each try. That moved the file's pages
   under the test's own write, and 4 of 48 runs then damaged a wrong byte. Now the file is at rest first, and 144 of 144 runs passed.
+
+**Two stages.** The gate then failed twice on another machine, both times by [a race](races.md) in the ledger's tests, which ran beside the builds of the wheels.
+Those write gigabytes, and under a load of 100 we saw a sync take 3.4 s, which is longer than a lease. The builds now go first. That costs minutes, and we prefer a result that can be trusted.
