@@ -150,3 +150,24 @@ What is left in the national slice:
 - The three slow runs on three nodes took no more CPU time than the quick ones, so they waited. The nodes share one disk, but we did not trace it.
 - The learner's CPU time hardly fell: 4.7 s then, and 4.3 to 4.6 now. It gains by using its eight cores.
 - The large model of `small-model` plays two rounds with 0.6.0, and twelve now.
+
+## Crowds and `wide`, on a busy host
+
+Three turns of `79fd3f6`, with `--full-checks 0`. `wide` had the whole VM. Then `sites-50000` on 16 cores, `sites-20000` on 8, and the rest on 8 ran side by side.
+For lack of time, 0.6.0 ran only `sites-2000` between them, alone on its 8 cores. A run that was cut has no checked merge.
+
+| Turnaround p99, unless said | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|
+| CPU s that the VM waited for its host: with 0.6.0; now | 142; 2,297 | 2; 575 | 0; 2 |
+| `sites-2000` with 0.6.0 | Cut, with 1,414 uploads at 43 s | 30.9 s | 21.8 s |
+| `sites-2000` | 21.7 s, with the load a limit | 17.1 s | 10.0 s |
+| `sites-20000` | Cut, with 17,081 uploads at 156 s | 157.9 s, of which the uploads took 114.2 | Cut, with 13,364 at 72 s |
+| `sites-50000` | Cut in the downloads | 106.9 s, of which the uploads took 78.9 | Cut, with 40,736 at 62 s |
+| `wide` | Cut after a warm-up of over 52 s | Cut in round 2, after a warm-up of 43.6 s | 26.7 s, with the load a limit |
+| `bystander` | 0.56 ms | 0.33 ms | 0.27 ms |
+| `third-copy --sites 1000` | 0.1 ms | -0.3 ms | 0.7 ms |
+
+- We set the time limits for a quiet host, which was a mistake. The third turn's crowds had only what time was left.
+- In turn 2, ten times the sites took 9.2 times as long. But in the quiet turn the large crowd's uploads came at 185 a second and the small one's at 308, which points to about 16 times.
+- A third copy now costs less than this method can tell from noise.
+- The real sites of `wide` were ready up to 6.1 s after their last byte, so its ready p99 was 33.3 s.
