@@ -73,7 +73,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     site_tls: SiteTls | None = None  # what all but peers are shown; by default the certificate of `tls`
     threads: Annotated[int, Meta(ge=1)] | None = None  # for arithmetic; by default one a core
     memory_bytes: Annotated[int, Meta(ge=512 * MIB)] | None = None  # to plan with; by default all that it may have
-    cache_bytes: Annotated[int, Meta(ge=MIB)] | None = None  # by default 1 GiB, or an 18th of a small memory
+    cache_bytes: Annotated[int, Meta(ge=MIB)] | None = None  # by default an eighteenth of the memory
     disk_bytes: Annotated[int, Meta(ge=MIB)] | None = None  # the most that blobs may take; by default the whole disk
 
     def fingerprint(self) -> str:
