@@ -2,9 +2,12 @@
 
 Each clinic has its own subject, its own ways of writing and its own table of invented medicines, each with a fixed
 use, dose and ward. So a model can only predict a clinic's notes well if it has kept what that clinic taught it.
+
+    python -m examples.clinic_notes > notes.jsonl
 """
 
 import itertools
+import json
 import random
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -125,3 +128,9 @@ def _notes(clinic: Clinic, part: str) -> Iterator[str]:
     ]
     while True:
         yield f"{draw.choice(clinic.forms).format(**draw.choice(facts))} Age {draw.randint(2, 95)}."
+
+
+if __name__ == "__main__":
+    for each in CLINICS:
+        for text in training_notes(each):
+            print(json.dumps({"text": text, "clinic": each.name}))
