@@ -85,6 +85,7 @@ class Checkpoint:
         layout = sparing(replace(layout, matrices=(*layout.matrices, *whole), extras=modules, biases=BIAS in extras))
         if (count := len(layout.matrices)) > limits.MATRICES:
             raise Refused(f"the model would train {count} matrices; the limit is {limits.MATRICES}", "too_large")
+        layout = replace(layout, format=layout.least_format)
         # Field limits are only enforced by decoding, and a node will decode it.
         decode(encode(layout), Layout, "the checkpoint").check()
         if whole and self._inspection:
@@ -172,13 +173,16 @@ class Checkpoint:
     def _read_tile(self, spec: Matrix, tile: Tile) -> Buffer:
         item = ITEM_BYTES[spec.dtype]
         if not spec.transposed or len(tile.rows) == spec.rows:
-            return self.read(Chunk("tensor", spec.key, item * tile.rows.start * spec.columns, item * tile.weights))
+            return self._read_entries(spec, tile.rows.start * spec.columns, tile.weights)
         if (made := self._made.get(("tensor", spec.key))) is not None:
-            stored = np.frombuffer(made, np.uint8)
+            stored = np.frombuffer(made, np.uint8, spec.size, item * spec.offset)
         else:
             with open_file(self.folder / self._tensors[spec.key].file) as file:
-                stored = np.memmap(file, np.uint8, "r", self._offsets[spec.key], spec.size)
+                stored = np.memmap(file, np.uint8, "r", self._offsets[spec.key] + item * spec.offset, spec.size)
         return raw_bytes(stored.reshape(spec.columns, -1)[:, item * tile.rows.start : item * tile.rows.stop])
+
+    def _read_entries(self, spec: Matrix, first: int = 0, entries: int | None = None) -> Buffer:
+        return b"".join([self.read(piece.chunk(spec.dtype)) for piece in spec.pieces(first, entries)])
 
     def tensor(self, key: str) -> Array:
         """A float tensor, as it is stored."""
@@ -188,7 +192,7 @@ class Checkpoint:
 
     def matrix(self, spec: Matrix) -> Array:
         """As (out, in)."""
-        stored = self.tensor(spec.key).reshape(spec.stored_shape)
+        stored = np.frombuffer(self._read_entries(spec), FLOATS[spec.dtype]).reshape(spec.stored_shape)
         return transpose(stored) if spec.transposed else stored
 
     def _inspect(self, model_type: str, task: str | None, labels: Sequence[str] | int | None) -> "Inspection":

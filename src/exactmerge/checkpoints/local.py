@@ -53,12 +53,14 @@ class LocalCopy:
     def tile(self, tile: Tile) -> Buffer:
         spec = self._layout.matrices[tile.matrix]
         if not spec.transposed:
-            row_bytes = tile.columns * ITEM_BYTES[spec.dtype]
-            return self.chunk(Chunk("tensor", spec.key, tile.rows.start * row_bytes, len(tile.rows) * row_bytes))
+            pieces = spec.pieces(tile.rows.start * tile.columns, tile.weights)
+            parts = [self.chunk(piece.chunk(spec.dtype)) for piece in pieces]
+            return parts[0] if len(parts) == 1 else b"".join(parts)
         path, entry = self._find(self._tensors[spec.key])
+        offset = entry.offset + spec.offset * ITEM_BYTES[entry.dtype]
         # A few columns of every row, which would otherwise take a read for each row, or of the whole for each tile.
         try:
-            stored = np.memmap(path, FLOATS[entry.dtype], "r", entry.offset, spec.stored_shape)
+            stored = np.memmap(path, FLOATS[entry.dtype], "r", offset, spec.stored_shape)
         except ValueError as error:  # The file has become shorter since its header was read.
             raise LookupError(path) from error
         return _in(transpose(stored[:, tile.slice]), spec.dtype)

@@ -9,7 +9,7 @@ from exactmerge.formats.layout import Layout, Tensor
 
 def account(layout: Layout, reason_for: Callable[[Tensor], str]) -> str | None:
     """Their share, and a line for each reason, the largest first. None if every weight is trained."""
-    trained, by_reason = {matrix.key for matrix in layout.matrices}, defaultdict(list)
+    trained, by_reason = layout.trained, defaultdict(list)
     for tensor in layout.tensors:
         if tensor.key not in trained and tensor.size:
             by_reason[reason_for(tensor)].append(tensor)

@@ -15,7 +15,7 @@ from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
 from exactmerge.checkpoints.casting import marked_tensors
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor, dtype_in
+from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Matrix, Tensor, dtype_in
 from exactmerge.formats.pack import Buffer
 
 WIDER = "use a dtype with a wider range, such as bfloat16 or float64"
@@ -55,7 +55,7 @@ def plan(layout: Layout, dtype: str | None = None) -> Plan:
     wanted = dtype and dtype_name(dtype)
     shards: dict[str, list[Tensor]] = {}
     # A layout from before 0.7.0 has no marks. Its matrices get none here, since their grids were made without.
-    matrices = {matrix.key: matrix for matrix in layout.matrices}
+    matrices = {key: matrix for matrix in layout.matrices for key in matrix.keys}
     for tensor in marked_tensors(layout) if wanted else layout.tensors:
         cast = dtype_in(matrices.get(tensor.key, tensor), wanted)
         converted = replace(tensor, dtype=cast) if tensor.dtype in FLOATS else tensor
@@ -104,14 +104,17 @@ class CheckpointWriter:
         if values.shape != (spec.rows, spec.columns):
             raise ValueError(f"{spec.module} is {spec.rows} x {spec.columns}, not {values.shape}")
         values = _convert(values, self.plan.positions[spec.key].dtype, matrix, spec.key)
-        self.write_rows(spec.key, 0, transpose(values) if spec.transposed else values)
+        self.write_rows(spec, 0, transpose(values) if spec.transposed else values)
 
-    def write_rows(self, key: str, first: int, rows: Array) -> None:
+    def write_rows(self, spec: Matrix, first: int, rows: Array) -> None:
         """Some rows of a matrix, just as the file is to have them."""
-        position = self.plan.positions[key]
-        if rows.dtype != FLOATS[position.dtype]:
-            raise ValueError(f"{key} is to be {position.dtype}, not {rows.dtype}")
-        self._write(position.file, position.offset + first * rows[0].nbytes, raw_bytes(rows))
+        rest = raw_bytes(rows)
+        for key, start, entries in spec.pieces(first * rows.shape[1], rows.size):
+            position, size = self.plan.positions[key], entries * rows.itemsize
+            if rows.dtype != FLOATS[position.dtype]:
+                raise ValueError(f"{key} is to be {position.dtype}, not {rows.dtype}")
+            self._write(position.file, position.offset + start * rows.itemsize, rest[:size])
+            rest = rest[size:]
 
     def write_fixed(self, chunk: Chunk, data: Buffer) -> None:
         if len(data) != chunk.size:

@@ -74,10 +74,10 @@ class TileWriter(CheckpointWriter):
         if len(tiles) == 1:
             self.write_matrix(tile.matrix, values)
         elif not spec.transposed:
-            self.write_rows(spec.key, tile.rows.start, values)
+            self.write_rows(spec, tile.rows.start, values)
         # In the file such a tile is a few columns, which would take a short write for each row.
         elif columns := self._gathering.add(tile, transpose(values)):
             with columns.file:
                 for first in range(0, spec.columns, step := -(-spec.columns // len(tiles))):
                     parts = [columns.take(each, slice(first, first + step)) for each in tiles]
-                    self.write_rows(spec.key, first, np.hstack(parts))
+                    self.write_rows(spec, first, np.hstack(parts))

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import groupby
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, ClassVar, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import Document
 from exactmerge.formats.shards import LEAST_SHARDS, TILE_WEIGHTS, Shape, Shard, Tile, shards_of, tile_count
 
+SHARDED_FORMAT = 2  # In format 1 each shard is one whole matrix.
 CHUNK_BYTES = 16 * limits.MIB
 CHUNKS_IN_A_BLOB = 128  # The ledger lists their hashes while the model is being created.
 WHOLE_COLUMNS = limits.RANK // 2
@@ -76,10 +77,22 @@ class File(Struct, frozen=True):
     size: Count
 
 
+class Piece(NamedTuple):
+    """A run of a stored tensor's entries."""
+
+    key: str
+    first: int
+    entries: int
+
+    def chunk(self, dtype: str) -> "Chunk":
+        return Chunk("tensor", self.key, self.first * ITEM_BYTES[dtype], self.entries * ITEM_BYTES[dtype])
+
+
 class Matrix(Struct, frozen=True, omit_defaults=True):
     """A tensor that sites may train. Its position in `Layout.matrices` is its number everywhere.
 
     A tensor that is trained whole, of any shape, is a matrix too: its entries in order, cut into short rows.
+    So is each expert's slice of a parameter that packs experts, however the checkpoint stores it.
     """
 
     key: Key  # in the checkpoint
@@ -90,6 +103,21 @@ class Matrix(Struct, frozen=True, omit_defaults=True):
     columns: Side  # in
     alias: Key | None = None  # the layer's name in the text model that AutoModelForCausalLM loads, if that differs
     not_in: tuple[Half, ...] = ()  # as for its tensor
+    then: Annotated[tuple[Key, ...], Meta(max_length=7)] = ()  # tensors that it runs on into, each with an equal share
+    offset: Count = 0  # the entries before it, in each of its tensors
+    parameter: Key | None = None  # that has it, if PEFT adapts that with `target_parameters`. `alias` is then of this.
+    names: tuple[Key, ...] = ()  # of that parameter in transformers' classes. Only its first matrix lists them.
+
+    @property
+    def keys(self) -> tuple[str, ...]:
+        return (self.key, *self.then)
+
+    def pieces(self, first: int = 0, entries: int | None = None) -> list[Piece]:
+        """Where the checkpoint has these of its entries, which count in the stored order."""
+        share = self.rows * self.columns // len(self.keys)
+        end = self.rows * self.columns if entries is None else first + entries
+        ends = ((key, max(first - at * share, 0), min(end - at * share, share)) for at, key in enumerate(self.keys))
+        return [Piece(key, self.offset + low, high - low) for key, low, high in ends if low < high]
 
     @property
     def whole(self) -> bool:
@@ -127,7 +155,7 @@ class Chunk(Struct, frozen=True):
 
 
 class Layout(Document, frozen=True, dict=True):
-    NEWEST: ClassVar[int] = 2  # In format 1 each shard is one whole matrix.
+    NEWEST: ClassVar[int] = 3
     tensors: tuple[Tensor, ...]  # all of them, matrices included
     files: tuple[File, ...]
     matrices: Annotated[tuple[Matrix, ...], Meta(min_length=1, max_length=limits.MATRICES)]
@@ -152,7 +180,14 @@ class Layout(Document, frozen=True, dict=True):
             tile_weights = TILE_WEIGHTS
         if group_weights is None:
             group_weights = min(tile_weights, sum(spec.rows * spec.columns for spec in self.matrices) // LEAST_SHARDS)
-        return replace(self, format=self.NEWEST, tile_weights=tile_weights, group_weights=group_weights)
+        stated = max(SHARDED_FORMAT, self.least_format)
+        return replace(self, format=stated, tile_weights=tile_weights, group_weights=group_weights)
+
+    @property
+    def least_format(self) -> int:
+        """A reader passes over fields that it does not know, so a layout that has new ones must shut it out."""
+        is_new = any(spec.then or spec.offset or spec.parameter for spec in self.matrices)
+        return 3 if is_new else 1
 
     @property
     def is_sharded(self) -> bool:
@@ -188,6 +223,25 @@ class Layout(Document, frozen=True, dict=True):
     @cached_property
     def by_key(self) -> dict[str, Tensor]:
         return {tensor.key: tensor for tensor in self.tensors}
+
+    @cached_property
+    def trained(self) -> dict[str, list[int]]:
+        """By key, the matrices that make up each tensor which rounds change, in the order of its entries."""
+        found: dict[str, list[int]] = {}
+        for matrix, spec in sorted(enumerate(self.matrices), key=lambda item: item[1].offset):
+            for key in spec.keys:
+                found.setdefault(key, []).append(matrix)
+        return found
+
+    @cached_property
+    def _stacks(self) -> list[range]:
+        runs = groupby(range(len(self.matrices)), lambda matrix: self.matrices[matrix].parameter or matrix)
+        stacks = (range(run[0], run[-1] + 1) for run in (list(run) for _, run in runs))
+        return [stack for stack in stacks for _ in stack]
+
+    def stack(self, matrix: int) -> range:
+        """The matrices whose factors PEFT keeps in one pair of tensors with this one's: mostly itself alone."""
+        return self._stacks[matrix]
 
     def head_shard(self, matrix: int) -> Shard:
         return self._head_shards[matrix]
@@ -231,7 +285,7 @@ class Layout(Document, frozen=True, dict=True):
 
     @cached_property
     def _fixed_chunks(self) -> list[Chunk]:
-        trained = {matrix.key for matrix in self.matrices}
+        trained = self.trained
         wholes = [Chunk("tensor", tensor.key, 0, tensor.size) for tensor in self.tensors if tensor.key not in trained]
         wholes += [Chunk("file", file.name, 0, file.size) for file in self.files]
         return [
@@ -266,7 +320,7 @@ class Layout(Document, frozen=True, dict=True):
 
     def check(self) -> None:
         tensors = {tensor.key: tensor for tensor in self.tensors}
-        if len(tensors) != len(self.tensors) or len({matrix.key for matrix in self.matrices}) != len(self.matrices):
+        if len(tensors) != len(self.tensors):
             raise Refused("the layout lists a tensor twice")
         names = {file.name for file in self.files}
         shards = {tensor.file for tensor in self.tensors}
@@ -279,22 +333,39 @@ class Layout(Document, frozen=True, dict=True):
         if sum(item.size for item in self.tensors) + sum(item.size for item in self.files) > limits.MODEL_BYTES:
             raise Refused(f"the checkpoint is over the limit of {limits.MODEL_BYTES} bytes", "too_large")
         for matrix in self.matrices:
-            stored = tensors.get(matrix.key)
-            if stored is None or stored.dtype != matrix.dtype or not _fits(matrix, stored):
+            if not all(key in tensors and _fits(matrix, tensors[key]) for key in matrix.keys):
                 raise Refused(f"matrix {quote(matrix.key)} does not match a tensor of the checkpoint")
             if matrix.rows * matrix.columns > limits.MATRIX_ENTRIES:
                 raise Refused(f"matrix {quote(matrix.key)} has over {limits.MATRIX_ENTRIES} entries", "too_large")
+        self._check_cover()
         self._check_shards()
+
+    def _check_cover(self) -> None:
+        """Each entry of a trained tensor is in exactly one matrix."""
+        ends, covered = dict.fromkeys(self.trained, 0), dict.fromkeys(self.trained, 0)
+        for key, first, entries in sorted(piece for spec in self.matrices for piece in spec.pieces()):
+            if first < ends[key]:
+                raise Refused("the layout lists a tensor twice")
+            ends[key], covered[key] = first + entries, covered[key] + entries
+        for key, end in ends.items():
+            if not end == covered[key] == math.prod(self.by_key[key].shape):
+                raise Refused(f"matrix {quote(key)} does not match a tensor of the checkpoint")
 
     def _check_shards(self) -> None:
         if not self.is_sharded and (self.tile_weights, self.group_weights) != (limits.MATRIX_ENTRIES, 0):
-            raise Refused(f"a layout with tile_weights or group_weights must state format {self.NEWEST}")
+            raise Refused(f"a layout with tile_weights or group_weights must state format {SHARDED_FORMAT}")
+        if self.format < self.least_format:
+            raise Refused(f"this layout must state format {self.least_format}")
         cuts = sum(tile_count(shape, self.tile_weights) - 1 for shape in self._shapes())
         if cuts > limits.SHARDS or len(self.shards) > limits.SHARDS:
             raise Refused(f"the model would have over {limits.SHARDS} shards; make them larger", "too_large")
 
 
 def _fits(matrix: Matrix, stored: Tensor) -> bool:
+    if stored.dtype != matrix.dtype:
+        return False
+    if matrix.then and (matrix.kind != "linear" or matrix.rows % len(matrix.keys)):
+        return False
     if matrix.whole:
         return stored.size == matrix.size and matrix.columns <= WHOLE_COLUMNS
-    return stored.shape == matrix.stored_shape
+    return len(stored.shape) > 1 and stored.shape[-1] == matrix.stored_shape[1]

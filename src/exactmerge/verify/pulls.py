@@ -49,7 +49,7 @@ def describe(layout: Layout, stamp: Stamp, samples: Mapping[str, str], site: str
 def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp, site: str = "") -> None:
     """Describe the pull that is being written into `folder`, and verify what this process trains from `work`."""
     samples: dict[str, str] = {}
-    keys = {spec.key for spec in layout.matrices}
+    keys = set(layout.trained)
     keys |= {factor_key(layout.matrices[matrix], side) for matrix in stamp.matrices for side in "BA"}
     for path in folder.glob("*/*.safetensors"):
         file = TensorFile(path, LONGEST_HEADER_BYTES)
@@ -73,6 +73,23 @@ def pull_in(work: Path) -> Pull | None:
     return Pull(work, path.parent, stamp, described.layout, described.samples, described.site)
 
 
+class Sampler:
+    """Takes the sample of a tensor of `size` bytes, whose parts come in order."""
+
+    def __init__(self, size: int) -> None:
+        self._spans = [(size * span // SPANS, bytearray()) for span in range(SPANS)]
+        self._seen = 0
+
+    def add(self, data: memoryview) -> None:
+        for start, taken in self._spans:
+            taken += data[max(start - self._seen, 0) : max(start + SPAN_BYTES - self._seen, 0)]
+        self._seen += len(data)
+
+    def result(self) -> str:
+        return digest(*(taken for _, taken in self._spans))[:SAMPLE_DIGITS]
+
+
 def sample(values: Array) -> str:
-    data = raw_bytes(values)
-    return digest(*(data[len(data) * span // SPANS :][:SPAN_BYTES] for span in range(SPANS)))[:SAMPLE_DIGITS]
+    sampler = Sampler(values.nbytes)
+    sampler.add(raw_bytes(values))
+    return sampler.result()

@@ -20,7 +20,7 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import Body
 from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPolicy
-from exactmerge.formats.layout import Chunk, Layout, runs_within
+from exactmerge.formats.layout import SHARDED_FORMAT, Chunk, Layout, runs_within
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
@@ -92,7 +92,10 @@ async def in_shards(
     transport: Transport, layout: Layout, tile_weights: int | None, group_weights: int | None
 ) -> Layout:
     """A cluster of an earlier release keeps one whole matrix in each shard."""
-    if tile_weights == 0 or (await transport.get(route("me"), Identity)).layout_format < Layout.NEWEST:
+    reads = (await transport.get(route("me"), Identity)).layout_format
+    if reads < layout.least_format:
+        raise Refused("the cluster runs an earlier release, which cannot hold a model with these targets; upgrade it")
+    if tile_weights == 0 or reads < SHARDED_FORMAT:
         return layout
     (layout := layout.sharded(tile_weights, group_weights)).check()
     return layout

@@ -103,8 +103,10 @@ class Folding:
         values = self._scratch.empty(tile.shape, FLOATS[self._layout.start_dtype(tile.matrix)])
         fold(self._layout, tile, shared, head, self._stamp.start_rank(self._layout, tile.matrix), values)
         # The new tile gets the old one's pages, so the cache holds one start and keeps the original weights.
-        position = self._writer.plan.positions[self._layout.matrices[tile.matrix].key]
-        uncache(self._base / position.file, position.offset + tile.rows.start * values[0].nbytes, values.nbytes)
+        spec, item = self._layout.matrices[tile.matrix], values.itemsize
+        for key, first, entries in spec.pieces(tile.rows.start * tile.columns, tile.weights):
+            position = self._writer.plan.positions[key]
+            uncache(self._base / position.file, position.offset + first * item, entries * item)
         self._writer.write_tile(tile, values)
         if self._adapter:
             self._adapter.add(tile.matrix, head, values, tile.rows.start)

@@ -23,7 +23,7 @@ COMPARED_BYTES = 1 << 17  # at once
 
 def with_fixed_apart(layout: Layout) -> Layout:
     """Tensors that no round changes get files of their own, if loaders have to follow an index anyway."""
-    names, keys = {tensor.file for tensor in layout.tensors}, {matrix.key for matrix in layout.matrices}
+    names, keys = {tensor.file for tensor in layout.tensors}, layout.trained
     changing, fixed = {tensor.file for tensor in layout.tensors if tensor.key in keys}, Counter[str]()
     for tensor in layout.tensors:
         fixed[tensor.file] += tensor.size * (tensor.key not in keys)
@@ -45,7 +45,7 @@ class InheritingWriter(TileWriter):
     def __init__(self, folder: Path, layout: Layout, scratch: Path, last: Collection[Path]) -> None:
         self._last, self._inherited = {path.name: path for path in last}, set[str]()
         self._linked_ns: dict[str, int] = {}  # the time of each file that the last start has too
-        self._changing = {matrix.key for matrix in layout.matrices}
+        self._changing = layout.trained.keys()
         super().__init__(folder, layout, layout.site_dtype, scratch)
 
     def holds(self, chunk: Chunk, chunk_hash: str) -> bool:

@@ -18,14 +18,14 @@ from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.flow.memory import start_bytes
-from exactmerge.formats.layout import Layout
+from exactmerge.formats.layout import Layout, Tensor
 from exactmerge.formats.pack import Buffer
 from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
 from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
 from exactmerge.server.store.catalog import Address
-from exactmerge.verify.pulls import PULL_FILE, SAMPLE_DIGITS, describe, sample
+from exactmerge.verify.pulls import PULL_FILE, SAMPLE_DIGITS, Sampler, describe, sample
 
 routes = Routes()
 
@@ -101,7 +101,6 @@ async def _check_range(call: Call, layout: Layout, stamp: Stamp) -> None:
 
 async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan, samples: dict[str, str]) -> None:
     services = call.services
-    matrices = {spec.key: matrix for matrix, spec in enumerate(layout.matrices)}
     stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
     fixed: dict[tuple[str, str], list[Address]] = {}
     for chunk, address in zip(layout.fixed_chunks(), await services.catalog.fixed_addresses(call.model), strict=True):
@@ -116,18 +115,24 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
                 else:
                     await call.write(data)
 
+    async def send_trained(tensor: Tensor) -> None:
+        sampler = Sampler(tensor.size)
+        for matrix in layout.trained[tensor.key]:
+            spec, values = layout.matrices[matrix], await starting_matrix(call, stamp, matrix)
+            if spec.transposed:
+                values = await services.threads.run(transpose, values)
+            sampler.add(data := raw_bytes(values.reshape(len(spec.keys), -1)[spec.keys.index(tensor.key)]))
+            await call.write(data)
+        samples[tensor.key] = sampler.result()
+
     for file in plan.files:
         await call.write(_entry(f"base/{file.name}", file.size) + file.lead)
         if not file.lead:
             await send_fixed("file", file.name)
         for tensor in file.tensors:
             await send_fixed("tensor", tensor.key)
-            if (matrix := matrices.get(tensor.key)) is not None:
-                values = await starting_matrix(call, stamp, matrix)
-                if layout.matrices[matrix].transposed:
-                    values = await services.threads.run(transpose, values)
-                samples[tensor.key] = sample(values)
-                await call.write(raw_bytes(values))
+            if tensor.key in layout.trained:
+                await send_trained(tensor)
         await call.write(_padding(file.size))
 
 
@@ -158,7 +163,7 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
         await _check_range(call, layout, stamp)
-        samples = {spec.key: "0" * SAMPLE_DIGITS for spec in layout.matrices}  # Each is taken as its matrix is sent.
+        samples = dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS)  # Each is taken as its matrix is sent.
         adapter = await _adapter(call, layout, stamp, asked, samples) if stamp.rank else []
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
