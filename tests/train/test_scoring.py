@@ -70,6 +70,17 @@ def test_a_learner_scores_every_version_without_its_own_steps_and_the_last_one_t
     assert {row.examples for row in federation.admin.scores(federation.model)} == {len(NOTES)}
 
 
+def test_a_learner_files_its_score_only_once_its_upload_is_out_of_the_way(federation, monkeypatch):
+    learner, receipts = federation.learner("site", rank=4, evaluate=lambda model: 1.0), []
+    file = learner.scorer.file
+    monkeypatch.setattr(learner.scorer, "file", lambda score: file(score if receipts else None))
+    round = next(learner.rounds())
+    round.after_upload = receipts.append
+    train(learner, round, count=1)
+    assert round.push(10)
+    assert filed(federation) == {0: {"score": 1.0}}
+
+
 def test_a_learner_under_opacus_files_no_score(federation):
     learner = federation.learner("site", rank=4, evaluate=lambda model: 1.0)
     for round in learner.rounds():

@@ -9,7 +9,7 @@ from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
 from exactmerge.bench.uploads import Upload
-from exactmerge.client.http.download import download, together
+from exactmerge.client.http.download import download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
@@ -58,22 +58,6 @@ class LoadSite:
 
     async def upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         """Takes an upload that was coded ahead, or the function that codes it."""
-        await together([self._upload(upload, coding), *([self._score()] if self._plan.scores else [])])
-
-    async def _score(self) -> None:
-        """With the calls of `Site.report`, at the moment when a Learner makes them."""
-        cover = self._cover
-
-        async def report() -> None:
-            await get_latest(self._transport, self._model)
-            await send_score(self._transport, self._model, cover.version, score)
-
-        await sleep_until(self.run.trained_at)
-        metrics = {"loss": 1 / (3 + self.run.site + cover.version), "exact_match": 1 - 1 / (7 + self.run.site)}
-        score = new_score(metrics, cover.examples, cover.manifest, public_records=False)
-        await recorded(self.run, "score", report)
-
-    async def _upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         run = self.run
         self._transport.presence.say("training")
         if isinstance(upload, Upload):
@@ -93,6 +77,8 @@ class LoadSite:
         """Wait for the next version and fetch it."""
         self._transport.presence.say("waiting")
         async with self._transport:
+            if self._plan.scores:
+                await self._score()
             if self._mishaps.sends_twice and self.run.receipt:
                 self.run.sent_twice = True
                 self.run.second_receipt = await recorded(self.run, "upload", self._send_again)
@@ -102,6 +88,18 @@ class LoadSite:
                     return
                 await recorded(self.run, "upload", lambda: self._send(resend=True))
                 await asyncio.sleep(RESEND_PAUSE_S)
+
+    async def _score(self) -> None:
+        """With the calls of `Site.report`, at the moment when a Learner makes them."""
+        cover = self._cover
+
+        async def report() -> None:
+            await get_latest(self._transport, self._model)
+            await send_score(self._transport, self._model, cover.version, score)
+
+        metrics = {"loss": 1 / (3 + self.run.site + cover.version), "exact_match": 1 - 1 / (7 + self.run.site)}
+        score = new_score(metrics, cover.examples, cover.manifest, public_records=False)
+        await recorded(self.run, "score", report)
 
     async def _send(self, resend: bool = False) -> None:
         # Asking about an upload whose copies are lost might only repeat its receipt.

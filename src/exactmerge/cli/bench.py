@@ -68,7 +68,7 @@ def register(commands: Commands) -> None:
     add("--full-checks", type=int, metavar="N", help="matrices checked entry by entry (default 2)")
     add("--cut", type=float, metavar="SHARE", help="of the uploads, whose connection is cut once")
     add("--repeated", type=float, metavar="SHARE", help="of the uploads, which are sent twice")
-    add("--scores", action="store_true", help="each synthetic site files a score beside its upload, as a Learner does")
+    add("--scores", action="store_true", help="each synthetic site files a score after its upload, as a Learner does")
     add("--lose-node", choices=("never", "uploads", "close", "turns"), help="in each round after the warm-up")
 
     add = parser.add_argument_group("the system", "Without --url, one is started here and removed after.").add_argument

@@ -362,10 +362,12 @@ class Round:
 
         def deliver() -> Answer:
             uploader = Uploader(learner.site, learner.live, learner.carrier, learner.uplink)
-            filing = learner.scorer.file(None if upload.is_second else self._score)
-            answer = uploader.deliver(upload, self.before_upload)
+            try:
+                answer = uploader.deliver(upload, self.before_upload)
+                self.after_upload(answer)
+            finally:  # Beside the upload, the score would open a second connection in the nodes' busiest seconds.
+                filing = learner.scorer.file(None if upload.is_second else self._score)
             filing.result()
-            self.after_upload(answer)
             return answer
 
         self._answer = through.lead("push", deliver)
