@@ -15,6 +15,9 @@ IMMORTAL := 3.12
 FREE_THREADED := 3.14
 CONDA := micromamba create --yes --quiet --override-channels --channel conda-forge --prefix
 SOURCES := pyproject.toml setup.py $(shell find src -name '*.[ch]')
+PACKAGED := pyproject.toml setup.py MANIFEST.in README.md $(shell find src/exactmerge -type f ! -name '*.so' ! -name '*.pyc')
+FIRST :=
+ALSO :=
 # Each is a program that the tests run, and its Debian package.
 TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:haproxy chromium:chromium \
 	nft:nftables ip:iproute2 curl:curl git:git mkfs.xfs:xfsprogs promtool:prometheus
@@ -36,12 +39,13 @@ export OMP_WAIT_POLICY := passive
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
 
-test: test-setup
-	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-real test-simulated
+# .ci/run adds checks: those of FIRST end before any real cluster starts, and those of ALSO run beside the clusters.
+test:
+	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-real test-simulated $(ALSO)
 
 test-setup: test-programs build/tools/.installed $(VENV)/.installed-for-tests
 
-test-real: test-setup
+test-real: test-setup $(FIRST)
 	$(PYTEST) -n $(call workers,5) --ignore=tests/simulation
 
 # The simulator has its own clock, so no delay changes its results. It gets the cores that the real clusters leave idle.
@@ -49,7 +53,7 @@ test-simulated: test-setup
 	chrt --idle 0 $(PYTEST) -n $(call workers,3) tests/simulation
 
 # Debian 12 has etcd 3.4, and its successor 3.5.
-test-newer-etcd: test-setup
+test-newer-etcd: test-setup $(FIRST)
 	tests/fetch_etcd.sh trixie build/etcd
 	PATH=$(abspath build/etcd/usr/bin):$$PATH $(PYTEST) -n $(call workers,1) tests/ledger
 
@@ -70,29 +74,31 @@ lint: $(VENV)/.installed-for-tests
 
 # The wheel is built from the sdist, which shows that the sdist is whole. It leaves OpenSSL to the system, which updates it.
 # auditwheel refuses a module that does not name its C library, and the linker leaves that out where no call needs it.
-dist: export PATH := $(abspath build/packaging/bin):$(PATH)
-dist: $(VENV)/.made
+dist: dist/.built
+dist/.built: export PATH := $(abspath build/packaging/bin):$(PATH)
+dist/.built: $(VENV)/.made $(PACKAGED)
 	$(PYTHON) -m venv build/packaging
 	build/packaging/bin/python -m pip install --quiet auditwheel build patchelf
 	rm -rf dist
 	LDFLAGS=-Wl,--no-as-needed build/packaging/bin/python -m build
 	build/packaging/bin/auditwheel repair --exclude 'libssl.so.*' --exclude 'libcrypto.so.*' --wheel-dir dist dist/*-linux_*.whl
 	rm dist/*-linux_*.whl
+	@touch $@
 
 # One wheel serves every Python, so wheels are used across versions both ways. Debian 12's Python builds dist/.
 test-wheel: test-wheel-on-newest test-wheels-on-oldest test-free-threaded
 
-test-wheel-on-newest: build/.pythons test-programs dist
+test-wheel-on-newest: build/.pythons test-setup dist
 	tests/try_wheel.sh build/python$(NEWEST)/bin/python dist/*.whl
 
-test-wheels-on-oldest: build/.pythons test-programs dist
+test-wheels-on-oldest: build/.pythons test-setup dist
 	rm -rf build/wheels
 	printf '%s\n' $(IMMORTAL) $(NEWEST) | xargs -P 2 -I VERSION env build/pythonVERSION/bin/python -m pip wheel --quiet \
 		--no-deps --no-cache-dir --wheel-dir build/wheels/VERSION dist/*.tar.gz
 	tests/try_wheel.sh build/python$(OLDEST)/bin/python build/wheels/*/*.whl
 
 # One import that does not declare itself safe would turn the GIL back on, with only a warning.
-test-free-threaded: build/.pythons dist
+test-free-threaded: build/.pythons test-setup dist
 	build/free/bin/python -m pip install --quiet --no-cache-dir dist/*.tar.gz
 	build/free/bin/python -I -c 'import sys, exactmerge.server.node.main; sys.exit(sys._is_gil_enabled())'
 	cd build/free && bin/python -I -m exactmerge demo
@@ -110,13 +116,16 @@ build/.pythons:
 	@touch $@
 
 # The tests of the native modules, on a build that stops at a bad access or undefined behaviour. Python itself leaks.
-test-sanitized: dist $(VENV)/.installed-for-tests
-	rm -rf build/sanitized
-	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all' LDFLAGS=-fsanitize=address,undefined \
-		$(PIP) --no-deps --no-cache-dir --target build/sanitized dist/*.tar.gz
+test-sanitized: build/sanitized/.built $(VENV)/.installed-for-tests
 	LD_PRELOAD="$$(gcc -print-file-name=libasan.so) $$(gcc -print-file-name=libstdc++.so.6)" ASAN_OPTIONS=detect_leaks=0 \
 		PYTHONMALLOC=malloc PYTHONPATH=$(abspath build/sanitized) \
-		$(PYTEST) -n $(call workers,1) --capture=sys tests/arithmetic tests/codec tests/wire tests/store/test_batch.py
+		$(PYTEST) -n $(call workers,3) --capture=sys tests/arithmetic tests/codec tests/wire tests/store/test_batch.py
+
+build/sanitized/.built: dist/.built
+	rm -rf $(@D)
+	CFLAGS='-g -fsanitize=address,undefined -fno-sanitize-recover=all' LDFLAGS=-fsanitize=address,undefined \
+		build/packaging/bin/python -m pip install --quiet --no-deps --no-cache-dir --target $(@D) dist/*.tar.gz
+	@touch $@
 
 clean:
 	rm -rf $(VENV) build dist src/*.egg-info
@@ -140,7 +149,9 @@ $(VENV)/.installed: $(VENV)/.made $(SOURCES)
 	@touch $@
 
 # torch goes first, so that the extras find it and do not choose a release of their own.
+# pip would compile on one core. It too passes over the few files that are written for other Pythons.
 $(VENV)/.installed-for-tests: $(VENV)/.made $(SOURCES)
-	$(PIP) torch==2.13.0
-	$(PIP) --editable '.[train,dev]'
+	$(PIP) --no-compile torch==2.13.0
+	$(PIP) --no-compile --editable '.[train,dev]'
+	$(BIN)/python -m compileall -qq -j 0 $(VENV)/lib || true
 	@touch $@ $(VENV)/.installed
