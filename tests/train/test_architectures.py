@@ -124,7 +124,6 @@ def test_the_train_command_teaches_text_to_a_model_that_also_sees(cluster, tmp_p
     ("saved", "target", "cause"),
     [
         ("OPTForCausalLM", "embed_positions", "not a linear layer or an embedding"),
-        ("Llama4ForCausalLM", "router", "not a linear layer"),
         ("MixtralForCausalLM", "w1", "packed experts"),
         ("BambaForCausalLM", "out_proj", "reads its weight"),
         ("MambaForCausalLM", "out_proj", "PEFT cannot adapt"),

@@ -14,6 +14,8 @@ from exactmerge.arithmetic.ancestry import multiplies_its_start
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, Head
 from exactmerge.checkpoints import mlx
 from exactmerge.checkpoints.copies import same_values
+from exactmerge.checkpoints.experts.factors import split
+from exactmerge.checkpoints.experts.reading import parameters_of
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
@@ -86,7 +88,7 @@ def read_adapter(
         )
     names, path = Names(layout), checked_weights(folder)
     file = mlx.MlxFile(path, names) if options.from_mlx else TensorFile(path)
-    pairs, copies = _sort_tensors(file, names)
+    pairs, copies = _sort_tensors(file, names, options)
     if options.from_mlx:
         mlx.check_unscaled(layout, pairs, base)
     elif base:
@@ -95,7 +97,7 @@ def read_adapter(
     for matrix, (b, a, factor_scale) in _scaled_factors(file, pairs, layout, options).items():
         records[matrix] = Factors(b, a, factor_scale, stamp.start_rank(layout, matrix) if stamp else 0)
     check_orientation(options, layout, pairs)
-    if text_only := any(pair.module == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
+    if text_only := any(pair.target == layout.matrices[matrix].alias for matrix, pair in pairs.items()):
         learnt = [matrix for matrix in learnt if layout.matrices[matrix].alias]  # The text model has no other layers.
     # Before the copies: those of an adapter from another version differ too, but that is not the cause.
     verdict = judge()
@@ -124,8 +126,8 @@ def read_adapter(
 
 
 def trained_keys(folder: Path, layout: Layout) -> dict[int, list[str]]:
-    """By matrix, the keys under which the model that saved this adapter loads its B and A, or an extra."""
-    pairs, copies = _sort_tensors(TensorFile(checked_weights(folder)), names := Names(layout))
+    """By a stack's first matrix, the keys under which this adapter's model loads its B and A, or an extra."""
+    pairs, copies = _sort_tensors(TensorFile(checked_weights(folder)), names := Names(layout), read_options(folder))
     found = {at: [factor_key(layout.matrices[at], side, pair.module) for side in "BA"] for at, pair in pairs.items()}
     for base_key in filter(names.is_whole, copies):
         own = (key for key in copies[base_key] if ".original_module." not in key)
@@ -162,6 +164,7 @@ def checked_weights(folder: Path) -> Path:
 @dataclass(slots=True)
 class _Pair:
     module: str  # as the adapter names it
+    target: str  # what its config's patterns are held against: the module, or the parameter that it wraps
     keys: dict[str, str]  # by "lora_A" and the like
 
 
@@ -179,11 +182,12 @@ def _is_zero(file: TensorFile, key: str) -> bool:
     return entry.dtype in FACTOR_DTYPES and entry.size > 0 and not file.floats(key).any()
 
 
-def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dict[str, list[str]]]:
-    """The keys of the factors, by matrix, and those of the other tensors, by the key of their original."""
+def _sort_tensors(file: TensorFile, names: Names, options: Options) -> tuple[dict[int, _Pair], dict[str, list[str]]]:
+    """The keys of the factors, by their stack's first matrix, and those of the other tensors, by their original's."""
     pairs: dict[int, _Pair] = {}
     others = []
     matches = {key: _as_factor(_clean(key)) for key in file.entries}
+    parameters = parameters_of({match[1] for match in matches.values() if match}, names, options)
     # 'all-linear' also adapts layers that the model never calls. They are no targets, and one factor stays zero.
     idle = {match[1] for key, match in matches.items() if match and names.is_frozen(match[1]) and _is_zero(file, key)}
     for key, match in matches.items():
@@ -193,7 +197,8 @@ def _sort_tensors(file: TensorFile, names: Names) -> tuple[dict[int, _Pair], dic
             others.append(key)
             continue
         module, factor = match.groups()
-        pair = pairs.setdefault(names.matrix(module), _Pair(module, {}))
+        matrix = names.stacks[parameters[module]] if module in parameters else names.matrix(module)
+        pair = pairs.setdefault(matrix, _Pair(module, parameters.get(module, module), {}))
         if factor in pair.keys:
             raise Refused(f"{module}: the file holds {factor} twice; save one adapter only")
         pair.keys[factor] = key
@@ -215,6 +220,8 @@ def _original_of(key: str, file: TensorFile, names: Names) -> str:
     base_key = names.copied_key(module, parameter)
     if not base_key:
         raise Refused(f"tensor {quote(name)} is unknown: it is neither a LoRA factor nor a copy of a base tensor")
+    if names.is_stacked(base_key):
+        raise Refused(f"the file holds {quote(name)} whole, but the model adapts it with factors; save only those")
     entry, shape = file.entries[key], names.shapes[base_key]
     if entry.shape != shape or entry.dtype not in FLOATS or not entry.size:
         raise Refused(
@@ -227,13 +234,14 @@ def _original_of(key: str, file: TensorFile, names: Names) -> str:
 def _scaled_factors(
     file: TensorFile, pairs: dict[int, _Pair], layout: Layout, options: Options
 ) -> dict[int, tuple[Array, Array, float]]:
-    factors = {matrix: _factors(file, pair, layout.matrices[matrix]) for matrix, pair in sorted(pairs.items())}
-    modules, patterns = [pair.module for pair in pairs.values()], Patterns()
+    factors = {matrix: _factors(file, pair, layout, matrix) for matrix, pair in sorted(pairs.items())}
+    modules, patterns = [pair.target for pair in pairs.values()], Patterns()
     ranks = patterns.look_up(options.rank_pattern or {}, modules, "rank_pattern")
     alphas = patterns.look_up(options.alpha_pattern or {}, modules, "alpha_pattern")
     scaled = {}
     for matrix, (b, a) in factors.items():
-        module, rank = pairs[matrix].module, len(a)
+        stack = layout.stack(matrix)
+        module, rank = pairs[matrix].target, len(a) // len(stack)
         if rank != (said := ranks.get(module, options.r)):
             raise Refused(f"{module}: the factors have rank {rank}, but r and rank_pattern in the config give {said}")
         if rank > layout.max_rank:
@@ -243,11 +251,13 @@ def _scaled_factors(
             raise Refused(f"{module}: lora_alpha gives the scale {factor_scale:g}; the limit is {limits.SCALE:g}")
         if a.dtype != b.dtype:
             b, a = b.astype(np.float32), a.astype(np.float32)
-        scaled[matrix] = (b, a, factor_scale)
+        for number, own in zip(stack, split(b, a, len(stack)), strict=True):
+            scaled[number] = (*own, factor_scale)
     return scaled
 
 
-def _factors(file: TensorFile, pair: _Pair, spec: Matrix) -> tuple[Array, Array]:
+def _factors(file: TensorFile, pair: _Pair, layout: Layout, matrix: int) -> tuple[Array, Array]:
+    spec, experts = layout.matrices[matrix], len(layout.stack(matrix))
     stem = "lora_embedding" if spec.kind == "embedding" else "lora"
     wanted = (f"{stem}_B", f"{stem}_A")
     for factor, key in pair.keys.items():
@@ -270,6 +280,8 @@ def _factors(file: TensorFile, pair: _Pair, spec: Matrix) -> tuple[Array, Array]
             f"{pair.module}: B has shape {b} and A has shape {a}, but the base needs ({spec.rows}, r) and "
             f"(r, {spec.columns}); was the adapter made for another model?"
         )
+    if a[0] % experts:
+        raise Refused(f"{pair.target}: A has {a[0]} rows for {experts} experts; was it made for another model?")
     return file.floats(pair.keys[wanted[0]]), file.floats(pair.keys[wanted[1]])
 
 

@@ -11,7 +11,9 @@ from exactmerge.checkpoints.orientation import are_conv1d
 from exactmerge.formats.layout import Matrix, Tensor
 
 Role = Literal["linear", "conv1d", "embedding", "output_head", "other"]
+Stack = tuple[Matrix, ...]  # of one bare parameter: its experts, or a router alone
 MATRIX_DTYPES = ("F32", "F16", "BF16")
+NO_LAYER = "is not a linear layer or an embedding"
 
 
 class ModelConfig(Struct, frozen=True):
@@ -28,7 +30,7 @@ class Layer:
     module: str
     role: Role
     tensor: Tensor
-    why_not: str = "is not a linear layer or an embedding"  # if the role is "other"
+    why_not: str = NO_LAYER  # if the role is "other"
 
     def matrix(self, alias: str | None) -> Matrix:
         kind = "linear" if self.role == "output_head" else self.role
@@ -47,6 +49,7 @@ class Architecture:
     own_names: Mapping[str, str] | None = None  # by key, in `model_class`; None where the keys are the names
     aliases: Mapping[str, str] = field(default_factory=dict)  # by key: other names in the text model
     why_not: Mapping[str, str] = field(default_factory=dict)  # by key, for tensors that are no layer's weight as loaded
+    stacks: Sequence[Stack] = ()
 
     def name_of(self, tensor: Tensor) -> str | None:
         """None if the model does not load it as it is."""

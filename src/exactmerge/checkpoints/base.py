@@ -15,6 +15,8 @@ from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.casting import sparing
+from exactmerge.checkpoints.experts import choosing
+from exactmerge.checkpoints.experts.naming import is_named
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.untrained import account
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
@@ -96,7 +98,8 @@ class Checkpoint:
         """Of the matrices that get factors."""
         wanted = [layer for layer in self._layers if _wanted(layer, targets) and not within(layer.module, extras)]
         chosen = [layer for layer in wanted if not self._obstacle(layer)]
-        if not chosen:
+        stacked = tuple(choosing.chosen(self._model.stacks, _names(targets or ()), extras, self._objections))
+        if not chosen and not stacked:
             reasons = "; ".join(self.skipped(targets)) or "it has no linear layer that the targets name"
             raise Refused(f"the model has nothing to train: {reasons}. {_choices(self._trainable())}")
         sizes = {name: (self.folder / name).stat().st_size for name in self._files}
@@ -104,7 +107,7 @@ class Checkpoint:
         return Layout(
             tensors=tuple(self._model.tensors),
             files=tuple(File(name, size) for name, size in sizes.items()),
-            matrices=tuple(self._model.matrix(layer) for layer in chosen),
+            matrices=tuple(self._model.matrix(layer) for layer in chosen) + stacked,
             tied=self._tied,
             task_type=self._model.task_type,
             max_rank=max_rank,
@@ -118,6 +121,7 @@ class Checkpoint:
         for target in dict.fromkeys(_names([ALL_LINEAR] if targets is None else targets)):
             wanted = (layer for layer in self._layers if _wanted(layer, [target]))
             obstacles = [(reason := self._obstacle(layer)) and f"{layer.module} {reason}" for layer in wanted]
+            obstacles += choosing.obstacles(self._model.stacks, target, _names(targets or ()), self._objections)
             if not obstacles:
                 tied = [module for module in self._tied if ends_in(module, target)]
                 obstacles = [f"{tied[0]} {TIED}" if tied else "it matches no layer of the model"]
@@ -142,6 +146,10 @@ class Checkpoint:
             return "is an embedding or the output head, and is trained only if --targets names it"
 
         return account(layout, reason_for)
+
+    def experts_left_out(self, layout: Layout) -> list[Matrix]:
+        stacks = (stack for stack in self._model.stacks if len(stack) > 1 and stack[0].key not in layout.trained)
+        return [spec for stack in stacks for spec in stack]
 
     def remarks(self) -> list[str]:
         """A sentence for each way in which the model is not the folder that it was made from, and for its code."""
@@ -273,10 +281,15 @@ def select(layout: Layout, targets: Sequence[str] | None) -> list[int]:
     if targets is None or ALL_LINEAR in targets:
         return list(modules)
     names = _names(targets)
-    chosen = [number for number, module in modules.items() if any(ends_in(module, name) for name in names)]
+    firsts = (number for number in modules if number == layout.stack(number).start)
+    chosen = [number for first in firsts if _is_target(layout.matrices[first], names) for number in layout.stack(first)]
     if not chosen:
         raise Refused(f"the targets {quote(names)} match none of the model's matrices. {_choices([*modules.values()])}")
     return chosen
+
+
+def _is_target(spec: Matrix, names: Sequence[str]) -> bool:
+    return is_named(spec, names) if spec.parameter else any(ends_in(spec.module, name) for name in names)
 
 
 def _listed(names: Sequence[str]) -> str:

@@ -19,7 +19,9 @@ from msgspec.structs import replace
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.architecture import Architecture, Layer, Role, in_order
+from exactmerge.checkpoints.architecture import NO_LAYER, Architecture, Layer, Role, in_order
+from exactmerge.checkpoints.experts.choosing import reasons_by_key
+from exactmerge.checkpoints.experts.finding import find_stacks, packs_experts
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, kept_in_float32, quietly, read_config
 from exactmerge.errors import Refused, quote
@@ -27,7 +29,7 @@ from exactmerge.formats.layout import Layout, Tensor
 
 # PEFT's names and transformers'. Other tasks go unnamed, since PEFT would then train their heads unasked.
 TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUSAL_LM"}
-PACKED = "is part of a layer of packed experts, whose factors cannot be merged"
+PACKED = "is among packed experts that transformers rearranges as it loads them, so it can have no factors"
 CONVERTED = "is split, fused or reordered as transformers loads it"
 
 
@@ -71,14 +73,14 @@ class Inspection:
             saved = self._round_trip(layout, {})
         except Exception as error:  # PEFT and each model raise what they like.
             return cause_of(error)
-        wanted = {starting.factor_key(matrix, side) for matrix in layout.matrices for side in "AB"}
+        wanted = {key for keys in starting.factor_keys(layout, range(len(layout.matrices))).values() for key in keys}
         odd = min(wanted ^ saved, default=None)
         return odd and f"its name also leads PEFT to {odd.removeprefix(starting.KEY_PREFIX)}"
 
     def _round_trip(self, layout: Layout, options: dict[str, Any]) -> set[str]:
         """Makes an adapter like a pulled one, and returns the keys that PEFT saves and loads again."""
-        targets = starting.target_modules(layout, [matrix for matrix in layout.matrices if not matrix.whole])
-        config = peft.LoraConfig(task_type=layout.task_type, r=1, target_modules=targets, **options)
+        targets = starting.target_options(layout, [matrix for matrix in layout.matrices if not matrix.whole])
+        config = peft.LoraConfig(task_type=layout.task_type, r=1, **targets, **options)
         with torch.device("meta"):
             model = peft.get_peft_model(self._own.build(), config)
         saved = peft.get_peft_model_state_dict(model, save_embedding_layers=False)
@@ -115,6 +117,11 @@ class Inspection:
                     layers[module] = Layer(module, "other", tensor, why_not)
             elif not name and tensor.key.endswith(".weight"):
                 layers.setdefault(module, Layer(module, "other", tensor, reasons[tensor.key]))
+        bare = [layer for layer in layers.values() if (layer.role, layer.why_not) == ("other", NO_LAYER)]
+        stacks = find_stacks(own, text, whole, tensors, [it for it in bare if _is_only_called(own.model, it)])
+        stacked = reasons_by_key(stacks)
+        layers = {module: layer for module, layer in layers.items() if layer.tensor.key not in stacked}
+        reasons |= stacked
         shared = (name for name, twins in own.twins.items() if len(twins) > 1 and name.endswith(".weight"))
         tasks = (task for task, auto in TASK_TYPES.items() if own.name in auto_classes(self._config, auto))
         return Architecture(
@@ -127,6 +134,7 @@ class Inspection:
             own.names,
             {key: name for key, name in text.names.items() if name != own.names.get(key)},
             reasons,
+            stacks=stacks,
         )
 
 
@@ -165,12 +173,10 @@ def _names(key: str, skeletons: Sequence[Skeleton]) -> tuple[str, ...]:
 
 def _why_no_layer(own: Skeleton, tensor: Tensor) -> str | None:
     """If the model does not hold the tensor as it is stored, or holds it with those of other experts."""
-    name = own.names.get(tensor.key) or own.converted.get(tensor.key)
+    name = own.loaded_as(tensor.key)
     if name is None:
         return f"is no part of {own.name}"
-    owner, _, attribute = name.rpartition(".")
-    module = own.model.get_submodule(owner)
-    if "Expert" in type(module).__name__ and getattr(module, attribute).ndim == 3:
+    if packs_experts(own.model, name):
         return PACKED
     return CONVERTED if tensor.key in own.converted else None
 
@@ -205,6 +211,13 @@ def _is_bypassed(model: Any, module: str) -> bool:
     # Some call the layer only if it is quantized, and some only where no fused kernel is installed.
     is_used_directly = re.search(rf"{layer}\.weight @|\w+_weight={layer}\.weight\b", code)
     return bool(is_read and (is_used_directly or not re.search(rf"{layer}\b(?!\.)", code)))
+
+
+def _is_only_called(model: Any, layer: Layer) -> bool:
+    """Whether a module with a matrix can be wrapped. PEFT's wrapper of a parameter passes on no attribute."""
+    parent, _, name = layer.module.rpartition(".")
+    kind: type = type(model.get_submodule(parent))
+    return len(layer.tensor.shape) == 2 and f"self.{name}." not in _running_code(kind)
 
 
 @functools.cache

@@ -15,7 +15,9 @@ BODIES = ("model", "transformer", "bert", "roberta", "biogpt", "distilbert", "el
 class Names:
     def __init__(self, layout: Layout) -> None:
         self.layout = layout
-        self.matrices = {matrix.key: number for number, matrix in enumerate(layout.matrices)}
+        self.matrices = {matrix.key: number for number, matrix in enumerate(layout.matrices) if not matrix.parameter}
+        # The first matrix of each bare parameter, by any of its names.
+        self.stacks = {name: number for number, matrix in enumerate(layout.matrices) for name in matrix.names}
         self.shapes = {tensor.key: tensor.shape for tensor in layout.tensors if tensor.dtype in FLOATS}
         self._names = {tensor.key: tensor.names for tensor in layout.tensors}
         # Later entries win. A key is a name too, for releases of transformers that rename nothing.
@@ -23,7 +25,7 @@ class Names:
         self._keys |= {key: key for key in self.shapes}
         self._keys |= {name: key for key in self.shapes for name in self._names[key]}
         self._keys |= {name: key for key in self.shapes for name in self._names[key][:1]}
-        self._keys |= {_parameter(matrix): matrix.key for matrix in layout.matrices}
+        self._keys |= {_parameter(matrix): matrix.key for matrix in layout.matrices if not matrix.parameter}
 
     def spellings(self, spec: Matrix) -> list[str]:
         """The names that a matrix's layer may have in a loaded model; for a whole tensor, those of its parameter."""
@@ -54,9 +56,12 @@ class Names:
     def is_whole(self, key: str) -> bool:
         return key in self.matrices and self.layout.matrices[self.matrices[key]].whole
 
+    def is_stacked(self, key: str) -> bool:
+        return any(self.layout.matrices[matrix].parameter for matrix in self.layout.trained.get(key, ()))
+
     def is_frozen(self, module: str) -> bool:
         """Whether this is a layer of the base that no round changes."""
-        return (key := self.key(module)) is not None and key not in self.matrices
+        return (key := self.key(module)) is not None and key not in self.layout.trained
 
     def is_tied(self, module: str) -> bool:
         return any(set(self._with_bare(module)) & set(self._with_bare(tied)) for tied in self.layout.tied)
@@ -71,6 +76,11 @@ class Names:
         key = self.key(module)
         if key is None:
             raise Refused(f"module {quote(module)} is not in the base model; was the adapter made for another model?")
+        if self.is_stacked(key):
+            raise Refused(
+                f"module {quote(module)} has factors as a layer, as under transformers 4, but the model adapts packed "
+                "experts and routers with target_parameters. Train with the PEFT and transformers of exactmerge[train]"
+            )
         if key not in self.matrices or self.is_whole(key):
             raise Refused(f"module {quote(module)} is not among the model's targets; leave it out of target_modules")
         return self.matrices[key]

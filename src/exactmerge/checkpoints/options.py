@@ -9,7 +9,7 @@ import msgspec
 
 from exactmerge import limits
 from exactmerge.checkpoints import mlx
-from exactmerge.checkpoints.starting import ADAPTER_CONFIG, target_modules
+from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
@@ -28,6 +28,8 @@ class Options(msgspec.Struct, frozen=True):
     alpha_pattern: dict[str, Alpha] | None = None
     revision: str | None = None
     target_modules: list[str] | str | None = None
+    target_parameters: list[str] | None = None
+    peft_version: str | None = None
     exclude_modules: list[str] | str | None = None
     layers_to_transform: list[int] | int | None = None
     modules_to_save: list[str] | None = None
@@ -46,7 +48,7 @@ class Options(msgspec.Struct, frozen=True):
 HARMLESS = {
     *Options.__struct_fields__,
     "base_model_name_or_path",
-    *("peft_type", "peft_version", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
+    *("peft_type", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
     *("init_lora_weights", "eva_config", "corda_config", "astra_config", "lora_ga_config", "loftq_config"),
 }
@@ -75,13 +77,6 @@ def read_mergeable_options(folder: Path, layout: Layout) -> Options:
     config = _read_config(folder)
     if config.get("peft_type") != "LORA":
         raise Refused(f"the adapter's peft_type is {quote(config.get('peft_type'))}; only LORA can be merged")
-    if config.get("target_parameters"):
-        targets = target_modules(layout, [matrix for matrix in layout.matrices if not matrix.whole])
-        raise Refused(
-            "the adapter has factors on bare parameters, such as packed experts, which match no matrix of the base. "
-            "PEFT sets target_parameters by itself if target_modules is 'all-linear' or names an expert's layers. "
-            f"Train without it, and with target_modules from among {quote(targets, 1000)}"
-        )
     for option, reason in REFUSED.items():
         if _switched_on(option, config.get(option)):
             raise Refused(f"the adapter has {option} set: {reason}. Train without it")

@@ -87,12 +87,17 @@ class Skeleton:
             self.twins[own].append(own)
         self.names: dict[str, str] = {}  # by key, for the tensors that are loaded as they are stored
         self.converted: dict[str, str] = {}  # likewise for those that are split, fused or permuted on the way
+        self.patterns: dict[str, str] = {}  # by key, the pattern that has each of those converted
+        self.rules: dict[str, Any] = {}  # transformers' converters, by the name that each gives its result
         loaded = self._follow(tensors, state)
         loaded.update(self.model._keys_to_ignore_on_save or ())  # such as sinusoids, which are computed
         parameters = dict(self.model.named_parameters(remove_duplicate=False))
         self.missing = [own for own in parameters if loaded.isdisjoint(self.twins[own])]
         shapes = {tensor.key: tensor.shape for tensor in tensors}
         self.misshapen = [key for key, own in self.names.items() if tuple(state[own].shape) != shapes[key]]
+
+    def loaded_as(self, key: str) -> str | None:
+        return self.names.get(key) or self.converted.get(key)
 
     def build(self) -> Any:
         kind, config = getattr(transformers, self.name), copy.deepcopy(self._config)
@@ -106,7 +111,7 @@ class Skeleton:
         rules = get_model_conversion_mapping(self.model)
         renamings = [rule for rule in rules if isinstance(rule, WeightRenaming)]
         converters = [rule for rule in rules if isinstance(rule, WeightConverter)]
-        targets = {source: rule.target_patterns for rule in converters for source in rule.source_patterns}
+        by_pattern = {source: rule for rule in converters for source in rule.source_patterns}
         prefix, loaded = self.model.base_model_prefix, set()
         for key in sorted(tensor.key for tensor in tensors):
             own, pattern = rename_source_key(key, renamings, converters, prefix, state)
@@ -117,5 +122,7 @@ class Skeleton:
             (self.converted if pattern else self.names)[key] = own
             loaded.add(own)
             if pattern:
-                loaded.update(own.replace(targets[pattern][0], target) for target in targets[pattern])
+                self.patterns[key], self.rules[own] = pattern, by_pattern[pattern]
+                targets = by_pattern[pattern].target_patterns
+                loaded.update(own.replace(targets[0], target) for target in targets)
         return loaded

@@ -2,12 +2,14 @@
 
 import math
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
+from exactmerge.checkpoints.experts.factors import pack
+from exactmerge.checkpoints.experts.naming import FUSED, HALVES, wrappers
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.whole import within
@@ -55,13 +57,21 @@ def lora_config(layout: Layout, matrices: Sequence[Matrix], rank: int, alpha: fl
         "r": rank,
         "lora_alpha": int(alpha) if alpha == int(alpha) else alpha,
         "use_rslora": rslora,
-        "target_modules": target_modules(layout, matrices),
-        "fan_in_fan_out": any(matrix.kind == "conv1d" for matrix in matrices),
+        **target_options(layout, matrices),
+        "fan_in_fan_out": any(matrix.kind == "conv1d" and not matrix.parameter for matrix in matrices),
         "lora_dropout": 0.0,
         **whole_options(layout),
         "init_lora_weights": True,
         "inference_mode": False,
     }
+
+
+def target_options(layout: Layout, matrices: Sequence[Matrix]) -> dict[str, Any]:
+    """The options of `LoraConfig` that put factors on these matrices."""
+    options: dict[str, Any] = {"target_modules": target_modules(layout, [it for it in matrices if not it.parameter])}
+    if parameters := {name for it in matrices if it.parameter for name in (it.parameter, it.alias) if name}:
+        options["target_parameters"] = sorted(parameters)
+    return options
 
 
 def whole_options(layout: Layout) -> dict[str, Any]:
@@ -73,6 +83,26 @@ def factor_key(matrix: Matrix, side: str, module: str | None = None) -> str:
     """The key under which PEFT saves factor "A" or "B", by default for the matrix's own module."""
     name = f"lora_embedding_{side}" if matrix.kind == "embedding" else f"lora_{side}.weight"
     return f"{KEY_PREFIX}{module or matrix.module}.{name}"
+
+
+def factor_keys(layout: Layout, matrices: Iterable[int], aliased: bool = False) -> dict[range, tuple[str, str]]:
+    """For each stack, the keys of B and A in an adapter of just these matrices. `aliased` is for the text model."""
+    specs = {layout.stack(matrix): layout.matrices[matrix] for matrix in sorted(matrices)}
+    names = {stack: (aliased and spec.alias) or spec.parameter or spec.module for stack, spec in specs.items()}
+    around = wrappers(name for stack, name in names.items() if specs[stack].parameter)
+    modules = {stack: around.get(name, name) for stack, name in names.items()}
+    return {at: (factor_key(specs[at], "B", name), factor_key(specs[at], "A", name)) for at, name in modules.items()}
+
+
+def factor_tensors(
+    layout: Layout, factors: Mapping[int, tuple[Array, Array]], aliases: bool = False
+) -> dict[str, Array]:
+    """Each matrix's (b, a), as PEFT saves them."""
+    arrays: dict[str, Array] = {}
+    other_keys = factor_keys(layout, factors, aliases)
+    for stack, keys in factor_keys(layout, factors).items():
+        arrays |= zip(keys + other_keys[stack], 2 * pack([factors[matrix] for matrix in stack]), strict=True)
+    return arrays
 
 
 def saved_whole(layout: Layout) -> list[int]:
@@ -90,11 +120,7 @@ def adapter_file(
 
     With `aliases`, a tensor is there under each name that its layer may have. PEFT loads the one that fits.
     """
-    arrays: dict[str, Array] = {}
-    for matrix, pair in sorted(factors.items()):
-        spec = layout.matrices[matrix]
-        for module in (None, spec.alias if aliases else None):
-            arrays |= {factor_key(spec, side, module): values for side, values in zip("BA", pair, strict=True)}
+    arrays = factor_tensors(layout, factors, aliases)
     shapes = {tensor.key: tensor.shape for tensor in layout.tensors}
     # Widest first keeps every tensor aligned.
     for matrix, values in sorted((whole or {}).items(), key=lambda item: (-item[1].itemsize, item[0])):
@@ -119,6 +145,7 @@ def target_modules(layout: Layout, matrices: Sequence[Matrix]) -> list[str] | st
     modules = {name.rpartition(".")[0] for name in own} | {matrix.module for matrix in matrices}
     loaded = (tensor for tensor in layout.tensors if not tensor.unused)
     others = {*layout.tied, *(name for tensor in loaded for name in (tensor.key, *tensor.names))}
+    others |= {name.removesuffix(FUSED) + half for name in others if name.endswith(FUSED) for half in HALVES}
     # A name also matches a block of layers, or a parameter that stands for packed experts.
     paths = {".".join(parts[: end + 1]) for parts in (name.split(".") for name in others) for end in range(len(parts))}
     taken = {ending for path in paths - modules for ending in _endings(path)}

@@ -162,6 +162,9 @@ class _Fetch:
 
     def _update(self, matrix: int, change: Change, head: Head) -> Update:
         """Only the changed entries, where that can be done."""
+        if self.live.layout.matrices[matrix].parameter:
+            folded = change.whole(head, self.shape.start_rank(self.live.layout, matrix))
+            return Update(matrix, head, *self.live.as_held(matrix, folded))
         if matrix not in self.spoiled:
             if not change.changed:
                 return Update(matrix, head)

@@ -1,7 +1,7 @@
 """A model that stays in memory while the versions change under it.
 
 Each matrix acts as the shared base, plus the frozen tail, plus the adapter that is trained. The tail stays in factors,
-so nothing is rounded beyond the shared base itself.
+so nothing is rounded beyond the shared base itself. Only packed experts have theirs in their weights.
 """
 
 import functools
@@ -19,12 +19,13 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.rounding import narrow
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.checkpoints import starting
+from exactmerge.checkpoints.experts.factors import by_expert, pack
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.train import extras, frozen, tail, watch
+from exactmerge.train import experts, extras, frozen, tail, watch
 from exactmerge.train.precision import IN_HALVES, Precision
 from exactmerge.train.weights import (
     DTYPES,
@@ -66,14 +67,17 @@ class LiveModel:
         self.model = self._body = model  # A PeftModel around the given one, once there is an adapter.
         self.layout, names, state = layout, Names(layout), frozen.state_of(model)
         # Each matrix's name in the state dict. A class may lack some, as a text model lacks its vision tower.
-        found = {number: _find(state, spec, names) for number, spec in enumerate(layout.matrices)}
+        found = {number: _find(state, spec, names) for number, spec in enumerate(layout.matrices) if not spec.parameter}
         self.names = {number: name for number, name in found.items() if name}
         self._layers = {
             number: model.get_submodule(name.removesuffix(".weight"))
             for number, name in self.names.items()
             if not layout.matrices[number].whole
         }
-        if not self._layers:
+        self._whole_names = {number: name for number, name in self.names.items() if number not in self._layers}
+        self._stacks = experts.find(model, state, names)
+        self.names |= {number: stack.name for number, stack in self._stacks.items()}
+        if not self._layers and not self._stacks:
             raise Refused(
                 f"the loaded model has no layer {layout.matrices[0].module}, nor any other target. Load the folder "
                 "that `load` is given, with the class that its config names, and without PEFT"
@@ -118,7 +122,7 @@ class LiveModel:
         A fused loss reads the output layer's weight and never calls the layer, so it would miss a tail there.
         """
         if matrix not in self._layers:
-            return True
+            return matrix not in self._stacks
         plain = not quantized_bits(self._layers[matrix].weight)
         return plain and matrix in self._heads and matrix not in self._wrappers
 
@@ -154,6 +158,9 @@ class LiveModel:
             put_quantized(self._layers[matrix], Quantized(values, scales))
             return self._note(matrix)
         tensor = as_tensor(values).to(weight.device)
+        if spec.parameter:
+            weight.copy_(tensor)
+            return None
         weight.data.copy_(tensor.T if spec.transposed else tensor.view(weight.shape))
         if spec.whole:
             self._whole_starts[matrix], weight.grad = as_array(weight), None
@@ -165,7 +172,13 @@ class LiveModel:
                 tail.drop(self._layers[matrix])
                 self._folded.add(matrix)
 
+    def note_stacks(self) -> None:
+        """Once a version's matrices are all set. Many of them share such a parameter, which is hashed whole."""
+        self._watch.note({stack.name: stack.parameter for stack in self._stacks.values()})
+
     def _weight(self, matrix: int) -> Any:
+        if matrix in self._stacks:
+            return self._stacks[matrix].weight(matrix)
         return self._wholes[matrix] if self.layout.matrices[matrix].whole else self._layers[matrix].weight
 
     def _note(self, matrix: int) -> None:
@@ -181,7 +194,9 @@ class LiveModel:
             if self._attached():
                 extras.narrow(self.model)
                 LoraModel.unload(self.model.base_model)  # Unlike the model's own method, this leaves the tails.
-            modules = {matrix: self._module_name(matrix) for matrix in lora.matrices}
+            modules = {matrix: self._module_name(matrix) for matrix in lora.matrices if matrix not in self._stacks}
+            stacks = dict.fromkeys(self._stacks[matrix] for matrix in lora.matrices if matrix in self._stacks)
+            experts.put_in_order(stacks)
             alpha = starting.default_alpha(lora.rank, lora.rslora) if lora.alpha is None else lora.alpha
             config = LoraConfig(
                 task_type=self.layout.task_type,
@@ -190,6 +205,7 @@ class LiveModel:
                 use_rslora=lora.rslora,
                 lora_dropout=lora.dropout,
                 target_modules=list(modules.values()),
+                target_parameters=[stack.name for stack in stacks] or None,
                 **starting.whole_options(self.layout),
             )
             with warnings.catch_warnings():
@@ -199,13 +215,12 @@ class LiveModel:
             self.model.register_forward_pre_hook(self._precision, prepend=True)
             self.model.register_forward_pre_hook(_forget_preparation)
             self.model.base_model.__class__ = tail.TailedLoraModel
-            self._wrappers = {matrix: self._body.get_submodule(name) for matrix, name in modules.items()}
+            self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
             state, self._lora = self._state(), lora
-            self._wholes = {number: state[name] for number, name in self.names.items() if number not in self._layers}
+            self._wholes = {number: state[name] for number, name in self._whole_names.items()}
             spare = {parameter_name(name): each for name, each in self._body.named_parameters() if UNUSED in name}
             self._originals = {number: spare[name] for number in self._wholes if (name := self.names[number]) in spare}
-            factors = (factor for matrix in self._wrappers for factor in self._factors(matrix))
-            self._precision.hold(factors, self._wholes.values())
+            self._precision.hold(self._factor_parameters(), self._wholes.values())
         self.undo_casts()
         extras.widen(self.model, self._wholes.values())
         self._precision.has_lost_steps = False
@@ -242,7 +257,8 @@ class LiveModel:
         """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""
         start_rank = stamp.start_rank(self.layout, matrix)
         self._folded.discard(matrix)
-        tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
+        if matrix in self._layers:
+            tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
             wrapper = self._wrappers[matrix]
             leading, scale = Head(head.b[:, :start_rank], head.a[:start_rank]), wrapper.scaling[ADAPTER_NAME]
@@ -256,9 +272,15 @@ class LiveModel:
 
     def start(self, stamp: Stamp, work: Path, site: str) -> Start:
         """The same, for the verifier. The base is left to `check`."""
-        factors = {matrix: self._begun[matrix] for matrix in self._wrappers}
+        begun, layout = {matrix: self._begun[matrix] for matrix in self._wrappers}, self.layout
+
+        def factors(first: int) -> Factors | None:
+            if first not in begun:
+                return None
+            return Factors(*pack([(begun[at].b, begun[at].a) for at in layout.stack(first)]), begun[first].scale, 0)
+
         wholes = {self.layout.matrices[at].key: values for at, values in self._whole_starts.items()}
-        return Start(stamp, self.layout, work, site, factors.get, wholes.get)
+        return Start(stamp, self.layout, work, site, factors, wholes.get)
 
     def set_value(self, matrix: int, value: Factors | Array) -> None:
         if isinstance(value, Factors):
@@ -267,8 +289,8 @@ class LiveModel:
             self._wholes[matrix].data.copy_(as_tensor(value))
 
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
-        for parameter, values in zip(self._factors(matrix), (b, a), strict=True):
-            parameter.data.copy_(as_tensor(values))
+        for parameter, own, values in zip(self._factors(matrix), self._own_factors(matrix), (b, a), strict=True):
+            own.copy_(as_tensor(values))
             parameter.grad = None
 
     def values(self, stamp: Stamp) -> dict[int, Factors | Array]:
@@ -290,16 +312,20 @@ class LiveModel:
         return records
 
     def record(self, matrix: int, stamp: Stamp) -> Factors:
-        b, a = (as_array(factor.float()) for factor in self._factors(matrix))
+        b, a = (as_array(factor.float().contiguous()) for factor in self._own_factors(matrix))
         return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self.layout, matrix))
 
-    def factors(self) -> dict[int, tuple[torch.Tensor, torch.Tensor]]:
-        """The parameters B and A, by matrix."""
-        return {matrix: self._factors(matrix) for matrix in self._wrappers}
+    def factors(self) -> dict[int, tuple[torch.Tensor, torch.Tensor, int]]:
+        """The parameters B and A, and how many matrices they serve, by the first of those."""
+        stacks = dict.fromkeys(map(self.layout.stack, self._wrappers))
+        return {stack.start: (*self._factors(stack.start), len(stack)) for stack in stacks}
+
+    def _factor_parameters(self) -> list[torch.Tensor]:
+        return [factor for b, a, _ in self.factors().values() for factor in (b, a)]
 
     def trained(self) -> list[torch.Tensor]:
         """The parameters that an upload carries."""
-        return [*(factor for matrix in self._wrappers for factor in self._factors(matrix)), *self._wholes.values()]
+        return [*self._factor_parameters(), *self._wholes.values()]
 
     def check(self, by_sample: bool = False) -> bool:
         """Refuse a model that differs from its version in anything that an upload leaves out.
@@ -327,6 +353,7 @@ class LiveModel:
                 warnings.filterwarnings("ignore", "Already unmerged")
                 self.model.base_model.unmerge_adapter()
         state, numbers = self._frozen_state(), {self.names[matrix]: matrix for matrix in self._layers}
+        numbers |= {stack.name: matrix for matrix, stack in self._stacks.items()}  # Each version sets all of these.
         matrices, others = set(self._folded), {}
         for name, change in self._watch.changes(state).items():
             if change in (watch.CHANGED, watch.ROUNDED) and name.removesuffix(SCALES) in numbers:
@@ -345,8 +372,13 @@ class LiveModel:
                 self.model.delete_adapter(name)
 
     def _attached(self) -> bool:
-        wrappers = self._wrappers.items()
-        return bool(wrappers) and all(self._body.get_submodule(self._module_name(i)) is each for i, each in wrappers)
+        wrappers = [(at, each) for at, each in self._wrappers.items() if at == self.layout.stack(at).start]
+        return bool(wrappers) and all(self._wrapper(matrix) is each for matrix, each in wrappers)
+
+    def _wrapper(self, matrix: int) -> Any:
+        if matrix in self._stacks:
+            return self._stacks[matrix].wrapper(self._body)
+        return self._body.get_submodule(self._module_name(matrix))
 
     def _module_name(self, matrix: int) -> str:
         return self.names[matrix].removesuffix(".weight")
@@ -360,7 +392,7 @@ class LiveModel:
 
     def _frozen_state(self) -> dict[str, torch.Tensor]:
         state = self._state()
-        wholes = [state.get(name) for matrix, name in self.names.items() if matrix not in self._layers]
+        wholes = [state.get(name) for name in self._whole_names.values()]
         carried = {id(tensor) for tensor in (*self.trained(), *wholes)}
         scales = {
             parameter_name(f"{name}.weight") + SCALES: scales_of(module)
@@ -368,6 +400,12 @@ class LiveModel:
             if quantized_bits(module._parameters.get("weight")) and UNUSED not in f"{name}."
         }
         return {name: tensor for name, tensor in state.items() if id(tensor) not in carried} | scales
+
+    def _own_factors(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
+        """Views of this matrix's share of those parameters."""
+        stack, (b, a) = self.layout.stack(matrix), self._factors(matrix)
+        b, a = by_expert(b.data, a.data, len(stack))
+        return b[matrix - stack.start], a[matrix - stack.start]
 
     def _factors(self, matrix: int) -> tuple[torch.Tensor, torch.Tensor]:
         wrapper = self._wrappers[matrix]

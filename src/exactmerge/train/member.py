@@ -210,6 +210,7 @@ class Member(Generic[R]):
         return drawn + (self._stamp.version + self._loads) * len(self.layout.matrices)
 
     def _end_load(self, stamp: Stamp, version: Unfolded | None) -> None:
+        self.live.note_stacks()
         self._stamp, self.loaded = stamp, version
         self._saved_base = SavedBase(self._stamp, self.loaded.write_base if self.loaded else None, self._files)
         save_with_base(self.live.model, self._saved_base)
@@ -272,6 +273,10 @@ class Member(Generic[R]):
         matrices = tuple(matrix for matrix in select(layout, target_list(self.targets)) if matrix in present)
         if not matrices:
             raise Refused("the loaded model has none of the layers that the targets name")
+        if self.dropout and any(layout.matrices[matrix].parameter for matrix in matrices):
+            raise Refused(
+                "PEFT has no dropout for packed experts or routers; set dropout to 0, or leave them out of targets"
+            )
         shape = dataclasses.replace(stamp, rank=0 if self.fresh else rank, matrices=matrices)
         return Lora(rank, matrices, self.alpha, self.rslora, self.dropout), shape
 

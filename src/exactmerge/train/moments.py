@@ -13,6 +13,8 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
+from exactmerge.checkpoints.experts.factors import by_expert
+
 # The power of the gradient that each is a mean of. Other state, such as moments in eight bits, stays as it is.
 POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq": 2}
 # Their optimizers add to the parameters. Another may keep its own copy of them, as DeepSpeed's ZeRO does.
@@ -50,17 +52,20 @@ def can_follow(parameters: Collection[torch.Tensor]) -> bool:
 
 
 @contextlib.contextmanager
-def turning(factors: Collection[tuple[torch.Tensor, torch.Tensor]]) -> Iterator[None]:
-    """Around a change of these parameters, each pair a B and an A."""
-    old_rows = [a.detach().to(torch.float32, copy=True) for _, a in factors]
+def turning(factors: Collection[tuple[torch.Tensor, torch.Tensor, int]]) -> Iterator[None]:
+    """Around a change of these parameters, each a B, an A and the number of experts that they pack."""
+    old_rows = [a.detach().to(torch.float32, copy=True) for _, a, _ in factors]
     yield
-    for (b, a), old in zip(factors, old_rows, strict=True):
-        left, _, right = torch.linalg.svd((a.detach().float() @ old.T).nan_to_num().cpu())
+    for (b, a, experts), old in zip(factors, old_rows, strict=True):
+        now, before = (by_expert(b.detach(), rows, experts)[1] for rows in (a.detach().float(), old))
+        left, _, right = torch.linalg.svd((now @ before.mT).nan_to_num().cpu())
         turn = (left @ right).to(a.device)
         for moment, power in _moments_of(a):
-            moment.copy_(turn**power @ moment.float())
+            _, own = by_expert(b.detach(), moment, experts)
+            own.copy_(turn**power @ own.float())
         for moment, power in _moments_of(b):
-            moment.copy_(moment.float() @ turn.T**power)
+            own, _ = by_expert(moment, a.detach(), experts)
+            own.copy_(own.float() @ turn.mT**power)
 
 
 def _moments_of(parameter: torch.Tensor) -> Collection[tuple[torch.Tensor, int]]:

@@ -10,7 +10,7 @@ from peft import LoraModel
 from peft.tuners.tuners_utils import BaseTunerLayer
 
 from exactmerge.errors import Refused
-from exactmerge.train import extras
+from exactmerge.train import experts, extras
 from exactmerge.train.weights import Kept, quantized_bits
 
 UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
@@ -44,10 +44,12 @@ class TailedLoraModel(LoraModel):
                 vars(layer)[UNMERGED] = Kept(layer), layer.tail_b, layer.tail_a
                 if not quantized_bits(layer.weight):
                     _fold_layer(layer)
+        experts.keep_unmerged(self.model)
         super().merge_adapter(*arguments, **options)
 
     def unmerge_adapter(self) -> None:
         super().unmerge_adapter()  # type: ignore[no-untyped-call]
+        experts.put_back(self.model)
         for layer in _layers(self):
             if UNMERGED in vars(layer):
                 weight, layer.tail_b, layer.tail_a = vars(layer).pop(UNMERGED)

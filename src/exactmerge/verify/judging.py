@@ -95,8 +95,8 @@ def logged_for(trained: Trained, work: Path) -> tuple[Proof | None, Verdict]:
 
 def read_trained(folder: Path, layout: Layout) -> Trained:
     file, names = TensorFile(checked_weights(folder)), Names(layout)
-    pairs, copies = _sort_tensors(file, names)
-    scaled = _scaled_factors(file, pairs, layout, read_options(folder))
+    pairs, copies = _sort_tensors(file, names, options := read_options(folder))
+    scaled = _scaled_factors(file, pairs, layout, options)
     trained: dict[int, Factors | Array] = {matrix: Factors(*each, 0) for matrix, each in scaled.items()}
     for base_key, keys in copies.items():
         # PEFT also saves the frozen original of a module that it trains whole.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from exactmerge.arithmetic.types import Array, raw_bytes
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import factor_key
+from exactmerge.checkpoints.starting import factor_keys
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
@@ -50,7 +50,7 @@ def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp, site: str = ""
     """Describe the pull that is being written into `folder`, and verify what this process trains from `work`."""
     samples: dict[str, str] = {}
     keys = set(layout.trained)
-    keys |= {factor_key(layout.matrices[matrix], side) for matrix in stamp.matrices for side in "BA"}
+    keys |= {key for pair in factor_keys(layout, stamp.matrices).values() for key in pair}
     for path in folder.glob("*/*.safetensors"):
         file = TensorFile(path, LONGEST_HEADER_BYTES)
         samples |= {key: sample(file.raw(key)) for key in file.entries if key in keys}

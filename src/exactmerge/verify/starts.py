@@ -8,7 +8,7 @@ from pathlib import Path
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, factor_key
+from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, factor_keys
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
@@ -21,7 +21,7 @@ class Start:
     layout: Layout
     work: Path | None  # that keeps the proofs
     site: str  # whose work a training is that begins here
-    factors: Callable[[int], Factors | None]  # by matrix
+    factors: Callable[[int], Factors | None]  # by a stack's first matrix, and packed as PEFT has them
     stored: Callable[[str], Array | None]  # by the checkpoint's key; None for a tensor that the caller watches
     base: Path | None = None  # that has the config; None if the caller watches that
 
@@ -29,6 +29,7 @@ class Start:
 def start_of(pull: Pull) -> Start:
     """It maps the pull's files, and so keeps their space on the disk for as long as it lasts."""
     files = {tensor.key: tensor.file for tensor in pull.layout.tensors}
+    keys = factor_keys(pull.layout, pull.stamp.matrices)
 
     @functools.cache
     def opened(name: str) -> TensorFile:
@@ -49,7 +50,7 @@ def start_of(pull: Pull) -> Start:
     def factors(matrix: int) -> Factors | None:
         if not pull.stamp.trains(matrix):
             return None
-        b, a = (read(f"adapter/{ADAPTER_WEIGHTS}", factor_key(pull.layout.matrices[matrix], side)) for side in "BA")
+        b, a = (read(f"adapter/{ADAPTER_WEIGHTS}", key) for key in keys[pull.layout.stack(matrix)])
         return Factors(b, a, scale(), 0)
 
     def stored(key: str) -> Array:

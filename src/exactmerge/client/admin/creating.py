@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.base import CONFIG, INDEX, PICKLED, PICKLES, Checkpoint
 from exactmerge.client.admin.changing import change
+from exactmerge.client.admin.costs import experts_cost
 from exactmerge.client.admin.exporting import dtype_code
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.download import Progress, together
@@ -118,6 +119,8 @@ async def create_model(
         log.warning("%s", sentence)
     if untrained := checkpoint.untrained(layout):
         log.warning("%s", untrained)
+    if experts := checkpoint.experts_left_out(layout):
+        log.warning("%s", experts_cost(layout, experts, bool(policy.upload_tolerance)))
     if not (await transport.get(route("me"), Identity)).asks_for_proof:
         policy = replace(policy, allow_unverified=None)
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))

@@ -3,6 +3,8 @@
 import json
 import math
 import os
+import threading
+from collections import defaultdict
 from itertools import accumulate, chain
 from pathlib import Path
 
@@ -13,7 +15,9 @@ from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import in_range
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import starting
+from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.casting import sparing
+from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER
 from exactmerge.client.admin.reading import Exact, Spread
@@ -33,20 +37,23 @@ class LoraWriter:
     def __init__(self, layout: Layout, rank: int, dtype: str | None) -> None:
         self._layout, self.rank, self._dtype = layout, rank, dtype or "F32"
         self._adapted = [spec for spec in layout.matrices if not spec.whole]
-        self._tensors = [self._tensors_of(spec) for spec in sparing(layout).matrices]
+        self._keys = starting.factor_keys(layout, select(layout, None))
+        self._tensors = [self._tensors_of(spec, layout.stack(at)) for at, spec in enumerate(sparing(layout).matrices)]
         # Widest first keeps every tensor aligned.
-        in_file = sorted(chain.from_iterable(self._tensors), key=lambda tensor: -ITEM_BYTES[tensor.dtype])
+        in_file = sorted(dict.fromkeys(chain(*self._tensors)), key=lambda tensor: -ITEM_BYTES[tensor.dtype])
         self._header = header_for(in_file)
         *offsets, end = accumulate((tensor.size for tensor in in_file), initial=len(self._header))
         self._offsets = {tensor.key: offset for tensor, offset in zip(in_file, offsets, strict=True)}
         self._errors, self._changes = [0.0] * len(layout.tiles), [0.0] * len(layout.tiles)
         self._whole: dict[int, Gathered] = {}
+        self._stacked: dict[range, dict[int, tuple[Array, Array]]] = defaultdict(dict)  # until a stack is whole
+        self._lock = threading.Lock()
         self.size = end + sum(file.size for file in layout.files)
         self.job_bytes = max(
             12 * shard.weights + 64 * rank * sum(shard.tiles[0].shape) for shard in layout.shards if shard.tiles
         )
 
-    def _tensors_of(self, spec: Matrix) -> list[Tensor]:
+    def _tensors_of(self, spec: Matrix, stack: range) -> list[Tensor]:
         """Each under one name only: vLLM refuses an adapter that names layers which its model lacks."""
         shapes: dict[str, tuple[int, ...]]
         if spec.whole:
@@ -55,8 +62,8 @@ class LoraWriter:
             shape = next(tensor.shape for tensor in self._layout.tensors if tensor.key == spec.key)
             shapes = {starting.KEY_PREFIX + (f"{owner}.base_layer.{own}" if wrapped else spec.module): shape}
         else:
-            b, a = (starting.factor_key(spec, side) for side in "BA")
-            shapes = {b: (spec.rows, self.rank), a: (self.rank, spec.columns)}
+            (b, a), components = self._keys[stack], self.rank * len(stack)
+            shapes = {b: (spec.rows, components), a: (components, spec.columns)}
         dtype = "F32" if spec.whole and self._dtype in spec.not_in else self._dtype
         return [Tensor(key, dtype, shape, starting.ADAPTER_WEIGHTS) for key, shape in shapes.items()]
 
@@ -81,7 +88,8 @@ class LoraWriter:
         change = np.zeros(tile.shape) if residual is None else np.require(residual[:], requirements="O")
         self._changes[tile.number] = add_product(change, head.b[tile.slice], head.a)
         if self._layout.matrices[tile.matrix].whole and original is not None:
-            (stored,) = self._store(tile, values := change + original)
+            (stored,) = self._as_stored(tile.matrix, values := change + original)
+            self._store(tile.matrix, tile.rows.start * stored[0].nbytes, stored)
             self._errors[tile.number] = float(np.linalg.norm(values - stored.astype(np.float64)))
         elif len(self._layout.tiles_of(tile.matrix)) == 1:
             self._approximate(tile, lowrank.Tiled.of(change))
@@ -98,21 +106,28 @@ class LoraWriter:
                 )
 
     def _approximate(self, first: Tile, change: lowrank.Tiled) -> None:
-        stored = self._store(first, *lowrank.best_factors(change, self.rank, first.matrix))
+        b, a = self._as_stored(first.matrix, *lowrank.best_factors(change, self.rank, first.matrix))
         # Of the values as they are stored, so the figure holds in any dtype.
-        self._errors[first.number] = lowrank.distance(change, *stored)
+        self._errors[first.number] = lowrank.distance(change, b, a)
+        stack = self._layout.stack(first.matrix)
+        with self._lock:
+            self._stacked[stack][first.matrix] = b, a
+            pairs = self._stacked.pop(stack) if len(self._stacked[stack]) == len(stack) else None
+        if pairs:
+            self._store(stack.start, 0, *pack([pairs[matrix] for matrix in stack]))
 
-    def _store(self, tile: Tile, *exact: Array) -> list[Array]:
-        """A matrix's two factors, for its first tile, or any tile of a tensor that is trained whole."""
-        first = self._tensors[tile.matrix][0]
-        dtype = FLOATS[first.dtype]
-        with in_range(self._layout.matrices[tile.matrix].module, dtype, WIDER), np.errstate(over="ignore"):
+    def _as_stored(self, matrix: int, *exact: Array) -> list[Array]:
+        dtype = FLOATS[self._tensors[matrix][0].dtype]
+        with in_range(self._layout.matrices[matrix].module, dtype, WIDER), np.errstate(over="ignore"):
             stored = [values.astype(dtype) for values in exact]
             if not all(np.isfinite(values).all() for values in stored):
                 raise OverflowError
-        offset = self._offsets[first.key] + tile.rows.start * tile.columns * dtype.itemsize
-        _write(self._folder / starting.ADAPTER_WEIGHTS, offset, *map(raw_bytes, stored))
         return stored
+
+    def _store(self, matrix: int, offset: int, *stored: Array) -> None:
+        """A stack's two factors, or a tile of a tensor that is trained whole."""
+        offset += self._offsets[self._tensors[matrix][0].key]
+        _write(self._folder / starting.ADAPTER_WEIGHTS, offset, *map(raw_bytes, stored))
 
     @property
     def left_out(self) -> float:

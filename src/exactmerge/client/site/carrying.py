@@ -12,6 +12,7 @@ from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.adapter import stamp_of, trained_keys
+from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.fates import Fate, Work
@@ -78,8 +79,8 @@ class Late:
     ) -> None:
         keys, shapes = trained_keys(self.folder, layout), {tensor.key: tensor.shape for tensor in layout.tensors}
         arrays: dict[str, Array] = {}
-        for matrix, each in factors.items():
-            arrays |= zip(keys[matrix], (each.b, each.a), strict=True)
+        for stack in dict.fromkeys(map(layout.stack, factors)):
+            arrays |= zip(keys[stack.start], pack([(factors[at].b, factors[at].a) for at in stack]), strict=True)
         for matrix, values in extras.items():
             arrays |= dict.fromkeys(keys[matrix], values.reshape(shapes[layout.matrices[matrix].key]))
         with open(adapter / starting.ADAPTER_WEIGHTS, "wb") as file:

@@ -26,9 +26,9 @@ class Change:
         self.changed = bool(tiles)
         self._version, self._matrix, self._tiles = version, matrix, tiles
 
-    def whole(self) -> Array:
-        """As (out, in), in the dtype that sites get."""
-        return self._version.assemble(self._matrix, self._grid)
+    def whole(self, head: Head | None = None, start_rank: int = 0) -> Array:
+        """As (out, in), in the dtype that sites get. The head's components past `start_rank` are folded in."""
+        return self._version.assemble(self._matrix, self._grid, head, start_rank)
 
     def sparse(self) -> tuple[Array, Array] | None:
         """The positions in the flattened whole that have changed, and their values. None if it is best copied whole."""

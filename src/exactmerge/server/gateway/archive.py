@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.arithmetic.head import starting_factors
-from exactmerge.arithmetic.types import FLOATS, raw_bytes
+from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
@@ -53,6 +53,10 @@ def _member(name: str, content: list[Buffer]) -> list[Buffer]:
     return [_entry(name, size), *content, _padding(size)]
 
 
+def _factor_samples(layout: Layout, factors: dict[int, tuple[Array, Array]]) -> dict[str, str]:
+    return {key: sample(values) for key, values in starting.factor_tensors(layout, factors).items()}
+
+
 async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, samples: dict[str, str]) -> list[Buffer]:
     alpha = starting.default_alpha(stamp.rank, asked.rslora) if asked.alpha is None else asked.alpha
     config = json.dumps(starting.adapter_config(layout, stamp, alpha, asked.rslora, "base"), indent=2).encode()
@@ -60,12 +64,12 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, s
     for matrix in stamp.matrices:
         head = await call.services.catalog.head(call.model, stamp.version, matrix)
         factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
-        for side, values in zip("BA", factors[matrix], strict=True):
-            samples[starting.factor_key(layout.matrices[matrix], side)] = sample(values)
+    samples |= await call.services.threads.run(_factor_samples, layout, factors)
     whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
+    weights = await call.services.threads.run(starting.adapter_file, layout, factors, whole)
     return [
         *_member(f"adapter/{starting.ADAPTER_CONFIG}", [config]),
-        *_member(f"adapter/{starting.ADAPTER_WEIGHTS}", starting.adapter_file(layout, factors, whole)),
+        *_member(f"adapter/{starting.ADAPTER_WEIGHTS}", weights),
     ]
 
 
@@ -158,7 +162,9 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
     await watching.release_version(call, model, version)
     adapter_bytes = sum(
-        spec.size if spec.whole else 4 * stamp.rank * (spec.rows + spec.columns) for spec in layout.matrices
+        # Packing the factors of experts copies them.
+        spec.size if spec.whole else (8 if spec.parameter else 4) * stamp.rank * (spec.rows + spec.columns)
+        for spec in layout.matrices
     )
     folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):

@@ -7,6 +7,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
+from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.checkpoints.saved_config import check_held_config
 from exactmerge.errors import Refused
 from exactmerge.formats.pack import digest
@@ -16,6 +17,7 @@ from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import products
 from exactmerge.verify.trainer.chain import Look, look_at
 from exactmerge.verify.trainer.comparing import DTYPES, as_tensor, casts_between, is_loaded_from, quantized_bits, steps
+from exactmerge.verify.trainer.experts import is_transposed, stored_stack
 from exactmerge.verify.trainer.held import Held, Pair
 from exactmerge.verify.trainer.shards import Weight
 
@@ -109,7 +111,9 @@ class Examination:
                 return True
         elif not now.b.any() or (not now.a.any() and (not is_shard or self._kind(matrix) == "embedding")):
             return True
-        return not is_shard and products.has_product_of(now, pulled)
+        experts = len(self._held.layout.stack(matrix))
+        starts = pulled.of_each(experts) if pulled else [None] * experts
+        return not is_shard and all(map(products.has_product_of, now.of_each(experts), starts))
 
     def _unless_resharded(self, reason: str) -> Verdict:
         """A shard of this round's checkpoint is known only if the same shard was saved."""
@@ -188,7 +192,8 @@ class Examination:
         specs = dict(enumerate(held.layout.matrices))
         needed = {at: spec for at, spec in specs.items() if spec.alias} or specs  # A text model may be loaded alone.
         for matrix, spec in needed.items():
-            if matrix not in held.matrices and not spec.whole and _pulled_pair(start, matrix):
+            is_absent = matrix not in held.matrices and matrix == held.layout.stack(matrix).start
+            if is_absent and not spec.whole and _pulled_pair(start, matrix):
                 yield Verdict(
                     "unverified",
                     f"the model lacks {spec.module}, which earlier rounds trained, or names it otherwise. Load the "
@@ -197,7 +202,11 @@ class Examination:
                 return
 
     def _of_weight(self, name: str, matrix: int | None) -> Verdict | None:
-        weight, stored = self._held.base[name], self._stored(self._held.keys[name])
+        weight, layout = self._held.base[name], self._held.layout
+        if matrix is not None and layout.matrices[matrix].parameter:
+            stored = stored_stack(layout, matrix, self._stored, weight)
+        else:
+            stored = self._stored(self._held.keys[name])
         if stored is not None and (obstacle := _obstacle(weight, stored)):
             return Verdict("unverified", f"{name} {obstacle}")
         now = self._held.pair(matrix) if matrix is not None and matrix in self._borrowers else None
@@ -221,7 +230,7 @@ class Examination:
                 f"{name} is not the pulled one. The model is the original, or an earlier version's, or a copy of one, "
                 f"or has had an adapter merged into it. {RELOAD}",
             )
-        if not (quantized_bits(weight) or weight.is_shard or self._held.is_sharded):
+        if not (quantized_bits(weight) or weight.is_shard or self._held.is_sharded or stored.ndim > 2):
             sides = (stored, weight.values())
             if products.was_taken_from(*(sides if self._kind(matrix) == "linear" else (sides[0].T, sides[1].T)), now):
                 return None
@@ -232,8 +241,10 @@ class Examination:
         pair = _pulled_pair(self._start, matrix) if self._held.is_sharded else self._held.pair(matrix)
         if not pair or products.is_zero(pair) or quantized_bits(weight):
             return False
-        product = pair.scale * pair.b.cpu().float() @ pair.a.cpu().float()
-        product = product if self._kind(matrix) == "linear" else product.T
+        b, a = by_expert(pair.b.cpu().float(), pair.a.cpu().float(), len(self._held.layout.stack(matrix)))
+        product = (pair.scale * b @ a).squeeze(0)
+        if is_transposed(weight) if product.ndim > 2 else self._kind(matrix) != "linear":
+            product = product.mT
         return products.is_rounded_beside(weight.cut(stored), weight.values(), weight.cut(product))
 
     def _is_loaded(self, name: str, stored: Tensor, is_fixed: bool) -> bool:

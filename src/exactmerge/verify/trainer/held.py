@@ -9,6 +9,7 @@ from torch import Tensor
 from transformers import PreTrainedModel
 
 from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.experts.factors import by_expert, split
 from exactmerge.checkpoints.names import Names
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Casts, Marks, Trained, mark
@@ -25,6 +26,9 @@ class Pair(NamedTuple):
     a: Tensor
     scale: float
 
+    def of_each(self, experts: int) -> list["Pair"]:
+        return [Pair(b, a, self.scale) for b, a in zip(*by_expert(self.b, self.a, experts), strict=True)]
+
 
 class Adapted(NamedTuple):
     layer: Any  # PEFT's
@@ -33,10 +37,12 @@ class Adapted(NamedTuple):
 
 
 class Held:
+    """A parameter that packs experts goes by the number of its first matrix, and its factors stay packed."""
+
     def __init__(self, model: torch.nn.Module, layout: Layout) -> None:
         names = Names(layout)
         layers: dict[str, Any] = {
-            WRAPPER.sub("", f"{path}.")[:-1]: each for path, each in model.named_modules() if "lora_A" in each._modules
+            _adapted_name(path, each): each for path, each in model.named_modules() if "lora_A" in each._modules
         }
         self.layout = layout
         self.config = model.config if isinstance(model, PreTrainedModel) else None
@@ -50,6 +56,10 @@ class Held:
         self.matrices: dict[int, str] = {}  # the names of the layout's, adapted or not
         factors, others = self._sort(model)
         for name, weight in others.items():
+            if name in names.stacks:
+                self.base[name], self.matrices[names.stacks[name]] = weight, name
+                weight.is_rebound = True
+                continue
             key = names.copied_key(*name.rpartition(".")[::2])
             if key and names.is_whole(key) and weight.shape == names.shapes[key] and not quantized_bits(weight):
                 self.extras[names.matrices[key]] = weight
@@ -70,12 +80,13 @@ class Held:
 
     def _sort(self, model: torch.nn.Module) -> tuple[dict[str, dict[str, Weight]], dict[str, Weight]]:
         factors: dict[str, dict[str, Weight]] = {}
-        others, copies = {}, {}
+        others, copies, modules = {}, {}, dict(model.named_modules())
         for path, weight in weights_of(model):
             name = WRAPPER.sub("", path)
             if factor := FACTOR.fullmatch(name):
                 if factor[3] in self.active[:1]:
-                    factors.setdefault(factor[1], {})[factor[2]] = weight
+                    layer = path.rpartition(".lora_")[0]
+                    factors.setdefault(_adapted_name(layer, modules[layer]), {})[factor[2]] = weight
             elif copy := COPY.search(name):
                 if copy[1] in self.active:
                     copies[COPY.sub("", name)] = weight
@@ -115,8 +126,13 @@ class Held:
         yield from self.extras.items()
 
     def factors(self, casts: Casts = ()) -> dict[int, Factors]:
-        pairs = {matrix: pair for matrix in self.adapted if (pair := self.pair(matrix))}
-        return {at: Factors(_array(b, casts), _array(a, casts), scale, 0) for at, (b, a, scale) in pairs.items()}
+        """Of every matrix, as an upload has them."""
+        pairs = {self.layout.stack(matrix): pair for matrix in self.adapted if (pair := self.pair(matrix))}
+        return {
+            matrix: Factors(*own, scale, 0)
+            for stack, (b, a, scale) in pairs.items()
+            for matrix, own in zip(stack, split(_array(b, casts), _array(a, casts), len(stack)), strict=True)
+        }
 
     def trained(self) -> Trained:
         return {**self.factors(), **{matrix: _array(weight.values(), ()) for matrix, weight in self.extras.items()}}
@@ -126,6 +142,11 @@ class Held:
 
     def extra_marks(self, matrix: int) -> Marks:
         return tuple(mark({matrix: _array(self.extras[matrix].values(), casts)}) for casts in SAVED_AS)
+
+
+def _adapted_name(path: str, layer: Any) -> str:
+    """Of what one of PEFT's layers adapts: a module, or a bare parameter that is not its module's weight."""
+    return (WRAPPER.sub("", f"{path}.") + getattr(layer, "parameter_name", "weight")).removesuffix(".weight")
 
 
 def _array(values: Tensor, casts: Casts) -> Array:

@@ -9,6 +9,7 @@ import torch.distributed as dist
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.proof import Extra, Proof, Trained, mark
 from exactmerge.verify.trainer.comparing import as_tensor, casts_between
@@ -54,9 +55,12 @@ def _holds_part_of(saved: Trained, held: Held, own: Proof) -> bool:
     def agrees(matrix: int, item: Factors | Array) -> bool:
         if not isinstance(item, Factors):
             return matrix in held.extras and is_part(held.extras[matrix], item)
+        if matrix != (stack := held.layout.stack(matrix)).start:
+            return True
         if not (pair := held.pair(matrix)) or not math.isclose(pair.scale, item.scale):
             return False
-        return is_part(held.adapted[matrix].b, item.b) and is_part(held.adapted[matrix].a, item.a)
+        b, a = pack([(each.b, each.a) for each in map(saved.get, stack) if isinstance(each, Factors)])
+        return is_part(held.adapted[matrix].b, b) and is_part(held.adapted[matrix].a, a)
 
     needed = {*held.adapted, *(extra.matrix for extra in own.extras if extra.moved)}
     return needed <= saved.keys() and all(agrees(matrix, item) for matrix, item in saved.items())

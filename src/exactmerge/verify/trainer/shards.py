@@ -13,6 +13,7 @@ from torch import Tensor
 
 class Weight:
     is_shard = False
+    is_rebound = False  # in each pass, as PEFT does to a bare parameter. Autograd counts that as a write.
 
     def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
         self.owner = weakref.ref(owner)  # It may be the model, and a cycle would keep that on its device.
@@ -39,7 +40,7 @@ class Weight:
     def identity(self) -> tuple[int, int]:
         """Changes with new memory and with any write that autograd hears of. The device is not asked."""
         parameter = self._table[self._leaf]
-        return parameter.data_ptr(), parameter._version
+        return parameter.data_ptr(), 0 if self.is_rebound else parameter._version
 
 
 class _Shard(Weight):
