@@ -53,10 +53,12 @@ def test_what_runs_at_a_site_needs_nothing_of_a_node(layer):
 
 
 def test_no_modules_import_each_other():
-    """An import inside a function counts too. It hides a cycle from Python, and not from the reader."""
+    """An import inside a function or a package's `__init__` counts too."""
     paths = {".".join(path.relative_to(PACKAGE.parent).with_suffix("").parts): path for path in PACKAGE.rglob("*.py")}
-    graph = {
-        module: {".".join(parts) for name in imports_in(path) for parts in (name, name[:-1])} & paths.keys()
-        for module, path in paths.items()
-    }
+    paths = {module.removesuffix(".__init__"): path for module, path in paths.items()}
+
+    def module_of(name):
+        return ".".join(name if ".".join(name) in paths else name[:-1])
+
+    graph = {module: set(map(module_of, imports_in(path))) & paths.keys() for module, path in paths.items()}
     assert set(TopologicalSorter(graph).static_order()) == paths.keys()  # It raises an error that lists the cycle.

@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.client.admin.changing import change, enrol_all
+from exactmerge.client.admin.erasing import Erasing
 from exactmerge.client.admin.exported import Exported
-from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.admin.scores import Scores
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import POLL_S, best_version, get_latest, get_origin, get_version
@@ -75,7 +75,7 @@ def _model(model: str, *segments: object, **query: object) -> str:
     return route("models", check_name(model, "model"), *segments, **query)
 
 
-class Admin(Oversight, Scores):
+class Admin(Erasing, Scores):
     """Takes an admin's token. A call that its role may not make is refused with the code `forbidden`."""
 
     @functools.cached_property
@@ -298,9 +298,6 @@ class Admin(Oversight, Scores):
         for name in names:
             self._unshown.pop((model, name), None)
         return tokens
-
-    def sites(self, model: str) -> list[api.SiteStatus]:
-        return self._get(_model(model, "sites"), list[api.SiteStatus])
 
     def take_over_sites(self, model: str, source: str) -> api.TakenOver:
         """Move the sites of `source` to `model`, with their tokens, caps and privacy records. It is safe to repeat."""

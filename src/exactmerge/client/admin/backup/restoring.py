@@ -7,7 +7,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import place_of
@@ -15,6 +14,7 @@ from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.admin.backup.verifying import check_blobs
 from exactmerge.client.admin.changing import change
+from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
@@ -66,7 +66,7 @@ def _is_there(cluster: Backup, saved: SavedModel) -> bool:
     return present is not None
 
 
-def _warn_of_restore(admin: Admin, model: SavedModel) -> None:
+def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
     """The cluster may not know what came after the snapshot, so only the admin can judge these."""
     log.warning(
         "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
@@ -117,7 +117,7 @@ def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:
     yield from source.log
 
 
-def _put_back_people(admin: Admin, archive: Archive, source: Backup) -> None:
+def _put_back_people(admin: Oversight, archive: Archive, source: Backup) -> None:
     transport, known = admin.transport, set(map(identity, admin.log_lines()))
     for lines in batches([line for line in _lines(archive.blobs(), source) if identity(line) not in known]):
         admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
@@ -128,7 +128,7 @@ def _put_back_people(admin: Admin, archive: Archive, source: Backup) -> None:
             log.warning("a backup holds no admin's token; `admin rotate` lets %s back in", listed(ended, 100))
 
 
-def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], source: Backup) -> int:
+def _put_back(admin: Oversight, archive: Archive, models: Sequence[SavedModel], source: Backup) -> int:
     """Returns the bytes that were sent."""
     transport, moved_bytes = admin.transport, 0
 
@@ -157,7 +157,7 @@ def _put_back(admin: Admin, archive: Archive, models: Sequence[SavedModel], sour
 
 
 def restore(
-    admin: Admin,
+    admin: Oversight,
     source: str | Path,
     models: Sequence[str] = (),
     snapshot: str | None = None,

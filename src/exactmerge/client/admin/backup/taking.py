@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from exactmerge import limits
 from exactmerge.client import files
-from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in, is_whole
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.pruning import erase_models
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote, unless_landed
@@ -42,14 +42,14 @@ class _Unreadable(Unavailable):
         self.blob = blob
 
 
-def facts_of(admin: Admin, look: bool = False) -> Backup:
+def facts_of(admin: Client, look: bool = False) -> Backup:
     return admin.run(admin.transport.get(route("backup", look="true" if look else None), Backup))
 
 
 class _Run:
     """Rounds go on and nodes fail meanwhile, so it may look at the cluster several times."""
 
-    def __init__(self, admin: Admin, archive: Archive, check_room: Callable[[int], None]) -> None:
+    def __init__(self, admin: Client, archive: Archive, check_room: Callable[[int], None]) -> None:
         self._admin, self._archive, self._check_room = admin, archive, check_room
         self._failures = Counter[BlobId]()
         self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
@@ -141,7 +141,7 @@ def _warn_of_withheld(backup: Backup) -> None:
             )
 
 
-def _report_stored(admin: Admin, snapshot: Snapshot) -> None:
+def _report_stored(admin: Client, snapshot: Snapshot) -> None:
     try:
         admin.run(admin.transport.ask("POST", route("backup", "done"), object, {"time": snapshot.backup.time}))
     except ExactMergeError as error:
@@ -153,7 +153,7 @@ def _deleted(cluster: Backup, archive: Archive) -> set[str]:
 
 
 def back_up(
-    admin: Admin, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
+    admin: Client, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Summary:
     """Add a snapshot to a folder or bucket. `forget` gives the ids of deleted models to erase from all snapshots."""
     place = place_of(out)

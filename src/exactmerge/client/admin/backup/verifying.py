@@ -7,11 +7,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.backup.archive import BLOBS, Archive, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
+from exactmerge.client.http.blocking import Client
 from exactmerge.errors import Refused
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted, listed
@@ -37,7 +37,7 @@ def check_blobs(archive: Archive, sizes: Mapping[BlobId, int]) -> None:
         if await asyncio.to_thread(blobs.get, blob) is None:
             bad.add(blob)
 
-    Admin.run(each_blob(sizes, check))
+    Client.run(each_blob(sizes, check))
     left = archive.read().snapshots if bad else []
     if harmed := {each.id: own for each in left if (own := bad.intersection(each.backup.sizes))}:
         bad = set.union(*harmed.values())
