@@ -133,4 +133,4 @@ def _notes(clinic: Clinic, part: str) -> Iterator[str]:
 if __name__ == "__main__":
     for each in CLINICS:
         for text in training_notes(each):
-            print(json.dumps({"text": text, "clinic": each.name}))
+            print(json.dumps({"text": text, "source": each.name}))

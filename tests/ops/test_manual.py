@@ -1,5 +1,6 @@
 """The commands of the README and the manual, as they stand. test_http.py runs those of docs/http.md."""
 
+import json
 import os
 import re
 import shlex
@@ -14,6 +15,7 @@ import pytest
 
 from exactmerge.cli.main import build_parser
 from exactmerge.deploy.local import down
+from exactmerge.train.records import read_records
 from tests.client.federation import make_base
 from tests.ops.tools import ROOT
 from tests.train.architectures import tiny
@@ -98,6 +100,13 @@ def test_the_release_is_shown(shell):
     assert shell("exactmerge --version") == f"exactmerge {version('exactmerge')}\n"
 
 
+def test_the_readme_makes_its_own_records(shell, tmp_path):
+    shell(block("README.md", "pip install").splitlines()[1], PYTHONPATH=str(ROOT))
+    notes = tmp_path / "notes.jsonl"
+    assert len(read_records(notes)) == 4100
+    assert len({json.loads(line)["source"] for line in notes.read_text().splitlines()}) == 8
+
+
 def test_the_quick_start(shell, tmp_path, real_default):
     shutil.rmtree(tmp_path / "llama")
     tiny("LlamaForCausalLM").save_pretrained(tmp_path / "llama")
@@ -140,7 +149,7 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
     admin("exactmerge model policy notes --close-at none")
     admin(block("docs/admin.md", "site import"))
     admin(block("docs/fleet.md", "site list"))
-    for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reports", "--metrics")):
+    for site, page, start in (("clinic-8", "uploads", "--upload-tolerance"), ("clinic-9", "reviewing", "--metrics")):
         as_site = train_as(site)
         for line in block(f"docs/{page}.md", start).splitlines():
             shell(line, **as_site if " push " in line else as_admin)
