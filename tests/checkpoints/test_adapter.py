@@ -44,7 +44,7 @@ def edit_tensors(folder, change):
     ("option", "value"),
     [
         *[("init_lora_weights", name) for name in ("pissa_niter_4", "OLoRA", "corda", "lora_ga", "loftq", "new", [])],
-        *[(option, {}) for option in ("kasa_config", "arrow_config", "use_bdlora", "velora_config")],
+        *[(option, {}) for option in ("kasa_config", "arrow_config", "use_bdlora", "new_config")],
         ("peft_type", "ADALORA"),
         ("peft_type", None),
         ("bias", "all"),

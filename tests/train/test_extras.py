@@ -140,7 +140,6 @@ def test_a_restored_model_goes_on_with_its_head(cluster, start_cluster, tmp_path
     ("head", "extras", "cause"),
     [
         ({}, ["classifier"], "matches no module.*--task"),
-        ({}, ["vocab_projector"], "tied"),
         ({"task": "text-classification"}, [], "--labels"),
         ({"task": "triage", "labels": 2}, [], "choose from text-classification"),
         ({"task": "image-classification", "labels": 2}, [], "no image-classification class"),

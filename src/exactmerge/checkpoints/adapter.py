@@ -34,6 +34,7 @@ FACTOR_DTYPES = ("F32", "F16", "BF16")
 WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
 EMBEDDING_FACTOR = re.compile(r"(.+)\.(lora_embedding_[AB])(?:\.[^.]+)?")
+TRAINING_STATE = re.compile(r"\.lora_(velora_embed|monteclora_sampler)\b")  # PEFT saves it, and merges without it.
 WHOLE_COPIES = 4  # with PEFT's wrappers and a tied twin
 
 
@@ -191,7 +192,7 @@ def _sort_tensors(file: TensorFile, names: Names, options: Options) -> tuple[dic
     # 'all-linear' also adapts layers that the model never calls. They are no targets, and one factor stays zero.
     idle = {match[1] for key, match in matches.items() if match and names.is_frozen(match[1]) and _is_zero(file, key)}
     for key, match in matches.items():
-        if match and match[1] in idle:
+        if (match and match[1] in idle) or TRAINING_STATE.search(key):
             continue
         if not match:
             others.append(key)
@@ -206,6 +207,8 @@ def _sort_tensors(file: TensorFile, names: Names, options: Options) -> tuple[dic
         raise Refused(
             "the adapter is empty: its file has no LoRA factors. With sharded training, gather them before saving"
         )
+    for matrix, pair in pairs.items():  # Before the copies, whose shapes are also wrong if they were not gathered.
+        _check_pair(file, pair, names.layout, matrix)
     copies: dict[str, list[str]] = {}
     for key in others:
         copies.setdefault(_original_of(key, file, names), []).append(key)
@@ -234,12 +237,12 @@ def _original_of(key: str, file: TensorFile, names: Names) -> str:
 def _scaled_factors(
     file: TensorFile, pairs: dict[int, _Pair], layout: Layout, options: Options
 ) -> dict[int, tuple[Array, Array, float]]:
-    factors = {matrix: _factors(file, pair, layout, matrix) for matrix, pair in sorted(pairs.items())}
     modules, patterns = [pair.target for pair in pairs.values()], Patterns()
     ranks = patterns.look_up(options.rank_pattern or {}, modules, "rank_pattern")
     alphas = patterns.look_up(options.alpha_pattern or {}, modules, "alpha_pattern")
     scaled = {}
-    for matrix, (b, a) in factors.items():
+    for matrix, pair in sorted(pairs.items()):
+        a, b = (file.floats(key) for _, key in sorted(pair.keys.items()))
         stack = layout.stack(matrix)
         module, rank = pairs[matrix].target, len(a) // len(stack)
         if rank != (said := ranks.get(module, options.r)):
@@ -256,7 +259,7 @@ def _scaled_factors(
     return scaled
 
 
-def _factors(file: TensorFile, pair: _Pair, layout: Layout, matrix: int) -> tuple[Array, Array]:
+def _check_pair(file: TensorFile, pair: _Pair, layout: Layout, matrix: int) -> None:
     spec, experts = layout.matrices[matrix], len(layout.stack(matrix))
     stem = "lora_embedding" if spec.kind == "embedding" else "lora"
     wanted = (f"{stem}_B", f"{stem}_A")
@@ -275,6 +278,11 @@ def _factors(file: TensorFile, pair: _Pair, layout: Layout, matrix: int) -> tupl
         if factor not in pair.keys:
             raise Refused(f"{pair.module}: {factor} is missing")
     b, a = (file.entries[pair.keys[factor]].shape for factor in wanted)
+    if b[0] < spec.rows and a[0] < b[1] and a[1] == spec.columns:
+        raise Refused(
+            f"{pair.module}: B has {b[0]} of its {spec.rows} rows and A {a[0]} of its {b[1]}, which is one process's "
+            "shard. With FSDP2, gather the full state dict before saving"
+        )
     if (b, a) != ((spec.rows, a[0]), (a[0], spec.columns)):
         raise Refused(
             f"{pair.module}: B has shape {b} and A has shape {a}, but the base needs ({spec.rows}, r) and "
@@ -282,7 +290,6 @@ def _factors(file: TensorFile, pair: _Pair, layout: Layout, matrix: int) -> tupl
         )
     if a[0] % experts:
         raise Refused(f"{pair.target}: A has {a[0]} rows for {experts} experts; was it made for another model?")
-    return file.floats(pair.keys[wanted[0]]), file.floats(pair.keys[wanted[1]])
 
 
 def _check_stamp(

@@ -58,6 +58,7 @@ class Checkpoint:
         self._offsets: dict[str, int] = {}
         self._read_headers()
         self._made: dict[tuple[str, str], Buffer] = {}  # by kind and name: what is not read from the folder
+        self._copies: dict[str, str] = {}  # for a tensor that untying added, the key that it is read from
         self._head: list[str] = []
         self._remarks: list[str] = []
         self._inspection: Inspection | None = None
@@ -79,6 +80,8 @@ class Checkpoint:
         if not 1 <= max_rank <= limits.RANK:
             raise Refused(f"max_rank is {max_rank}; it must be from 1 to {limits.RANK}")
         extras = list(dict.fromkeys([*self._head, *_names(extras)]))
+        if self._inspection and any(within(module, extras) for module in self._tied):
+            self._untie()
         whole, modules = whole_matrices(self._model, extras), tuple(extra for extra in extras if extra != BIAS)
         layout = self._layout(targets, max_rank, modules)
         while self._inspection and (objections := self._inspection.objections(layout)):
@@ -93,6 +96,18 @@ class Checkpoint:
         if whole and self._inspection:
             self._inspection.check_extras(layout)
         return layout
+
+    def _untie(self) -> None:
+        from exactmerge.checkpoints.untying import untie  # It loads torch.
+
+        config = json.loads(bytes(self._made.get(("file", CONFIG)) or (self.folder / CONFIG).read_bytes()))
+        untied = untie(self._model, self._tensors, config)
+        self._made["file", CONFIG] = untied.config
+        self._tensors |= {tensor.key: tensor for tensor in untied.copies}
+        self._copies = {tensor.key: source for tensor, source in untied.copies.items()}
+        self._inspection, self._model = untied.inspection, untied.inspection.architecture
+        self._layers, self._tied = self._model.layers, self._model.tied
+        self._remarks.append(untied.remark)
 
     def _layout(self, targets: Sequence[str] | None, max_rank: int, extras: Sequence[str]) -> Layout:
         """Of the matrices that get factors."""
@@ -161,6 +176,8 @@ class Checkpoint:
         return sentences
 
     def read(self, chunk: Chunk) -> Buffer:
+        if chunk.kind == "tensor" and chunk.name in self._copies:
+            chunk = replace(chunk, name=self._copies[chunk.name])
         if (made := self._made.get((chunk.kind, chunk.name))) is not None:
             return made[chunk.offset : chunk.offset + chunk.size]
         if chunk.kind == "tensor":

@@ -47,6 +47,8 @@ class Options(msgspec.Struct, frozen=True):
 # These choose modules, which the tensors show anyway, or act only before or during training.
 HARMLESS = {
     *Options.__struct_fields__,
+    "velora_config",  # VeLoRA compresses the inputs that the backward pass needs.
+    "monteclora_config",  # MonteCLoRA adds noise to A in training, as dropout does to the inputs.
     "base_model_name_or_path",
     *("peft_type", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
@@ -54,7 +56,6 @@ HARMLESS = {
 }
 REFUSED = {
     "use_dora": "DoRA rescales each row of the base, so its change is not low-rank",
-    "trainable_token_indices": "rows of the embedding were trained beside the factors",
     "lora_bias": "lora_B has a bias, which is no part of a weight",
     "alora_invocation_tokens": "aLoRA acts only after certain tokens, so it cannot be merged",
     "layer_replication": "the site ran a model with repeated layers, which is not the base",
@@ -77,6 +78,11 @@ def read_mergeable_options(folder: Path, layout: Layout) -> Options:
     config = _read_config(folder)
     if config.get("peft_type") != "LORA":
         raise Refused(f"the adapter's peft_type is {quote(config.get('peft_type'))}; only LORA can be merged")
+    if config.get("trainable_token_indices"):
+        raise Refused(
+            "the adapter has trainable_token_indices set, and no upload carries single rows. To train new tokens, ask "
+            "the admin for a model with the embedding and the head among its --extras, and use modules_to_save"
+        )
     for option, reason in REFUSED.items():
         if _switched_on(option, config.get(option)):
             raise Refused(f"the adapter has {option} set: {reason}. Train without it")
