@@ -1,4 +1,4 @@
-"""The table and the plot of docs/quality.md, from the runs that `examples.compare` left.
+"""The tables of journal/quality-runs.md and the plot of docs/quality.md, from the runs that `examples.compare` left.
 
 python -m examples.report examples/results/methods --long examples/results/long --plot docs/quality.png
 """

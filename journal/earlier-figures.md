@@ -34,7 +34,7 @@ needs 10 minutes. Nor were fewer than 64 nodes.
 A real site of rank 4 ran `Site.pull` on a VM of its own in the rounds on clinic links. Its folders were ready 16 to 23 s after the publish.
 
 In two more rounds within 0.1, one node was killed and then another was paused, each about 18 s into the uploads. Both rounds took 72 s and passed
-their checks, so the cost is lost in the spread of healthy rounds. A node that is slowed to a tenth costs far more [in the simulator](../docs/simulator.md).
+their checks, so the cost is lost in the spread of healthy rounds. A node that is slowed to a tenth costs far more [in the simulator](../tests/simulation/README.md).
 
 [The journal](links.md) has the traces, and release 0.3.0 on the same machines.
 
@@ -178,7 +178,7 @@ These hosts are not separate machines. They share a kernel and a clock, and no d
 |---|---|---|---|---|---|---|
 | Clinic: 100 Mbit/s down, 20 up | lossless | **196, 192, 191 s** | 164 s | 161 to 164 s | 12 s | 17 to 20 s |
 | Clinic | [within 0.1](../docs/uploads.md) | **74, 82, 101 s** | 27 s | 39 to 70 s | 5 to 19 s | 16 to 30 s |
-| [Mixed](../docs/benchmarking.md#the-load), down to 25 and 5 | within 0.1 | **119 s** | 108 s | 80 s | 8 s | 32 s |
+| [Mixed](../src/exactmerge/bench/README.md#the-load), down to 25 and 5 | within 0.1 | **119 s** | 108 s | 80 s | 8 s | 32 s |
 | No limit | lossless | **115, 107, 110 s** | | 67 to 84 s | 10 to 28 s | 16 to 22 s |
 
 | In those rounds | |
@@ -238,7 +238,7 @@ training at the same moment. There are 64 nodes and 100 load machines, each a VM
 | The same, with results copied as they are now | `ec8b641` | **36.8, 36.0 s** | 27 s | 4.2 s | 9.3 s | 57 to 60 s |
 | Lossless uploads | `5cf92c0` | **185, 179 s** | 164 s | 8.2 and 11.7 s | 8.9 s | 152 to 164 s |
 
-Those commits led to 0.5.0. Later changes have been timed on one machine and [on nine](../docs/failures.md#on-separate-machines).
+Those commits led to 0.5.0. Later changes have been timed on one machine and [on nine](../docs/failures.md#what-a-fault-costs).
 
 | In those rounds | |
 |---|---|
@@ -263,9 +263,9 @@ Unless a row says otherwise, it is the median of three runs of `05a560d` on a qu
 | `--preset stand-in` | 2,000 sites, 8 nodes, the same matrices | **16.0 s** | The worst took 16.2 s |
 | The same with 0.6.0, at `3653904`, on a busier host | | 21.8 s | 18.3 to 24.8 s, [in turns with 0.5.0](cost-of-the-fixes.md), which took 16.9 to 23.0 s |
 | The same, with nodes on [free-threaded Python 3.14](../docs/deployment.md#2-set-up-each-host) | | 12.0 s | Median of three, at the earlier `2d5570d`, before such a node gave freed memory back at once |
-| `--preset stand-in --baseline` | That load on [a plain server](../docs/benchmarking.md#what-to-compare-with), which keeps nothing durable and sends dense weights | 96.5 s | One, from release 0.4.0 |
+| `--preset stand-in --baseline` | That load on [a plain server](../src/exactmerge/bench/README.md#what-to-compare-with), which keeps nothing durable and sends dense weights | 96.5 s | One, from release 0.4.0 |
 
-The stand-in's bytes and products alone need [5.6 s](../docs/bench-report.md#floors). On links this fast a node is bound by its CPU time and by Python's lock, and
+The stand-in's bytes and products alone need [5.6 s](../src/exactmerge/bench/README.md#floors). On links this fast a node is bound by its CPU time and by Python's lock, and
 coding the uploads only costs time. The largest node takes 1.5 GB with its workers.
 
 ## 0.5.0's push on a fast link
@@ -281,7 +281,7 @@ The seconds run from the call to the receipt: the median of three, and the worst
 | 16 | 0.61, 0.67 (8 MB) | 1.61, 1.81 (89 MB) | 1.16, 1.20 (118 MB) |
 | 64 | 2.20, 2.76 (34 MB) | 4.40, 6.93 (356 MB) | 4.25, 8.26 (470 MB) |
 
-On a link this fast, rounding halves a large push, and lossless coding saves no time. A site [codes everything](../docs/upload-format.md#speed) before it sends, so a rounded
+On a link this fast, rounding halves a large push, and lossless coding saves no time. A site [codes everything](upload-coding.md#the-coders-speed) before it sends, so a rounded
 push is bound by the cores, and not by the link. Sites always code; the benchmark turns that off for the last column.
 
 ## 0.5.0 with slow senders, and many matrices

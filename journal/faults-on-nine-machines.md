@@ -90,3 +90,38 @@ On the first machines, with `c4e717f`:
 
 The rush misses its goal of 1.7 times. Nodes spent 110 CPU s on the second round, which is 28 s on four cores, beside 28 s on the wire, whose tunnels use the same cores. The two
 add up where the floor lets them overlap, and the last results and the downloads, 17 s, come after both.
+
+## At the full size
+
+| At [the full size, with 0.5.0](earlier-figures.md#050-at-the-full-size) | Outcome |
+|---|---|
+| 21 of 64 nodes are killed 19 s into the uploads, and return 60 s later | The round is published, exact, 7.8 s after their return. No other node loses its lease. `status` answers within 3.6 s, and names what is missing. |
+| One node has half its CPU, in two rounds | 46.2 and 40.7 s. The publish follows the last byte within 5.5 s. |
+
+## One failed node, simulated
+
+Seconds that it adds to the turnaround in [the simulator](../tests/simulation/README.md), with 8 nodes, 28 matrices and 2,000 sites. A fault during the uploads comes
+4 to 14 s into them. A healthy round takes 27 s on links without a limit, and 31 to 32 s on clinic links. A range is over three seeds, and a lone figure from one.
+
+    python -m tests.simulation spread --faults lost paused slow throttled --count 3
+
+| The node is | During the uploads, no limit | During the uploads, clinic links | Just after the close, no limit | Just after the close, clinic links |
+|---|---|---|---|---|
+| Lost | 4.2 | 6.1 to 10.3 | 4.7 | 5.9 to 6.3 |
+| Paused | 3.5 | 6.9 | 4.5 | 5.8 |
+| Slowed to a tenth in link, cores and disk | 3.2 | 6.7 to 12.3 | 3.1 | 3.9 to 6.2 |
+| Let run for a tenth of the time | 5.0 | 6.2 | 2.9 | 4.2 |
+
+## A third of the nodes lost, simulated
+
+Also simulated. The nodes are killed once 70% of the uploads are accepted, and no site sends its upload again. Slowing each node's event loop lets a few
+nodes stand for many.
+
+    python -m tests.simulation storm away_s=30 slower=8
+    python -m tests.simulation storm away_s=None zones=True
+
+| 24 nodes, 600 sites, 84 matrices, tolerance 0.1 | Published | Busiest loop while waiting | Leases lost | Slowest `status` |
+|---|---|---|---|---|
+| 8 nodes back after 30 s, loops 8 times slower | 13 s after their return | 31% | 0 | 2.1 s |
+| One of three zones killed for good, loops 3 times slower | 2.6 s later than a healthy round | | 0 | 0.6 s |
+| The full size instead, with usual loops: 21 of 64 nodes back after 40 s | 11 s after their return | 7% | 0 | 0.4 s |

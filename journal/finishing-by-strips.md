@@ -80,3 +80,28 @@ that line is done again in float64. This is only for bfloat16. A start with exac
 Finishing is near the 20 ns that we had computed as its floor, but that floor included the products, and these figures do not. With products, reading and writing,
 a node stays above the pilot's 25. The coders are still nearly half. They hash the dither and step a rANS for every cell, three times a round, though few cells move.
 Less needs a format whose work follows the moves.
+
+## The resulting speeds
+
+`python -m benchmarks.finishing` gave these nanoseconds a weight on one thread of a fully loaded Xeon, for 3072 x 5376 in bfloat16, without the round's products.
+
+| | AVX2 | AVX-512 |
+|---|---|---|
+| A node finishes a tile, early on | 22 | 18 |
+| The same after 100 rounds | 26 | 22 |
+| A site applies a patch | 2.8 | 2.1 |
+| A site makes its start of rank 16 | 4.4 | 2.9 |
+
+These are CPU nanoseconds on one core of an AMD EPYC VM with AVX2, as medians of three runs. The sites have ranks 4 to 64, and upload within 0.1.
+
+    python -m benchmarks.sums --shape 10752 5376 --sites 500
+    python -m benchmarks.finishing
+
+| For each uploaded value | | For each weight, after the close | |
+|---|---|---|---|
+| A site hashes and codes it | 13 | The norm and the next head | 14 |
+| A gateway decodes and measures it | 5.7 | The next residual | 5.6 |
+| A merger decodes and stacks it | 3.6 | The grid, its codes and the hashes, in round 2 | 9.5 |
+| The products | 31 | The same in round 101 | 11 |
+
+With AVX-512 VNNI the products take about half as long. Those of lossless uploads take two to three times as long.

@@ -180,7 +180,7 @@ differ by 11 s, mostly in their downloads, so the time until the publish says mo
 | Another node's VM is destroyed 17 s in | 81 s | 4 s | 42 s |
 
 All these rounds passed the benchmark's checks, and their 60,000 calls passed
-[those rules of the history checker](../docs/bench-report.md#the-checks) that a benchmark's records allow.
+[those rules of the history checker](../src/exactmerge/bench/README.md#the-checks) that a benchmark's records allow.
 
 #### Other sizes on such VMs
 

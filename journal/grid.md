@@ -115,3 +115,11 @@ the coder, the contexts, a scalar look-up of frequencies and the list of moves. 
 250 ms after the close, and stores 1 to 5 MB where the dense base stored 34.
 
 libFuzzer ran 199,850 cases in 10 minutes with the address and undefined-behaviour sanitizers, and found nothing.
+
+## The steps as they are built
+
+A step is about 3 units of the sites' dtype, which `site_dtype` sets. It is scaled by the size of the entry's row and column, from 1/16 to 8 times each,
+and one huge weight does not widen it. Small matrices get finer steps.
+
+The merger chooses new steps, and sends the grid whole, if the grid's squared error passes 0.8 of the squared units, or if the steps could be twice as wide.
+If a count would need over 28 bits, the version gets a dense base of its own, and the grid holds the remainder.

@@ -537,7 +537,7 @@ its copy while it sends, and sites leave a silent node in a new way. The additio
 Thin matrices give large uploads with a cheap dense oracle: 65536 x 72 at rank 64 has about as many factor values as entries. Rounding leaves 3 to 6 bits
 a value, so rounded uploads reach only 4.3 MB. The record's arrays are kept in files, 15 GB for 46 rounds, and judging them took four minutes.
 
-One run at 05a560d had `large` on one VM, and `plain`, `governed` and the control on another. [Fault runs](../docs/fault-runs.md#power-cuts-on-separate-machines) has
+One run at 05a560d had `large` on one VM, and `plain`, `governed` and the control on another. [Fault runs](fault-runs.md#power-cuts-on-separate-machines) has
 its figures. Every verdict held, and no node or member exited by itself.
 
 - **Cuts now meet merges.** The load stops just before its close or its pushes, and the cut follows the release by 0.3 to 2 s. A clock on each server gives the

@@ -52,7 +52,7 @@ No acknowledged upload was lost, and no answer was wrong.
 
 ## Runs
 
-[Fault runs](../docs/fault-runs.md) has the six main runs, with seeds 21 to 26 on commit `4aba7e6`: 60 scenarios, 530 versions and 5,030 acknowledged uploads, with no promise broken.
+[Fault runs](fault-runs.md) has the six main runs, with seeds 21 to 26 on commit `4aba7e6`: 60 scenarios, 530 versions and 5,030 acknowledged uploads, with no promise broken.
 The ledger's watch then stopped asking for fragments, and three scenarios passed again on `7c8aa85`. These runs came earlier on the same day.
 
 | Run | Result |

@@ -4,7 +4,7 @@
 
 A real schedule of faults takes minutes, and its seed fixes the faults but not the timing. A refused upload that later counted
 needed a freeze, a cap and a thaw in one order, and 1,174 random faults had not found it. Pacing could be tried only on rented
-machines. [The manual](../docs/simulator.md) says how to use what was built, and has the current figures.
+machines. [The manual](../tests/simulation/README.md) says how to use what was built, and has the current figures.
 
 ## Choices
 
@@ -98,3 +98,20 @@ to a rush. With the usual ranks it added 23 s, and 118 s on clinic links, with f
 One timed seed with 2,000 sites gave 27.3 s on one machine and 27.8 s on another. We suspected the real memory that nodes report, but
 a timed round never asks for it. The cause was [aiohttp's own reference to the real clock](bugs/simulator-read-the-real-clock.md). Runs of 150 sites
 repeated exactly, and every failing seed that we replayed failed again, two of them on another machine.
+
+## Calibration
+
+python -m tests.simulation time benchmark links=clinic tolerance=0.1 link_share=0.125 exchange=304 download=580 gflops=484
+
+| 2,000 sites on clinic links, tolerance 0.1 | Turnaround p99 | Close | Publish |
+|---|---|---|---|
+| Simulated: 8 nodes, 28 matrices and an eighth of each link, two rounds | 40.9 and 39.7 s | 26.8 and 26.1 s | 29.6 and 29.1 s |
+| Real: the same, on nodes of 4 cores | 38.6 s | 24.3 s | 28.6 s |
+| Real: the full size, on 64 such nodes | 39.5 s | 22.3 s | 27.1 s |
+
+The costs are measurements of the parts on those nodes, and were not fitted to these rounds. A counted record takes 2.5 ns a value to decode and
+3 ns to check, a node's products take 7.5 CPU s a round, and finishing takes 1.3 s a matrix.
+
+Two errors partly cancel: the simulated close is 2 to 4.5 s late, and its publish follows in 3 s where the real one takes 4 to 5. Simulated machines
+are also alike and keep their speed, so a round on starved hosts takes longer than it says
+([earlier comparisons](earlier-figures.md#the-simulator-beside-real-rounds)).

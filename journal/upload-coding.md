@@ -101,3 +101,19 @@ one before the tolerance is applied. Measuring from the head itself was not trie
 - A site codes everything before it sends, since a pack's name is the hash of its parts. That is about half a second of 18 or 149 ([more](coding-in-runs.md)).
 - A version is kept while uploads that are coded against it are. Its head shares a blob with its residual, so it cannot be kept alone.
 - The fuzzer found nothing in 330,000 runs with the address and undefined-behaviour sanitizers.
+
+## The coder's speed
+
+CPU nanoseconds a value for 224 matrices of 4096 x 4096 in float32, from `python benchmarks/uploads.py` on 4 cores of an AMD EPYC
+VM, as medians of three runs that differ by up to a quarter. Coding includes hashing. A gateway decodes a record to
+judge it, and a merger to add it. Each pair is lossless, and then at a tolerance of 0.1.
+
+| Rank | Code | Decode to judge | Decode to merge | Gbit/s coded |
+|---|---|---|---|---|
+| 4 | 14.1, 15.2 | 5.1, 5.3 | 4.9, 5.0 | 3.6, 0.36 |
+| 16 | 11.2, 11.2 | 4.2, 3.9 | 4.1, 3.6 | 6.6, 0.74 |
+| 64 | 13.8, 18.1 | 4.8, 4.6 | 4.9, 4.2 | 5.5, 0.56 |
+
+A site codes on up to 8 threads, and sends once all is coded. At 0.1 those cores take 0.06 s at rank 4 and 0.59 s at rank 64, which is
+longer than a link of 1 Gbit/s needs for the bytes. Decoding the heads that it started from adds about half as much again; `--heads` includes that.
+To decode uploads, a node keeps the heads in memory. At this size they take 235 MB.

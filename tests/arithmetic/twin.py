@@ -42,7 +42,7 @@ def dither(shape, matrix, stream=1):
 
 
 def dithered(values, dtype, matrix, stream=1):
-    """Rounding as docs/grid.md defines it."""
+    """Rounding as docs/arithmetic.md defines it."""
     info, noise = ml_dtypes.finfo(dtype), dither(values.shape, matrix, stream)
     unit = np.ldexp(1.0, np.maximum(np.frexp(values)[1] - 1, info.minexp) - info.nmant)
     fraction, whole = np.modf(np.abs(values) / unit)

@@ -1,4 +1,4 @@
-/* A coverage-guided fuzzer for the native coder. docs/patch-formats.md has the command.
+/* A coverage-guided fuzzer for the native coder. codec/README.md has the command.
 
    The first bytes choose a format and a shape. The rest is decoded as a stream, and is also taken as values, which
    must survive a round trip. Their stream is then damaged and decoded, which reaches further than chance would. */

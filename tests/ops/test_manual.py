@@ -21,6 +21,7 @@ from tests.ops.tools import ROOT
 from tests.train.architectures import tiny
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").glob("*.md"))]
+BESIDE_CODE = sorted([*ROOT.glob("src/exactmerge/**/README.md"), *ROOT.glob("tests/**/README.md")])
 # What a reader is meant to fill in, where the parser would not take the word itself.
 PLACEHOLDERS = {"V": "1", "I/100": "0/100"}
 TRAIN = """
@@ -73,7 +74,7 @@ def shell(tmp_path):
 
 
 def test_every_command_that_a_page_shows_is_understood():
-    parser, found = build_parser(), [command for page in PAGES for command in commands(page)]
+    parser, found = build_parser(), [command for page in PAGES + BESIDE_CODE for command in commands(page)]
     assert len(found) > 40
     for command in found:
         words = shlex.split(re.sub(r"[][]", "", re.split(r" [>|&]", command)[0]), comments=True)
@@ -81,7 +82,7 @@ def test_every_command_that_a_page_shows_is_understood():
 
 
 def test_every_link_leads_to_a_file_and_a_heading():
-    for page in [*PAGES, ROOT / "CHANGELOG.md"]:
+    for page in [*PAGES, *BESIDE_CODE, ROOT / "CHANGELOG.md"]:
         for name, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text()):
             target = page.parent / name if name else page
             assert target.exists(), f"{page.name} links to {name}"

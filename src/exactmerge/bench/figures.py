@@ -1,4 +1,4 @@
-"""From the records of a round to its figures. docs/bench-report.md says what each one means."""
+"""From the records of a round to its figures. bench/README.md says what each one means."""
 
 import math
 import statistics

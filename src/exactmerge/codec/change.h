@@ -1,4 +1,4 @@
-/* The code for one factor of an upload, against its start. docs/upload-format.md has the format.
+/* The code for one factor of an upload, against its start. codec/README.md has the format.
 
        the fields, the plan, the count of words, the tables | rANS words | raw bits | final states | check
 

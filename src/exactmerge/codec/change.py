@@ -1,4 +1,4 @@
-"""The codes for one matrix's factors, against the head that they started from. docs/upload-format.md has the format.
+"""The codes for one matrix's factors, against the head that they started from. codec/README.md has the format.
 
 Only sums, products, quotients and roots are used, in a fixed order, so every machine makes the same bytes.
 A site codes a *run* of matrices at once, which have the same shape, rank and scale. Each array call plans all of them,

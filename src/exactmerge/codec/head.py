@@ -1,4 +1,4 @@
-"""The lossless code for a head. See docs/patch-formats.md."""
+"""The lossless code for a head. See codec/README.md."""
 
 import struct
 

@@ -1,4 +1,4 @@
-"""A lossless code for a head, given the one before it. See docs/patch-formats.md.
+"""A lossless code for a head, given the one before it. See codec/README.md.
 
 From one round to the next the components turn among themselves, so each is predicted by a mix of all the old ones.
 The prediction multiplies integers whose sums stay below 2^53, and the rest is exact too, so every processor agrees.

@@ -1,4 +1,4 @@
-"""A grid as a patch from the last one, whole, and plain. All three are lossless. See docs/patch-formats.md."""
+"""A grid as a patch from the last one, whole, and plain. All three are lossless. See codec/README.md."""
 
 import math
 import struct

@@ -1,4 +1,4 @@
-"""A residual as nodes store it. It is lossless, and short for values on a grid. See docs/patch-formats.md."""
+"""A residual as nodes store it. It is lossless, and short for values on a grid. See codec/README.md."""
 
 import math
 import struct

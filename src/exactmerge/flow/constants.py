@@ -1,4 +1,4 @@
-"""Every number of the flow policy, with its reason. None of them bears on a promise. See journal/flow.md."""
+"""Most numbers of the flow policy, with their reasons. None bears on a promise. See journal/flow.md."""
 
 from exactmerge.limits import MIB
 

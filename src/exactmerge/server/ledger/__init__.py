@@ -1,1 +1,1 @@
-"""The source of truth: a small transactional key-value store, on etcd or SQLite."""
+"""What decides which uploads and versions count: a small transactional key-value store, on etcd or SQLite."""

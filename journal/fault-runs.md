@@ -1,6 +1,6 @@
 # Fault runs
 
-What [the two harnesses](checks.md) found. Run the commands in a checkout, on Linux. `local` and `schedules` need root, nftables and iproute2,
+What [the two harnesses](../tests/README.md) found. Run the commands in a checkout, on Linux. `local` and `schedules` need root, nftables and iproute2,
 and change only network namespaces of their own.
 
 ## Lost members and recoveries
@@ -22,11 +22,11 @@ scenarios ran on etcd 3.4.23 and half on 3.5.16, and members were removed after 
 | Acknowledged uploads; **those lost** | 1,539; **0** | 1,682; **0** | 964; **0** | 845; **0** |
 
 No promise was broken. The worst merge error was 1.6e-7, and the worst start 0.90 units in the last place. From healing to two more versions
-took a median of 5.7 s, and 10.1 s at worst. The [journal](../journal/ledger-under-load.md) has the earlier runs.
+took a median of 5.7 s, and 10.1 s at worst. The [journal](ledger-under-load.md) has the earlier runs.
 
 ## Power cuts on separate machines
 
-`python -m tests.independent remote` ran [its three models](checks.md#the-independent-check) at once from two VMs, against five servers of 2 cores
+`python -m tests.independent remote` ran [its three models](../tests/README.md#the-independent-check) at once from two VMs, against five servers of 2 cores
 with TLS and etcd. Each VM sent to the other side at up to 200 Mbit/s, with a round trip of 20 ms. Faults came from outside the VMs, and a power cut
 dropped whatever had not been synced. The figures are of one run of ten minutes, on commit `05a560d`.
 
@@ -57,7 +57,7 @@ This command needs no VMs, and also cuts a site's power:
     python -m tests.independent local
 
 It runs five hosts on one machine, each a network namespace with an ext4 image. They lose power alone and together, and are killed, paused,
-partitioned, slowed, emptied and rolled back. It also follows [Deployment](deployment.md) behind haproxy, replaces hosts, restores a backup and recovers the ledger.
+partitioned, slowed, emptied and rolled back. It also follows [Deployment](../docs/deployment.md) behind haproxy, replaces hosts, restores a backup and recovers the ledger.
 
 The figures below are from one run of each command, with etcd 3.4.23. Other work kept the machine busy. The combined faults are of commit `371abb7`, and the lasting ones of `05a560d`.
 
