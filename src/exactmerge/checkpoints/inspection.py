@@ -5,7 +5,6 @@ No weight is loaded. The answers go into the layout, so neither nodes nor sites 
 
 import contextlib
 import functools
-import inspect
 import re
 from collections import defaultdict
 from collections.abc import Sequence
@@ -20,6 +19,7 @@ from transformers.pytorch_utils import Conv1D
 
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.architecture import NO_LAYER, Architecture, Layer, Role, in_order
+from exactmerge.checkpoints.bypassing import is_bypassed, is_only_called
 from exactmerge.checkpoints.experts.choosing import reasons_by_key
 from exactmerge.checkpoints.experts.finding import find_stacks, packs_experts
 from exactmerge.checkpoints.names import Names, parameter_name
@@ -112,13 +112,13 @@ class Inspection:
             if name.endswith(".weight"):
                 role = _role(own.model.get_submodule(module), heads)
                 layers[module] = Layer(module, role, tensor)
-                if role != "other" and _is_bypassed(own.model, module):
+                if role != "other" and is_bypassed(own.model, module):
                     why_not = "is not called by the model, which reads its weight, so factors there would do nothing"
                     layers[module] = Layer(module, "other", tensor, why_not)
             elif not name and tensor.key.endswith(".weight"):
                 layers.setdefault(module, Layer(module, "other", tensor, reasons[tensor.key]))
         bare = [layer for layer in layers.values() if (layer.role, layer.why_not) == ("other", NO_LAYER)]
-        stacks = find_stacks(own, text, whole, tensors, [it for it in bare if _is_only_called(own.model, it)])
+        stacks = find_stacks(own, text, whole, tensors, [it for it in bare if is_only_called(own.model, it)])
         stacked = reasons_by_key(stacks)
         layers = {module: layer for module, layer in layers.items() if layer.tensor.key not in stacked}
         reasons |= stacked
@@ -200,32 +200,6 @@ def _role(layer: Any, heads: Sequence[Any]) -> Role:
     if isinstance(layer, torch.nn.Embedding) and _acts_plainly(layer, torch.nn.Embedding):
         return "embedding"
     return "other"
-
-
-def _is_bypassed(model: Any, module: str) -> bool:
-    """Whether its parent computes with the layer's weight itself. With no weights or inputs, only the code can tell."""
-    parent, _, name = module.rpartition(".")
-    kind: type = type(model.get_submodule(parent))
-    code, layer = _running_code(kind), rf"self\.{re.escape(name)}"
-    is_read = re.search(rf"{layer}\.weight\b(?!\.(dtype|device|shape|size))", code)
-    # Some call the layer only if it is quantized, and some only where no fused kernel is installed.
-    is_used_directly = re.search(rf"{layer}\.weight @|\w+_weight={layer}\.weight\b", code)
-    return bool(is_read and (is_used_directly or not re.search(rf"{layer}\b(?!\.)", code)))
-
-
-def _is_only_called(model: Any, layer: Layer) -> bool:
-    """Whether a module with a matrix can be wrapped. PEFT's wrapper of a parameter passes on no attribute."""
-    parent, _, name = layer.module.rpartition(".")
-    kind: type = type(model.get_submodule(parent))
-    return len(layer.tensor.shape) == 2 and f"self.{name}." not in _running_code(kind)
-
-
-@functools.cache
-def _running_code(kind: type) -> str:
-    """The source of a module's own methods, but for those that set it up."""
-    kinds = (each for each in kind.__mro__ if not issubclass(transformers.PreTrainedModel, each))
-    methods = (method for each in kinds for name, method in vars(each).items() if not re.search("init|reset", name))
-    return "".join(inspect.getsource(method) for method in methods if inspect.isfunction(method))
 
 
 def _acts_plainly(layer: Any, plain: Any) -> bool:

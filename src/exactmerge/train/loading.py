@@ -56,15 +56,7 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
     dtype = getattr(torch, dtype_name or ("float32" if device.type == "cpu" else "bfloat16"))
     options: dict[str, Any] = {"dtype": dtype, "device_map": {"": device}}
     if quantize:
-        import bitsandbytes  # noqa: F401  If it is missing, the command says what to install.
-
-        options["quantization_config"] = transformers.BitsAndBytesConfig(  # type: ignore[no-untyped-call]
-            load_in_8bit=quantize == "8bit",
-            load_in_4bit=quantize == "4bit",
-            bnb_4bit_quant_type="nf4",
-            bnb_4bit_use_double_quant=True,
-            bnb_4bit_compute_dtype=dtype,
-        )
+        from exactmerge.train.quantizing import quantization
 
     def load(folder: Path) -> Any:
         config = without_code(transformers.AutoConfig, folder)
@@ -72,6 +64,8 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
             raise Refused(f"this command trains causal language models only, and {config.model_type} needs a Learner")
         causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
         kind = transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
+        if quantize:
+            options["quantization_config"] = quantization(kind, config, quantize, dtype)
         model = without_code(kind, folder, **options)
         if (
             getattr(model.config, "is_decoder", None) is False
