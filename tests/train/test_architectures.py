@@ -58,6 +58,10 @@ CASES = [
     case("WhisperForConditionalGeneration", {"max_source_positions": 10, "begin_suppress_tokens": None}),
     case("ViTForImageClassification"),
     case("Dinov2Model"),
+    # Each of these stores several layers as one tensor.
+    case("Dinov2WithRegistersModel", {"use_swiglu_ffn": True}),
+    case("NomicBertForMaskedLM", targets=["k_proj", "v_proj"]),
+    case("JinaEmbeddingsV3Model"),
 ]
 
 
@@ -197,7 +201,7 @@ def test_an_embedding_that_a_save_dropped_is_missed_where_the_targets_are_a_patt
     [
         ("Qwen3MoeForCausalLM", None, ".experts.", "packed experts"),  # stored one by one
         ("Llama4ForCausalLM", None, ".experts.", "packed experts"),  # stored packed
-        ("NomicBertForMaskedLM", None, ".Wqkv.", "split, fused or reordered"),
+        ("NomicBertForMaskedLM", "o_proj,gate_proj,up_proj,down_proj,dense", ".Wqkv.", "not among the targets"),
         ("Qwen2ForCausalLM", "q_proj,k_proj,v_proj,o_proj", ".mlp.", "not among the targets"),
         ("Gemma2ForCausalLM", None, ".embed_tokens.", "tied"),
     ],

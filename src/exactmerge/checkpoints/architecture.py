@@ -3,7 +3,7 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -22,7 +22,6 @@ class ModelConfig(Struct, frozen=True):
     model_type: str | None = None
     tie_word_embeddings: bool | None = None
     fan_in_fan_out: bool | None = None  # whether the layers are Conv1D, for a model with code of its own
-    quantization_config: Any = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -17,6 +17,8 @@ from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfi
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.experts import choosing
 from exactmerge.checkpoints.experts.naming import is_named
+from exactmerge.checkpoints.fused import rows_of_parts
+from exactmerge.checkpoints.quantized.scheme import Scheme, drop_settings, read_scheme
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.untrained import account
 from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
@@ -28,6 +30,7 @@ from exactmerge.formats.shards import Shard, Tile
 
 if TYPE_CHECKING:
     from exactmerge.checkpoints.inspection import Inspection
+    from exactmerge.checkpoints.quantized.tensors import Packed, Stored
 
 CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
@@ -56,7 +59,10 @@ class Checkpoint:
         config = self._read_config()
         self._tensors: dict[str, Tensor] = {}
         self._offsets: dict[str, int] = {}
-        self._read_headers()
+        self._packed: dict[str, Packed] = {}  # by key: the tensors that are stored quantized
+        self._parts: dict[str, tuple[str, int]] = {}  # by key: the stored tensor, and the part's first byte in it
+        self._scheme = read_scheme(self.folder)
+        entries = self._read_headers()
         self._made: dict[tuple[str, str], Buffer] = {}  # by kind and name: what is not read from the folder
         self._copies: dict[str, str] = {}  # for a tensor that untying added, the key that it is read from
         self._head: list[str] = []
@@ -65,13 +71,18 @@ class Checkpoint:
         if labels is not None and task is None:
             raise Refused("labels are for a new head; give its task with --task")
         if config.model_type:
-            self._inspection = self._inspect(config.model_type, task, labels)
+            self._inspection = self._inspect(config.model_type, task, labels, entries)
+        elif self._scheme:
+            raise Refused(f"the model is quantized, and to unpack it transformers needs a {CONFIG} with a model_type")
         elif task:
             raise Refused(f"a task's head comes from transformers, which needs a {CONFIG} with a model_type")
         # An embedder's pooling would take the place of a task's head.
         self._files = companions.travelling(self.folder, embedder=not task)
         tensors = list(self._tensors.values())
         self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config, self._code())
+        for part, rows in rows_of_parts(self._model.tensors):
+            self._parts[part.key] = part.stored_key, part.size // part.shape[0] * rows.start
+            self._tensors[part.key] = part
         self._layers, self._tied = self._model.layers, self._model.tied
         self._objections: dict[str, str] = {}  # PEFT's, by module
 
@@ -128,6 +139,7 @@ class Checkpoint:
             max_rank=max_rank,
             model_class=self._model.model_class,
             partial_classes=self._model.partial_classes,
+            quantization=self._scheme.settings if self._scheme else "",
         )
 
     def skipped(self, targets: Sequence[str] | None) -> list[str]:
@@ -180,6 +192,11 @@ class Checkpoint:
             chunk = replace(chunk, name=self._copies[chunk.name])
         if (made := self._made.get((chunk.kind, chunk.name))) is not None:
             return made[chunk.offset : chunk.offset + chunk.size]
+        if chunk.kind == "tensor" and chunk.name in self._parts:
+            key, start = self._parts[chunk.name]
+            return self.read(replace(chunk, name=key, offset=start + chunk.offset))
+        if chunk.kind == "tensor" and chunk.name in self._packed:
+            return self._packed[chunk.name].read(chunk.offset, chunk.size).data
         if chunk.kind == "tensor":
             name, start = self._tensors[chunk.name].file, self._offsets[chunk.name]
         else:
@@ -201,6 +218,8 @@ class Checkpoint:
             return self._read_entries(spec, tile.rows.start * spec.columns, tile.weights)
         if (made := self._made.get(("tensor", spec.key))) is not None:
             stored = np.frombuffer(made, np.uint8, spec.size, item * spec.offset)
+        elif spec.key in self._packed or spec.key in self._parts:
+            stored = np.frombuffer(self._read_entries(spec), np.uint8)
         else:
             with open_file(self.folder / self._tensors[spec.key].file) as file:
                 stored = np.memmap(file, np.uint8, "r", self._offsets[spec.key] + item * spec.offset, spec.size)
@@ -220,7 +239,9 @@ class Checkpoint:
         stored = np.frombuffer(self._read_entries(spec), FLOATS[spec.dtype]).reshape(spec.stored_shape)
         return transpose(stored) if spec.transposed else stored
 
-    def _inspect(self, model_type: str, task: str | None, labels: Sequence[str] | int | None) -> "Inspection":
+    def _inspect(
+        self, model_type: str, task: str | None, labels: Sequence[str] | int | None, entries: "dict[str, Stored]"
+    ) -> "Inspection":
         try:
             from exactmerge.checkpoints.inspection import Inspection
             from exactmerge.checkpoints.padding import TOKENIZER_CONFIG, settle_padding
@@ -230,6 +251,8 @@ class Checkpoint:
                 f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers "
                 f"({error}); run `pip install 'exactmerge[train]'` on this machine. It needs no GPU"
             ) from error
+        if self._scheme:
+            self._unpack(self._scheme, entries)
         changes = {}
         if task:
             model = for_task(self.folder, model_type, list(self._tensors.values()), task, labels)
@@ -244,12 +267,28 @@ class Checkpoint:
         self._change(TOKENIZER_CONFIG, padding.tokenizer)
         return Inspection(self.folder, model_type, list(self._tensors.values()), changes)
 
+    def _unpack(self, scheme: Scheme, entries: "dict[str, Stored]") -> None:
+        from exactmerge.checkpoints.quantized.tensors import unpacked
+
+        self._packed, spent, faults = unpacked(scheme, entries)
+        if faults:
+            raise Refused(f"the model is quantized, and cannot be unpacked: {faults[0]}")
+        self._tensors = {key: tensor for key, tensor in self._tensors.items() if key not in spent}
+        for key, packed in self._packed.items():
+            self._tensors[key] = Tensor(key, packed.dtype, packed.shape, packed.codes[0].name)
+        growth = sum(each.size for each in self._tensors.values()) / (sum(e.size for _, e in entries.values()) or 1)
+        self._remarks.append(
+            f"the checkpoint is quantized with {scheme.method}. Sites and exports get it unpacked to "
+            f"{FLOATS[scheme.dtype].name}, which is {growth:.1f} times its size"
+        )
+
     def _change(self, name: str, changes: dict[str, Any]) -> None:
-        if changes:
+        if changes or (name == CONFIG and self._scheme):
             path = self.folder / name
             config = read_json(path, dict[str, Any], limits.JSON_BYTES) if path.exists() else {}
             if "id2label" in changes:
                 config.pop("num_labels", None)  # It would overrule the labels' names.
+            drop_settings(config)
             self._made["file", name] = (json.dumps(config | changes, indent=2) + "\n").encode()
 
     def _code(self) -> str:
@@ -258,13 +297,10 @@ class Checkpoint:
     def _read_config(self) -> ModelConfig:
         if not (self.folder / CONFIG).exists():
             return ModelConfig()
-        config = read_json(self.folder / CONFIG, ModelConfig, limits.JSON_BYTES)
-        if config.quantization_config:
-            raise Refused("the model is quantized, so updates cannot be added to it; use its unquantized weights")
-        return config
+        return read_json(self.folder / CONFIG, ModelConfig, limits.JSON_BYTES)
 
-    def _read_headers(self) -> None:
-        names, promised = _weight_files(self.folder)
+    def _read_headers(self) -> "dict[str, Stored]":
+        (names, promised), found = _weight_files(self.folder), {}
         for name in names:
             with open_file(self.folder / name) as file:
                 entries = read_header(file, name, LONGEST_HEADER_BYTES)
@@ -272,9 +308,10 @@ class Checkpoint:
                 if key in self._tensors:
                     raise Refused(f"tensor {quote(key)} is in both {self._tensors[key].file} and {name}")
                 self._tensors[key] = Tensor(key, entry.dtype, entry.shape, name)
-                self._offsets[key] = entry.offset
+                self._offsets[key], found[key] = entry.offset, (self.folder / name, entry)
         if missing := promised - self._tensors.keys():
             raise Refused(f"{INDEX} lists tensor {quote(min(missing))}, which none of its files holds")
+        return found
 
     def _obstacle(self, layer: Layer) -> str | None:
         """Why the layer can have no factors, in words that follow its name."""

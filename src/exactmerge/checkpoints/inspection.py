@@ -30,7 +30,7 @@ from exactmerge.formats.layout import Layout, Tensor
 # PEFT's names and transformers'. Other tasks go unnamed, since PEFT would then train their heads unasked.
 TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUSAL_LM"}
 PACKED = "is among packed experts that transformers rearranges as it loads them, so it can have no factors"
-CONVERTED = "is split, fused or reordered as transformers loads it"
+CONVERTED = "is fused or reordered as transformers loads it"
 
 
 class Inspection:
@@ -39,6 +39,8 @@ class Inspection:
             self._config = read_config(folder, model_type)
             self._config.update(changes)
             skeletons = _skeletons(self._config, tensors)
+            if len(parts := [part for tensor in tensors for part in skeletons[0].parts_of(tensor)]) > len(tensors):
+                tensors, skeletons = parts, _skeletons(self._config, parts)
             self._own = skeletons[0]
             _check_loads(self._own)
             self.architecture = self._describe(tensors, skeletons)

@@ -4,15 +4,21 @@ import contextlib
 import math
 import os
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
+from exactmerge.checkpoints.fused import entries_of_parts
+from exactmerge.checkpoints.quantized.scheme import read_scheme
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, Entry, open_file, read_header, transpose
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Tensor
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Tile
+
+if TYPE_CHECKING:
+    from exactmerge.checkpoints.quantized.tensors import Packed
 
 
 def hub_cache() -> Path:
@@ -46,9 +52,25 @@ class LocalCopy:
             try:
                 with open_file(path) as file:
                     header = read_header(file, path.name, LONGEST_HEADER_BYTES)
+                header |= entries_of_parts(header, layout.tensors)
                 self.entries |= {key: (path, entry) for key, entry in header.items()}
             except (Refused, OSError) as error:
                 self.troubles.append(str(error))
+        self._packed = self._unpacked() if layout.quantization else {}
+
+    def _unpacked(self) -> "dict[str, Packed]":
+        try:
+            if scheme := read_scheme(self.folder):
+                from exactmerge.checkpoints.quantized.tensors import unpacked
+
+                found = unpacked(scheme, self.entries)[0]
+                wanted = {key: (tensor.dtype, tensor.shape) for key, tensor in self._tensors.items()}
+                return {key: each for key, each in found.items() if wanted.get(key) == (each.dtype, each.shape)}
+        except Refused as error:
+            self.troubles.append(str(error))
+        except ImportError:
+            self.troubles.append("it is quantized, and unpacking it needs `pip install 'exactmerge[train]'`")
+        return {}
 
     def tile(self, tile: Tile) -> Buffer:
         spec = self._layout.matrices[tile.matrix]
@@ -56,6 +78,9 @@ class LocalCopy:
             pieces = spec.pieces(tile.rows.start * tile.columns, tile.weights)
             parts = [self.chunk(piece.chunk(spec.dtype)) for piece in pieces]
             return parts[0] if len(parts) == 1 else b"".join(parts)
+        if spec.key in self._packed:
+            whole = np.frombuffer(self.chunk(spec.pieces()[0].chunk(spec.dtype)), FLOATS[spec.dtype])
+            return raw_bytes(transpose(whole.reshape(spec.stored_shape)[:, tile.slice]))
         path, entry = self._find(self._tensors[spec.key])
         offset = entry.offset + spec.offset * ITEM_BYTES[entry.dtype]
         # A few columns of every row, which would otherwise take a read for each row, or of the whole for each tile.
@@ -68,6 +93,8 @@ class LocalCopy:
     def chunk(self, chunk: Chunk) -> Buffer:
         if chunk.kind == "file":
             return _read(self.folder / chunk.name, chunk.offset, chunk.size).data
+        if chunk.name in self._packed:
+            return self._packed[chunk.name].read(chunk.offset, chunk.size).data
         tensor = self._tensors[chunk.name]
         path, entry = self._find(tensor)
         offset, size = (n // ITEM_BYTES[tensor.dtype] * ITEM_BYTES[entry.dtype] for n in (chunk.offset, chunk.size))

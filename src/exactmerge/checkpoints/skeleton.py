@@ -11,9 +11,17 @@ from typing import Any
 import torch
 import transformers
 from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import WeightConverter, WeightRenaming, build_glob_alternation, rename_source_key
+from transformers.core_model_loading import (
+    Chunk,
+    Split,
+    WeightConverter,
+    WeightRenaming,
+    build_glob_alternation,
+    rename_source_key,
+)
 from transformers.models.auto import modeling_auto
 
+from exactmerge.checkpoints.fused import by_stored_key
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Half, Tensor
 
@@ -89,6 +97,7 @@ class Skeleton:
         self.converted: dict[str, str] = {}  # likewise for those that are split, fused or permuted on the way
         self.patterns: dict[str, str] = {}  # by key, the pattern that has each of those converted
         self.rules: dict[str, Any] = {}  # transformers' converters, by the name that each gives its result
+        self._cuts: dict[str, dict[str, tuple[int, ...]]] = {}  # by key, the name and shape of each run of rows
         loaded = self._follow(tensors, state)
         loaded.update(self.model._keys_to_ignore_on_save or ())  # such as sinusoids, which are computed
         parameters = dict(self.model.named_parameters(remove_duplicate=False))
@@ -106,23 +115,48 @@ class Skeleton:
         with torch.device("meta"):
             return kind(config)
 
+    def parts_of(self, tensor: Tensor) -> list[Tensor]:
+        """The runs of rows that it is cut into as it is loaded, or else itself."""
+        shapes = self._cuts.get(tensor.key, {})
+        rows, widths = sum(shape[0] for shape in shapes.values()), {shape[1:] for shape in shapes.values()}
+        if [(rows, *width) for width in widths] != [tensor.shape]:
+            return [tensor]
+        return [Tensor(name, tensor.dtype, shape, tensor.file, part_of=tensor.key) for name, shape in shapes.items()]
+
     def _follow(self, tensors: Sequence[Tensor], state: dict[str, Any]) -> set[str]:
         """Renames each key as `from_pretrained` does, and returns the names that get a value."""
         rules = get_model_conversion_mapping(self.model)
         renamings = [rule for rule in rules if isinstance(rule, WeightRenaming)]
         converters = [rule for rule in rules if isinstance(rule, WeightConverter)]
-        by_pattern = {source: rule for rule in converters for source in rule.source_patterns}
         prefix, loaded = self.model.base_model_prefix, set()
-        for key in sorted(tensor.key for tensor in tensors):
+        for key, parts in sorted(by_stored_key(tensors).items()):
             own, pattern = rename_source_key(key, renamings, converters, prefix, state)
             if own not in state and key in state:
                 own, pattern = rename_source_key(key, [], [], prefix, state)
             if own not in state:
                 continue
-            (self.converted if pattern else self.names)[key] = own
-            loaded.add(own)
+            rule = _rule_for(key, renamings, converters) if pattern else None
+            names = [own.replace(rule.target_patterns[0], each) for each in rule.target_patterns] if rule else [own]
+            loaded.update(names)
             if pattern:
-                self.patterns[key], self.rules[own] = pattern, by_pattern[pattern]
-                targets = by_pattern[pattern].target_patterns
-                loaded.update(own.replace(targets[0], target) for target in targets)
+                self.patterns[key], self.rules[own] = pattern, rule
+            if rule and _only_cuts_rows(rule) and all(name in state for name in names):
+                self._cuts[key] = {name: tuple(state[name].shape) for name in names}
+            if not parts[0].part_of:
+                (self.converted if pattern else self.names)[key] = own
+            elif key in self._cuts and len(names) == len(parts):
+                self.names.update(zip((part.key for part in parts), names, strict=True))
+            else:
+                self.converted.update((part.key, own) for part in parts)
         return loaded
+
+
+def _rule_for(key: str, renamings: list[Any], converters: list[Any]) -> Any:
+    """The pattern that matched does not tell, since each part of a model may have its own rule for one pattern."""
+    renamed, _ = rename_source_key(key, renamings, [])
+    return next(rule for rule in converters if rule.rename_source_key(renamed)[1])
+
+
+def _only_cuts_rows(rule: Any) -> bool:
+    first, *rest = rule.operations
+    return not rest and type(first) in (Chunk, Split) and first.dim == 0 and len(rule.target_patterns) > 1

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.rounding import in_range, narrow
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
 from exactmerge.checkpoints.casting import marked_tensors
+from exactmerge.checkpoints.fused import joined
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Matrix, Tensor, dtype_in
@@ -63,7 +64,7 @@ def plan(layout: Layout, dtype: str | None = None) -> Plan:
     files, positions = [], {}
     for name, tensors in shards.items():
         tensors.sort(key=lambda tensor: -ITEM_BYTES[tensor.dtype])  # Widest first keeps every tensor aligned.
-        lead = header_for(tensors)
+        lead = header_for(joined(tensors))
         offset = len(lead)
         for tensor in tensors:
             positions[tensor.key] = Position(name, offset, tensor.dtype)
@@ -71,7 +72,7 @@ def plan(layout: Layout, dtype: str | None = None) -> Plan:
         files.append(PlannedFile(name, offset, lead, tuple(tensors)))
     if list(shards) != [WEIGHTS]:
         total_size = sum(file.size - len(file.lead) for file in files)
-        weight_map = {key: position.file for key, position in positions.items()}
+        weight_map = {tensor.stored_key: file.name for file in files for tensor in file.tensors}
         index = json.dumps({"metadata": {"total_size": total_size}, "weight_map": weight_map}, indent=2).encode()
         files.append(PlannedFile(INDEX, len(index), index))
     return Plan((*files, *(PlannedFile(file.name, file.size) for file in layout.files)), positions)

@@ -64,6 +64,11 @@ class Tensor(Struct, frozen=True, omit_defaults=True):
     names: tuple[Key, ...] = ()  # under which transformers' classes hold it once it is loaded
     not_in: tuple[Half, ...] = ()  # the dtypes that it is never cast to, since a model in them holds it in float32
     unused: bool = False  # no class of transformers loads it, as with a head for speculative decoding
+    part_of: Key | None = None  # the stored tensor that it is some rows of. Its neighbours are the other parts.
+
+    @property
+    def stored_key(self) -> str:
+        return self.part_of or self.key
 
     @property
     def size(self) -> int:
@@ -173,6 +178,7 @@ class Layout(Document, frozen=True, dict=True):
     revision: Annotated[str, Meta(max_length=64)] = ""  # its commit, if it is from the hub
     tile_weights: Annotated[int, Meta(ge=1, le=limits.MATRIX_ENTRIES)] = limits.MATRIX_ENTRIES  # Larger ones are cut.
     group_weights: Annotated[int, Meta(ge=0, le=limits.MATRIX_ENTRIES)] = 0  # Neighbours share a shard up to this.
+    quantization: str = ""  # the `quantization_config` of a base that was unpacked, in JSON
 
     def sharded(self, tile_weights: int | None = None, group_weights: int | None = None) -> "Layout":
         """The layout of a new model."""
@@ -187,6 +193,7 @@ class Layout(Document, frozen=True, dict=True):
     def least_format(self) -> int:
         """A reader passes over fields that it does not know, so a layout that has new ones must shut it out."""
         is_new = any(spec.then or spec.offset or spec.parameter for spec in self.matrices)
+        is_new |= bool(self.quantization) or any(tensor.part_of for tensor in self.tensors)
         return 3 if is_new else 1
 
     @property
@@ -337,8 +344,15 @@ class Layout(Document, frozen=True, dict=True):
                 raise Refused(f"matrix {quote(matrix.key)} does not match a tensor of the checkpoint")
             if matrix.rows * matrix.columns > limits.MATRIX_ENTRIES:
                 raise Refused(f"matrix {quote(matrix.key)} has over {limits.MATRIX_ENTRIES} entries", "too_large")
+        self._check_parts()
         self._check_cover()
         self._check_shards()
+
+    def _check_parts(self) -> None:
+        runs = groupby(self.tensors, lambda t: (t.stored_key, t.part_of, t.file, t.dtype, t.not_in, t.shape[1:]))
+        has_rows = all(tensor.shape for tensor in self.tensors if tensor.part_of)
+        if not has_rows or sum(1 for _ in runs) != len({tensor.stored_key for tensor in self.tensors}):
+            raise Refused("the parts of a stored tensor must be neighbours, and differ only in their count of rows")
 
     def _check_cover(self) -> None:
         """Each entry of a trained tensor is in exactly one matrix."""

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from exactmerge.arithmetic.types import Array, raw_bytes
+from exactmerge.checkpoints.fused import file_with_parts
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import factor_keys
-from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.layout import Layout
@@ -52,7 +52,7 @@ def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp, site: str = ""
     keys = set(layout.trained)
     keys |= {key for pair in factor_keys(layout, stamp.matrices).values() for key in pair}
     for path in folder.glob("*/*.safetensors"):
-        file = TensorFile(path, LONGEST_HEADER_BYTES)
+        file = file_with_parts(path, layout.tensors)
         samples |= {key: sample(file.raw(key)) for key in file.entries if key in keys}
     (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples, site))
     proofs.drop_old_logs(work, stamp)

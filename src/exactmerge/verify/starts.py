@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.fused import file_with_parts
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, factor_keys
@@ -33,7 +34,7 @@ def start_of(pull: Pull) -> Start:
 
     @functools.cache
     def opened(name: str) -> TensorFile:
-        return TensorFile(pull.folder / name)
+        return file_with_parts(pull.folder / name, pull.layout.tensors)
 
     def read(name: str, key: str) -> Array:
         pull.check_unchanged(name, key, values := opened(name).floats(key))

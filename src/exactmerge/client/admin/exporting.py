@@ -152,6 +152,7 @@ class LoraExport:
         files.need_space(final.parent, self._writer.size, "the export")
         self._writer.begin(folder, final.parent)
         await read_into(self._writer, transport, self._layout, self._spans, progress)
+        self._writer.end()
 
 
 class Export:

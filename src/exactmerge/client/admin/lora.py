@@ -15,9 +15,10 @@ from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import in_range
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.base import select
+from exactmerge.checkpoints.base import CONFIG, select
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.experts.factors import pack
+from exactmerge.checkpoints.quantized.scheme import with_settings
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER
 from exactmerge.client.admin.reading import Exact, Spread
@@ -78,6 +79,11 @@ class LoraWriter:
         (folder / starting.ADAPTER_WEIGHTS).write_bytes(self._header)
         for file in layout.files:
             _write(folder / CONFIGS / file.name, 0)
+
+    def end(self) -> None:
+        if self._layout.quantization:
+            path = self._folder / CONFIGS / CONFIG
+            path.write_bytes(with_settings(path.read_bytes(), self._layout.quantization))
 
     def write_fixed(self, chunk: int, data: Buffer) -> None:
         _write(self._folder / CONFIGS / self._chunks[chunk].name, self._chunks[chunk].offset, data)

@@ -23,7 +23,8 @@ COMPARED_BYTES = 1 << 17  # at once
 
 def with_fixed_apart(layout: Layout) -> Layout:
     """Tensors that no round changes get files of their own, if loaders have to follow an index anyway."""
-    names, keys = {tensor.file for tensor in layout.tensors}, layout.trained
+    names = {tensor.file for tensor in layout.tensors}
+    keys = {*layout.trained, *(tensor.key for tensor in layout.tensors if tensor.part_of)}  # Parts stay together.
     changing, fixed = {tensor.file for tensor in layout.tensors if tensor.key in keys}, Counter[str]()
     for tensor in layout.tensors:
         fixed[tensor.file] += tensor.size * (tensor.key not in keys)
