@@ -47,7 +47,8 @@ def load(folder, dtype=torch.float32, **options):
 def test_any_run_of_bytes_is_that_of_the_float_checkpoint(tmp_path, monkeypatch, name):
     monkeypatch.setattr("exactmerge.checkpoints.quantized.tensors.STRIP_ENTRIES", 700)
     quantized, plain, draw = Checkpoint(saved(tmp_path, name)), Checkpoint(tmp_path / "plain"), random.Random(0)
-    assert set(tensors := quantized.layout(None).tensors) == set(plain.layout(None).tensors)
+    tensors = quantized.layout(None).tensors
+    assert set(tensors) == set(plain.layout(None).tensors)
     for tensor in tensors:
         for start, end in [(0, tensor.size), *(sorted(draw.sample(range(tensor.size), 2)) for _ in range(3))]:
             chunk = Chunk("tensor", tensor.key, start, end - start)
@@ -58,7 +59,8 @@ def test_any_run_of_bytes_is_that_of_the_float_checkpoint(tmp_path, monkeypatch,
 def test_a_verified_round_equals_pefts_merge_in_both_exports(cluster, tmp_path_factory, real_default, name):
     folder = tmp_path_factory.mktemp("quantized")
     targets = ["q_proj", "down_proj", "experts.gate_up_proj", "experts.down_proj"]
-    federation = Federation(cluster, folder, base := saved(folder, name), targets, max_rank=4, tile_weights=700)
+    base = saved(folder, name)
+    federation = Federation(cluster, folder, base, targets, max_rank=4, tile_weights=700, site_dtype="float32")
     site = Site(federation.url, federation.token("a"), folder / "a", base=base)
     start = site.pull(rank=4)
     whole = Site(federation.url, federation.token("b"), folder / "b").pull(rank=4)
@@ -80,7 +82,7 @@ def test_a_verified_round_equals_pefts_merge_in_both_exports(cluster, tmp_path_f
     lora = federation.admin.export(federation.model, folder / "lora", lora=4).folder
     original = load(base, torch.bfloat16, config=AutoConfig.from_pretrained(lora / "config")).float()
     assert apart(outputs(PeftModel.from_pretrained(original, lora)), expected) < 1e-5
-    assert apart(outputs(federation.learner("learner", rank=4, load=load).model), expected) < 1e-3
+    assert apart(outputs(federation.learner("learner", rank=4, load=load).model), expected) < 1e-5
 
 
 def test_a_site_that_cannot_unpack_its_copy_fetches_the_weights_and_says_why(cluster, tmp_path, monkeypatch, caplog):
