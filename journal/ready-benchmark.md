@@ -171,3 +171,47 @@ For lack of time, 0.6.0 ran only `sites-2000` between them, alone on its 8 cores
 - In turn 2, ten times the sites took 9.2 times as long. But in the quiet turn the large crowd's uploads came at 185 a second and the small one's at 308, which points to about 16 times.
 - A third copy now costs less than this method can tell from noise.
 - The real sites of `wide` were ready up to 6.1 s after their last byte, so its ready p99 was 33.3 s.
+
+## The remaining goals, in turns
+
+Three VMs of the same kind each ran three turns of `e0455fe` and a later commit. Only 0.6.0 had time limits, which count the whole command with its set-up.
+Every run with a figure passed its checks, at 2e-7 or less, but for the one marked as failed. Figures are in the order of the turns.
+
+| VM | Commit | Order and cores | CPU s waited for the host: 0.6.0; now |
+|---|---|---|---|
+| 1 | `798135e` | `nodes-24` on 32. Then `nodes-4` on 16, beside `bystander` and `third-copy` on 8 each. Then `wide` on 32 | 32, 21, 6; 4, 2, 11 |
+| 2 | `547aafc` | `sites-2000` on 12. Then `sites-20000` on those, beside `sites-50000` on 20 | 176, 3, 22; 2, 4, 1 |
+| 3 | `b3f2047` | `70b` on 8, and after 25 s `third-copy` on those and 2 more. Beside them `national` on 22, but not with 0.6.0 | 0, 0, 1; 15, 9, 2 |
+
+| VM | Goal | 0.6.0 | Now |
+|---|---|---|---|
+| 1 | `wide --full-checks 0`, turnaround p99, s | 97.3, 102.1, 108.9 | 28.1, 25.5, 29.9 |
+| | Its ready p99 | 104.2, 106.3, 113.5 | 29.1, 26.8, 37.1 |
+| | Its uploads | 18.9, 20.6, 20.7 | 15.8, 14.7, 16.4 |
+| | Its merge | 75.5, 78.6, 84.7 | 8.1, 7.0, 8.9 |
+| | `nodes-4`, ms an upload | 24.6, 25.8, 24.3 | 5.5, 6.2, 5.8 |
+| | `nodes-24`, ms an upload | 42.6, 37.3, 40.7 | 19.8, 22.2, 19.8 |
+| | `bystander`, ms | 1.08, 1.15, 0.93 | 0.20, 0.23, 0.21 |
+| | `third-copy --sites 1000`, ms | 13.8, 14.4, 12.7 | 1.8, 0.8, 2.7 |
+| 2 | `sites-2000`, turnaround p99, s | 22.3, 21.4, 25.2 | 9.3, 9.9, 8.5 |
+| | `sites-20000` | Over 190 s | 151.4, 169.3, 144.7 |
+| | The ratio of those two | | 16.3, 17.1, 17.0 |
+| | `sites-50000` | Over 190 s | 107.6 (failed), 116.7, 104.4 |
+| 3 | `third-copy --sites 10000`, ms | Over 180 s | 0.7, 1.0, 0.4 |
+| | `70b --rounds 1`, close to publish, s | 174.5, 173.7, 185.0 | 8.9, 5.2, 5.3 |
+| | Its node's CPU s | 189, 185, 197 | 44, 24, 24 |
+| | `national --late-uploads`, ready p99, s | Not run, for lack of time | 222.5, 201.4, 192.7 |
+| | Its floor | | 145.6, 144.7, 141.5 |
+| | Its uploads | | 89.0, 87.3, 86.2 |
+| | Its merge | | 35.7, 30.6, 24.9 |
+| | Its downloads | | 94.3, 81.6, 79.5 |
+
+- **The failed run.** Three sites got no acknowledgement, and the report gave an empty reason for each. The manifest counted 49,997 sites.
+  The check compares with the sum of all 50,000, and found it off by 1e-3. So that merge is not shown to be exact. We have not traced the cause.
+- The limit of 190 s says little by itself, since the new commands took 213 to 282 s with their checks. But 0.6.0's last reports showed at most 2,655 of the 50,000 uploads.
+  With 20,000 sites it had 4,697 in one turn, and its node did not answer in the other two.
+- The ratio of 9.2 on the busy host flattered. From 2,000 to 20,000 sites an upload's CPU time grows from 3.2 to 3.8 ms to 6.1 to 7.2, and the downloads take 15 times as long.
+  The small crowd had the VM to itself, and the large one did not.
+- 0.6.0's 99 ms on 24 nodes came from a busy machine. In turns the gain is a factor of two, and not of four.
+- The benchmark called its load a limit in all runs of `nodes-24`, and in the new runs of `wide`, `nodes-4` and `national`.
+  In `national` it was behind for 37 to 49 s. The merge is quicker than the 40.7 s at `a482035`, but the downloads are 13 to 28 s slower. The likely cause is that the load had only ten cores.
