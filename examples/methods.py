@@ -10,6 +10,7 @@ from typing import ClassVar
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from transformers import AutoModelForCausalLM
 
 from exactmerge import Admin, Site
@@ -100,7 +101,7 @@ class ExactMerge:
         self._admin.export("code", self._folder / "export", dtype="float64")
         original, merged = Checkpoint(self._base), Checkpoint(self._folder / "export")
         for spec in original.layout(None).matrices:
-            yield wide(merged.matrix(spec)) - wide(original.matrix(spec))
+            yield wide(merged.matrix(replace(spec, dtype="F64"))) - wide(original.matrix(spec))
 
 
 class ExactStarts(ExactMerge):
