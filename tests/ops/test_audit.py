@@ -63,6 +63,8 @@ def test_it_fails_if_the_base_is_further_from_the_weights_than_rounding_allows(f
 
 def test_it_names_a_damaged_copy(federation):
     federation.advance()
+    # A third copy that is still to be made would meet the damage first, and have it repaired.
+    until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
     copy = federation.admin.check_copies(federation.model, 1)[0]
     folder = next(node.dir for node in federation.cluster.nodes if node.name == copy.node)
     model_id = federation.site("a").fetch().origin.model_id
