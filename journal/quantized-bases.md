@@ -24,11 +24,20 @@ Its own operations do the arithmetic, on strips of rows. Reading them showed two
 - Given a config with no `quantization_config`, it has no use for the scales. A `--lora` export's card loads the original with the export's config,
   so that one config gets the settings back. The layout records them.
 
-FP8 of compressed-tensors is the same product, so it needs no further library. Its integer, sparse and rotated formats are refused.
+FP8 of compressed-tensors is the same product, so it needs no further library. Its integer, grouped, sparse and rotated formats are refused.
+Tiny checkpoints that its release 0.21 wrote as `FP8`, `FP8_DYNAMIC` and `FP8_BLOCK` unpack to just the values that transformers loads.
+
+One run on one core of a busy machine, in reads of 16 MiB, took these CPU times for a weight:
+
+| Entries in a strip | FP8, 21504 x 5376 | MXFP4, 8 x 2880 x 5760 | Most added memory |
+|---|---|---|---|
+| 2^18 | 10.8 ns | 30 ns | 46 MB, as the first to run |
+| 2^20, chosen | 10.4 ns | 26 ns | 5 MB more |
+| 2^23 | 12.6 ns | 34 ns | 121 MB more |
 
 ## Layers that `--quantize` leaves
 
 Gemma 3n clips two small layers' weights in place, and LongCat-Flash's router multiplies by its layer's weight. Both crashed on packed bytes.
 A list of names would miss the next model, so a layer stays unquantized if its parent's code reads its weight or that weight's dtype.
-A scan of transformers' causal models found such layers in 16 types. Most are tiny, but Mamba's `out_proj` is handed to a fused kernel, and is up to 30% of a model.
+A scan of transformers' causal models found such layers in 19 types. Most are tiny, but Mamba's `out_proj` is handed to a fused kernel, and is up to 30% of a model.
 The first rule also spared much of BLOOM, which takes slices only under `slow_but_exact`; slices now count only then.
