@@ -13,8 +13,9 @@ from pathlib import Path
 
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
+from tests.independent.crowded import Crowded, Overlapping
 from tests.independent.governed import Governed
-from tests.independent.large import Large
+from tests.independent.large import Large, Tiled
 from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd
 from tests.independent.ledgers.on_sqlite import OnSqlite
 from tests.independent.load import Load
@@ -23,9 +24,10 @@ from tests.independent.steering import hold, note_faults, read, show_progress
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
-LOADS = {kind.name: kind for kind in (Load, Governed, Large)}
+LOADS = {kind.name: kind for kind in (Load, Governed, Large, Tiled, Crowded, Overlapping)}
 STORIES = {"walk": walk, "outbox": outbox}
 PARTS = [*LOADS, *STORIES]
+USUAL_PARTS = [Load.name, Governed.name, Large.name, *STORIES]
 LEDGERS = {
     "sqlite": OnSqlite,
     "etcd-3": partial(OnEtcd, "abc"),
@@ -58,9 +60,9 @@ def local(args):
     paths = [environment.get("PYTHONPATH"), str(Path(__file__).parent / "strict")]
     environment["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     processes = []
-    for part in [args.only] if args.only else PARTS:
+    for part in args.only or USUAL_PARTS:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
-        command += ["--remove-after", str(args.remove_after), "--faults", *args.faults]
+        command += ["--model", args.model, "--remove-after", str(args.remove_after), "--faults", *args.faults]
         # The shell is process 1 there, and reaps the orphans that a kill leaves.
         shell = ["sh", "-c", '"$@"; exit $?', "sh"]
         processes.append(subprocess.Popen([*ISOLATE, *shell, *command, "--dir", args.dir / part], env=environment))
@@ -73,6 +75,7 @@ def inside(args):
     if args.part in STORIES:
         return STORIES[args.part](args.dir)
     if args.part in LEDGERS:
+        args.load = LOADS[args.model]
         return report(LEDGERS[args.part](args).run(args.faults))
     return report(storm(args.dir, LOADS[args.part], args.seed))
 
@@ -103,10 +106,11 @@ def main():
     command.add_argument("--sites", type=int, help="by default 12, or 5 for the large model")
     command.add_argument("--seconds", type=float, default=120)
     command = add(local, "as root: build hosts here, break them under load, and follow the deployment page")
-    command.add_argument("--only", choices=[*PARTS, *LEDGERS], help="a ledger's part runs only if it is named")
+    command.add_argument("--only", nargs="+", choices=[*PARTS, *LEDGERS], help=f"by default {' '.join(USUAL_PARTS)}")
     part = add(inside, "one part of `local`, which starts it")
     part.add_argument("part", choices=[*PARTS, *LEDGERS])
     for each in (command, part):
+        each.add_argument("--model", choices=LOADS, default="plain", help="the load of a ledger's part")
         each.add_argument("--faults", nargs="*", default=[], help="of a ledger's part; all but `planted_loss` if none")
         each.add_argument("--remove-after", type=float, default=15, help="the members' `remove_after_s` in that part")
     add(again, "judge the record that an earlier run of yours left in DIR")

@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from tests.independent import decisions, oracle, rounding
+from tests.independent import decisions, oracle, overlap, rounding
 from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements, unanswered
 from tests.independent.tensors import FIXED
 
@@ -209,6 +209,7 @@ PROMISES = [
     *(guarded, honest_errors, live),
     *rounding.PROMISES,
     *decisions.PROMISES,
+    *overlap.PROMISES,
 ]
 
 

@@ -20,8 +20,8 @@ class Large(Load):
     name, sites, modules, max_rank, pulls = "large", 5, tensors.LARGE, 64, PULLS
     files = ("manifest", "receipts", "patch")
 
-    def create(self):
-        super().create(keep_versions=3, group_weights=0)
+    def create(self, **options):
+        super().create(keep_versions=3, group_weights=0, **options)
 
     def jobs(self):
         names = [f"site-{i}" for i in range(self.sites)]
@@ -47,3 +47,10 @@ class Large(Load):
     def examine(self, number):
         super().examine(number)
         self.insist("sizes", lambda event: sent.read_sizes(self, event), version=number)
+
+
+class Tiled(Large):
+    name = "tiled"
+
+    def create(self):
+        super().create(tile_weights=1 << 20)

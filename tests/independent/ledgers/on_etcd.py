@@ -10,7 +10,6 @@ from tests.drivers.programs import paused, run
 from tests.independent import storm
 from tests.independent.hosts import EXACTMERGE, build, cut_power, programs_of
 from tests.independent.ledgers.trial import Trial
-from tests.independent.load import Load
 
 PEER_PORT = 7480
 REMOVAL, RETIREMENT = "has lost its vote", "is retired\n"
@@ -36,7 +35,7 @@ class OnEtcd(Trial):
         urls, ca = [host.url for host in self.hosts], str(cluster / "ca.pem")
         storm.wait_until_ready(urls, ca)
         token = (cluster / "admin-token").read_text().strip()
-        super().__init__(Load(args.dir / "load", urls, token, ca, seed=args.seed), cluster)
+        super().__init__(args.load(args.dir / "load", urls, token, ca, seed=args.seed), cluster)
 
     def set_removal(self, host):
         for settings in host.settings.glob("ledger.toml"):

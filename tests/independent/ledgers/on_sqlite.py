@@ -12,7 +12,6 @@ from tests.drivers.disks import Disk
 from tests.drivers.programs import run
 from tests.independent.hosts import EXACTMERGE, prepare
 from tests.independent.ledgers.trial import Trial
-from tests.independent.load import Load
 
 NODES = ("node0", "node1", "node2")
 
@@ -29,7 +28,7 @@ class OnSqlite(Trial):
         self.disk.attach()
         self.cluster, self.old = self.disk.mount / "demo", self.disk.mount / "old"
         told = json.loads(self.up())
-        load = Load(args.dir / "load", told["url"].split(","), told["admin_token"], None, seed=args.seed)
+        load = args.load(args.dir / "load", told["url"].split(","), told["admin_token"], None, seed=args.seed)
         super().__init__(load, self.cluster)
 
     def up(self):
