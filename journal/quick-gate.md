@@ -37,3 +37,7 @@ Two of the ledger's tests failed in that run, and we had first blamed a slow mac
 
 **Two stages.** The gate then failed twice on another machine, both times by [a race](races.md) in the ledger's tests, which ran beside the builds of the wheels.
 Those write gigabytes, and under a load of 100 we saw a sync take 3.4 s, which is longer than a lease. The builds now go first. That costs minutes, and we prefer a result that can be trusted.
+
+**Filling the first stage.** Two stages took 25 minutes, and the cores were nearly idle for the first 11. The sanitized build now runs beside the install,
+the installed files are compiled on all cores, the sanitized tests have 12 workers for 4, and the simulator starts as soon as it can.
+Together these gave 16.9 minutes, in one run beside other work. The tests of real clusters alone take 11.6, with every core busy, so 12 is out of reach in two stages.

@@ -76,3 +76,12 @@ We also took a member that was never removed for a hung call, until a dump of th
 Some tests are about real time, and a long enough stall fails them rightly: a lease of 3 s through a failover, the 5 s in which a sole member listens
 for its successor, and a site that makes a round's deadline. Beside other work, with about 100 runnable threads on 32 cores, a sync took up to 3.4 s and a sleep
 overran by up to 2.2 s. With stalls of up to 0.7 s, the ledger's tests passed on both releases of etcd. With stalls of up to 3 s, the failover of a paused leader failed once.
+
+## A third copy that waited for a publish that could not come
+
+`test_admins_changes_keep_their_promises_under_every_kind_of_fault` failed once, with an upload at two copies for 90 s. A backup had been taken while no disk could be read,
+so the restored round lacked one upload. It was then closed, and waited. Spare copies of a closed round's blobs give way to its merge for up to 120 s, and they did so here too.
+A round with an unreachable input no longer counts as merging. The fault test is unchanged. No test of its own picks this moment yet.
+
+`test_it_names_a_damaged_copy` failed once, since its audit found every copy whole. We think that a third copy met the damage first and had it repaired, but did not reproduce that.
+The test now waits for all copies before it damages one. Its assertions are the same, and nobody else has checked the change.

@@ -85,3 +85,8 @@ If a fleet more than doubles, an old best has too few scores and is passed over,
 The end is a field of the policy, which every acceptance is guarded by already. An accepted upload must count, so a programme has ended
 only while its open round has none. Sites see a round that is not open, and a push is refused as `round_closed`. So all that a site
 does about a missed close serves for the end too.
+
+## After the upload
+
+On [separate machines](national-slice.md), scores that went beside the uploads made them take 108 s, against 89 to 92. A Learner now files its score once the upload is answered,
+on the connection that it has already. The gain has not been measured, so the goal of 2% is not shown to be met.
