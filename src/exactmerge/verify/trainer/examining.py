@@ -111,9 +111,11 @@ class Examination:
                 return True
         elif not now.b.any() or (not now.a.any() and (not is_shard or self._kind(matrix) == "embedding")):
             return True
+        if is_shard:
+            return False
         experts = len(self._held.layout.stack(matrix))
         starts = pulled.of_each(experts) if pulled else [None] * experts
-        return not is_shard and all(map(products.has_product_of, now.of_each(experts), starts))
+        return all(map(products.has_product_of, now.of_each(experts), starts))
 
     def _unless_resharded(self, reason: str) -> Verdict:
         """A shard of this round's checkpoint is known only if the same shard was saved."""
