@@ -126,7 +126,7 @@ class Federation:
             return self.new_optimizer()
         parameters = optimizer.param_groups[0]["params"]
         pairs = list(zip(parameters[::2], parameters[1::2], strict=True))
-        with torch.no_grad(), moments.turning(pairs):
+        with torch.no_grad(), moments.turning([(b, a, 1) for b, a in pairs]):
             for layer, (b, a) in zip(self.layers, pairs, strict=True):
                 layer.b, layer.a = b.copy_(layer.b), a.copy_(layer.a)
         return optimizer
