@@ -19,6 +19,8 @@ def by_expert(b: Any, a: Any, experts: int) -> tuple[Any, Any]:
 
 def split(b: Array, a: Array, experts: int) -> list[tuple[Array, Array]]:
     """Each one's own, contiguous."""
+    if experts == 1:  # An ordinary layer's factors may be flat shards, as under FSDP1.
+        return [(b, a)]
     b, a = by_expert(b, a, experts)
     return list(zip(np.ascontiguousarray(b), a, strict=True))
 
