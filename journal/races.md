@@ -85,3 +85,6 @@ A round with an unreachable input no longer counts as merging. The fault test is
 
 `test_it_names_a_damaged_copy` failed once, since its audit found every copy whole. We think that a third copy met the damage first and had it repaired, but did not reproduce that.
 The test now waits for all copies before it damages one. Its assertions are the same, and nobody else has checked the change.
+
+`test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` saw three early questions, and no late ones, once every layout had gained an empty field for quantization.
+A layout that is not quantized now leaves that field out, and has its earlier bytes. That mends nothing in the heirs: the test seems to depend on where a hash places the blobs.

@@ -6,7 +6,7 @@ from functools import cached_property
 from itertools import groupby
 from typing import Annotated, ClassVar, Literal, NamedTuple
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from exactmerge import limits
@@ -178,7 +178,7 @@ class Layout(Document, frozen=True, dict=True):
     revision: Annotated[str, Meta(max_length=64)] = ""  # its commit, if it is from the hub
     tile_weights: Annotated[int, Meta(ge=1, le=limits.MATRIX_ENTRIES)] = limits.MATRIX_ENTRIES  # Larger ones are cut.
     group_weights: Annotated[int, Meta(ge=0, le=limits.MATRIX_ENTRIES)] = 0  # Neighbours share a shard up to this.
-    quantization: str = ""  # the `quantization_config` of a base that was unpacked, in JSON
+    quantization: str | UnsetType = UNSET  # the `quantization_config` of a base that was unpacked, in JSON
 
     def sharded(self, tile_weights: int | None = None, group_weights: int | None = None) -> "Layout":
         """The layout of a new model."""
