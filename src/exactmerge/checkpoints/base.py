@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from exactmerge import limits
@@ -139,7 +140,7 @@ class Checkpoint:
             max_rank=max_rank,
             model_class=self._model.model_class,
             partial_classes=self._model.partial_classes,
-            quantization=self._scheme.settings if self._scheme else "",
+            quantization=self._scheme.settings if self._scheme else UNSET,
         )
 
     def skipped(self, targets: Sequence[str] | None) -> list[str]:
