@@ -29,3 +29,5 @@ These runs, at 798135ef, had fewer faults than `tests/independent/mixed.sh` has 
 | etcd, with paused, dead and deaf members | 7012 | 712 | 172 | 674; 527; 48 |
 
 The count is of batches that were sent to a peer. We did not trace why it is so low on SQLite.
+
+Three more runs, at f5567fc0, also kept every verdict. The six together had 5,536 acknowledged uploads and 298 versions, with a worst error of 1.7e-7.
