@@ -99,6 +99,39 @@ def test_heads_and_biases_are_averaged_exactly_on_every_route(cluster, tmp_path,
     )
 
 
+@pytest.mark.usefixtures("real_default")
+@pytest.mark.parametrize(("dtype", "rank"), [(torch.float32, 4), (torch.bfloat16, 0)])
+def test_carried_extras_change_by_the_late_work_alone(cluster, tmp_path, dtype, rank):
+    tiny("DistilBertForMaskedLM").to(dtype).save_pretrained(tmp_path / "encoder")
+    federation = Federation(cluster, tmp_path, tmp_path / "encoder", max_rank=4, **TASK)
+    quick, slow = (Site(federation.url, federation.token(name), tmp_path / name) for name in ("quick", "slow"))
+
+    def trained(site):
+        start, out = site.pull(rank), tmp_path / f"by-{site.name}"
+        base = Classifier.from_pretrained(start.base, dtype=torch.float32)
+        fresh = LoraConfig(task_type="SEQ_CLS", r=2, target_modules=["q_lin"])
+        model = (
+            PeftModel.from_pretrained(base, start.adapter, is_trainable=True) if rank else get_peft_model(base, fresh)
+        )
+        began, optimizer = model.classifier.weight.detach().clone(), torch.optim.AdamW(model.parameters(), 1e-3)
+        model(input_ids=torch.randint(2, 20, (3, 8)), labels=torch.arange(3)).loss.backward()
+        optimizer.step()
+        model.save_pretrained(out)
+        return out, model.classifier.weight.detach() - began
+
+    def closed():
+        federation.close()
+        return weights(federation.admin.export(federation.model, tmp_path / "out", dtype="float64").folder)
+
+    quick.push(trained(quick)[0], 1)
+    closed()
+    late, work = trained(slow)
+    quick.push(trained(quick)[0], 1)
+    before = closed()
+    assert not slow.push(slow.pull(rank, carry=late).adapter, 1).unverified
+    assert (closed()["classifier.weight"] - before["classifier.weight"] - work).norm() < 1e-3 * work.norm()
+
+
 def test_a_tasks_head_is_seeded_and_loads_with_its_labels(cluster, tmp_path, encoder):
     federation = Federation(cluster, tmp_path, encoder, **TASK)
     out = federation.admin.export(federation.model, tmp_path / "out").folder

@@ -62,7 +62,7 @@ class Late:
 
         with in_runs(useful_threads(version.layout)) as spread:
             factors = dict(zip(self.factors, spread(carried, self.factors), strict=True))
-        extras = {matrix: carry_whole(trail, version.base(matrix)) for matrix, trail in self.extras.items()}
+        extras = {matrix: carry_whole(trail, version.folded(matrix, stamp)) for matrix, trail in self.extras.items()}
         if not stamp.rank:
             self._write_config(adapter, workspace.base)
         self._write_weights(adapter, version.layout, factors, extras)
@@ -129,7 +129,7 @@ class Carrier:
         self._check(folder, begun, stamp, latest)
         for matrix, now in trained.items():
             if not isinstance(now, Factors):
-                began_at = verdict.start_of(matrix, begun.base(matrix)).astype(now.dtype)
+                began_at = verdict.start_of(matrix, begun.folded(matrix, stamp)).astype(now.dtype)
                 late.extras[matrix] = Trail(began_at, None, now.reshape(began_at.shape))
             else:
                 pulled = _pulled(begun, stamp, matrix, now.scale) if stamp.trains(matrix) else _zero(now)
