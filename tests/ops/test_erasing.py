@@ -12,7 +12,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.rounds import books
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
-from tests.ops.tools import logs_of, until
+from tests.ops.tools import logs_of, request, until
 
 LEAVER, SECOND, LOSS = "St Mary's Leaver", "Other Leaver", 7.654321
 
@@ -125,3 +125,13 @@ def test_a_restore_says_whom_it_brings_back_and_does_not_merge_the_erased_upload
     assert f"has brought back {LEAVER!r}, whom" in caplog.text
     admin.erase_site(model, LEAVER)
     assert not any("Leaver" in line.detail for line in admin.log())
+
+
+def test_a_name_that_is_enrolled_again_is_told_of_which_rounds_its_receipts_are_gone(federation):
+    admin, model, url = federation.admin, federation.model, federation.cluster.url
+    push(federation, LEAVER, "a")
+    federation.close()
+    admin.erase_site(model, LEAVER)
+    again = request(url, "GET", f"/v1/models/{model}/latest", admin.add_site(model, LEAVER)).json
+    assert (again["receipt"], again["receipts_from"]) == (None, 3)
+    assert federation.site("a").latest().receipts_from == federation.site("newcomer").latest().receipts_from == 0

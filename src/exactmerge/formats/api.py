@@ -201,6 +201,8 @@ class Latest(Struct, frozen=True):
     why_private: str = ""  # in words, if the calling site may send no score of its own records
     paused: bool = False  # the admin asks the sites not to train for now
     refuse_outliers: bool = False
+    # A site of the caller's name was erased, with its receipts. So `receipt` says nothing of the rounds before this.
+    receipts_from: int = 0
 
 
 class UploadState(Struct, frozen=True):

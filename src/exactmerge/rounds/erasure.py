@@ -72,6 +72,12 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
 
 
+def receipts_from(view: View, model: Model, site: str) -> int:
+    """The first round to which no erased site of this name can have uploaded. Both may have been in one round."""
+    was_erased = tokens.ended(model.round.model_id, tokens.erased(site)).key in view.raw
+    return model.sites[site].first_round + 1 if was_erased else 0
+
+
 def set_aside_again(current: Round, entries: Mapping[str, Entry], ended: Collection[str]) -> tuple[Round, str]:
     """A round that comes back from before some erasures, and words for the log if that changes it."""
     sites = [

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds import exposure, placement, rules, sampling, settings, status
+from exactmerge.rounds import erasure, exposure, placement, rules, sampling, settings, status
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -121,6 +121,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         why_private=filing.why_private(model, call.site) if call.site else "",
         paused=model.policy.paused,
         refuse_outliers=model.policy.refuse_outliers,
+        receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
     )
     if call.response is None:
         return answer
