@@ -8,6 +8,8 @@ from exactmerge.formats.names import check_site_name
 from exactmerge.rounds import admin, backup
 from exactmerge.rounds.facts import Enrolment, Placed
 from exactmerge.rounds.lineage import Lineage
+from exactmerge.rounds.seals import sealed
+from exactmerge.server.ledger.bounds import check_transaction
 from tests.rounds.toy import Toy
 
 
@@ -214,3 +216,18 @@ def test_a_snapshot_of_locked_sites_unlocks_none():
 
 def test_a_name_that_only_a_later_python_can_print_spoils_no_backup():
     snapshot(Toy(sites=[check_site_name("\U0003a000 clinic")])).models[0].check()  # No Unicode has it yet.
+
+
+def test_a_snapshot_that_was_taken_while_a_fleet_sent_scores_fits_the_ledgers_transactions():
+    toy = Toy()
+    for number in range(50):
+        toy.put(f"row/m/scores/{number}", "0" * 80_000)
+    (saved,) = snapshot(toy).models
+    delete(toy)
+    finishing = begin(toy, saved)
+    for facts in finishing.batches:
+        if adding := finishing.add(toy.view(), facts):
+            check_transaction(sealed(adding))
+            assert toy.commit(adding)
+    assert toy.commit(finishing.end(toy.view(), 0))
+    assert len(saved.books) == 50 and snapshot(toy).models[0].books == saved.books

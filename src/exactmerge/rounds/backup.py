@@ -6,7 +6,7 @@ no site can use it. The write that ends the restore moves the model to its old r
 
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
-from typing import ClassVar, Literal, TypeVar
+from typing import ClassVar, Literal
 
 import msgspec
 from msgspec import Struct
@@ -21,6 +21,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, books, erasure, expiry, history, participation, people, rules, tokens, trail
+from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import (
     LOG_ID,
     Asked,
@@ -40,11 +41,9 @@ from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.rounds.lineage import Lineage, Position, forked
 from exactmerge.rounds.view import Model, View
 
-T = TypeVar("T")
 Withheld = Literal["role", "sealed"]
 
 STORED = "backed_up"  # the key of the time of the newest snapshot that a backup is known to hold
-AT_ONCE = 40  # facts in one transaction; lines of the log can be long
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
 
@@ -301,8 +300,12 @@ def add_blob(view: View, name: str, begun: Is, placed: Placed, kind: BlobKind) -
     return Transaction((begun, *guards), (copies,))
 
 
-def batches(facts: Sequence[T]) -> Iterator[Sequence[T]]:
-    return (facts[start : start + AT_ONCE] for start in range(0, len(facts), AT_ONCE))
+def batches(facts: Iterable[Put]) -> Iterator[list[Put]]:
+    return cut(facts, write_bytes)
+
+
+def batches_of_lines(lines: Iterable[Action]) -> Iterator[list[Action]]:
+    return cut(lines, lambda line: len(encode(line)))
 
 
 def _token_facts(view: View, saved: SavedModel) -> list[Put]:

@@ -136,7 +136,7 @@ async def finish_restore(call: Call) -> None:
 async def restore_log(call: Call) -> None:
     """Add a backup's lines to the admin log."""
     log = await _facts(call, list[Action])
-    for lines in backup.batches(log):
+    for lines in backup.batches_of_lines(log):
         await call.services.mirror.transact(partial(backup.add_lines, lines=lines, now=host.wall()))
 
 

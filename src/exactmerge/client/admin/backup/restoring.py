@@ -24,7 +24,7 @@ from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Header
 from exactmerge.rounds import books, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches, sizes_of
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches_of_lines, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -119,7 +119,7 @@ def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:
 
 def _put_back_people(admin: Oversight, archive: Archive, source: Backup) -> None:
     transport, known = admin.transport, set(map(identity, admin.log_lines()))
-    for lines in batches([line for line in _lines(archive.blobs(), source) if identity(line) not in known]):
+    for lines in batches_of_lines([line for line in _lines(archive.blobs(), source) if identity(line) not in known]):
         admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
     if source.admins:
         admin.run(transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
