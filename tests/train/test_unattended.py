@@ -44,22 +44,22 @@ def change(federation, site=None, **settings):
 
 
 @pytest.mark.parametrize(
-    ("slip", "error"),
+    ("slip", "count", "error"),
     [
-        ({"learning_rate": 20}, "too large"),
-        ({"learning_rate": 1e30}, "loss is not finite"),
-        ({"learning_rate": 1e-300}, "did not change"),
+        ({"learning_rate": 20}, 1, "too large"),  # Whether further steps stay finite depends on the processor.
+        ({"learning_rate": 1e30}, 3, "loss is not finite"),
+        ({"learning_rate": 1e-300}, 3, "did not change"),
     ],
 )
-def test_a_mistyped_setting_is_reported_and_waited_out(federation, command, monkeypatch, slip, error):
+def test_a_mistyped_setting_is_reported_and_waited_out(federation, command, monkeypatch, slip, count, error):
     def mend():
         assert (status(federation).state, error in status(federation).last_error) == ("blocked", True)
         change(federation, **dict.fromkeys(slip))
 
-    federation.admin.set_policy(federation.model, close_at=1, settings={"steps": 3, **slip})
+    federation.admin.set_policy(federation.model, close_at=1, settings={"steps": count, **slip})
     waiting = when_blocked(monkeypatch, mend)
     code, lines, _ = command("--rounds", 2)
-    assert (code, waiting, [(line["round"], line["steps"]) for line in lines]) == (0, [], [(1, 3), (2, 3)])
+    assert (code, waiting, [(line["round"], line["steps"]) for line in lines]) == (0, [], [(1, count), (2, count)])
     assert (status(federation).state, error in status(federation).last_error) == ("finished", True)
 
 
@@ -86,7 +86,8 @@ def test_a_mend_that_comes_before_the_refusal_is_not_waited_for(federation, comm
     change(federation, learning_rate=20)
     after_first_steps(monkeypatch, steps, partial(change, federation, "site", learning_rate=1e-3))
     when_blocked(monkeypatch)
-    assert command("--rounds", 1)[0] == 0
+    code, _, said = command("--rounds", 1, "--steps", 1)
+    assert (code, "Waiting for the admin's change" in said) == (0, True)
 
 
 def test_a_raised_cap_ends_the_wait_and_the_last_round_does_too(federation, command, monkeypatch):
