@@ -62,12 +62,15 @@ def test_it_fails_if_the_base_is_further_from_the_weights_than_rounding_allows(f
 
 
 def test_it_names_a_damaged_copy(federation):
-    federation.advance()
+    site = federation.site("a")
+    start = site.pull(rank=4)
+    upload = site.push(federation.train(start), 100, start).upload  # Nodes read the version's own blobs by themselves.
+    federation.close()
     # A third copy that is still to be made would meet the damage first, and have it repaired.
     until(lambda: not federation.admin.status().blobs_short_of_copies, "every copy")
-    copy = federation.admin.check_copies(federation.model, 1)[0]
+    copy = next(copy for copy in federation.admin.check_copies(federation.model, 1) if copy.blob == upload)
     folder = next(node.dir for node in federation.cluster.nodes if node.name == copy.node)
-    model_id = federation.site("a").fetch().origin.model_id
+    model_id = site.fetch().origin.model_id
     path = Path(folder, f"data/blobs/{model_id}.1.{copy.blob}")
     path.write_bytes(path.read_bytes()[:-1] + bytes([path.read_bytes()[-1] ^ 1]))
     report = audit(auditor(federation.admin), federation.model)
