@@ -81,10 +81,10 @@ overran by up to 2.2 s. With stalls of up to 0.7 s, the ledger's tests passed on
 
 `test_admins_changes_keep_their_promises_under_every_kind_of_fault` failed once, with an upload at two copies for 90 s. A backup had been taken while no disk could be read,
 so the restored round lacked one upload. It was then closed, and waited. Spare copies of a closed round's blobs give way to its merge for up to 120 s, and they did so here too.
-We tried not counting such a round as merging. Both seeds of `test_nodes_that_wait_for_lost_holders_storm_only_without_the_bounds` then failed, so we took it back. The wait is still there.
+We tried not counting such a round as merging. Both seeds of `test_nodes_that_wait_for_lost_holders_storm_only_without_the_bounds` then failed, so we took it back. [A narrower rule](bugs/waiting-round-keeps-two-copies.md) mended it.
 
 `test_it_names_a_damaged_copy` failed once, since its audit found every copy whole. We think that a third copy met the damage first and had it repaired, but did not reproduce that.
-The test now waits for all copies before it damages one. Its assertions are the same, and nobody else has checked the change.
+The test now waits for all copies before it damages one. Its assertions are the same, and nobody else has checked the change. [The main cause was another.](bugs/audit-test-damages-a-blob-that-nodes-read.md)
 
 `test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` saw three early questions, and no late ones, once every layout had gained an empty field for quantization.
-A layout that is not quantized now leaves that field out, and has its earlier bytes. That mends nothing in the heirs: the test seems to depend on where a hash places the blobs.
+A layout that is not quantized now leaves that field out, and has its earlier bytes. That mends nothing in the heirs: the test seems to depend on where a hash places the blobs. [The test was wrong.](bugs/heirs-test-closes-before-the-fault-is-known.md)

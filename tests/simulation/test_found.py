@@ -44,6 +44,49 @@ def test_an_upload_that_a_restored_backup_lacks_is_asked_for_again():
     assert simulate(restore_without_an_upload) == ({"notes": ["site0"]}, 1, [])
 
 
+def third_copy_beside_a_lost_upload(cluster, is_restored):
+    """How long it takes in a closed round that waits, on an idle cluster."""
+    nodes, admin = cluster.add_nodes(3), cluster.admin()
+    load = SimulatedWorkload(cluster, Shape(sites=2, layers=0, width=16, policy={"min_sites": 1}))
+    for site in [Trainer(load, *enrolled) for enrolled in load.create().items()]:
+        site.pull()
+        site.train()
+        site.push()
+    lost, other = (push.receipt.upload for push in load.record.pushes)
+
+    def copies(node, upload):
+        return [name for name in node.disk.folders[BLOBS] if name.endswith(upload)]
+
+    def lose(upload, holders):
+        time.sleep(20)  # for all copies to be made
+        for node in holders:
+            node.kill()
+        for node in holders:
+            (name,) = copies(node, upload)
+            del node.disk.folders[BLOBS][name]
+            node.start()
+
+    lose(lost, nodes)
+    time.sleep(20)
+    if is_restored:
+        back_up(auditor(admin), cluster.folder / "backup")
+        admin.delete_model("notes", admin.model_status("notes").id)
+        restore(admin, cluster.folder / "backup")
+    admin.close_round("notes", 1, wait=False)
+    time.sleep(600)
+    lose(other, nodes[:1])
+    began_s = time.monotonic()
+    while not copies(nodes[0], other):
+        time.sleep(1)
+    return time.monotonic() - began_s, admin.model_status("notes").version
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_copies_do_not_give_way_to_a_merge_that_waits_for_a_lost_upload(is_restored):
+    took_s, version = simulate(third_copy_beside_a_lost_upload, is_restored)
+    assert took_s < 30 and version == 0
+
+
 def restore_through_a_node_that_is_behind(cluster):
     behind = cluster.add_nodes(3)[0]
     load, admin = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)), Admin(cluster.urls[1], cluster.token)
@@ -212,14 +255,17 @@ def questions_while_a_round_is_stuck(cluster, closes, is_known):
     site.pull()
     site.train()
     site.push()
-    upload = load.record.pushes[0].receipt.upload
+    upload, killed = load.record.pushes[0].receipt.upload, set()
     for node in nodes:
         is_holder = any(name.endswith(upload) for name in node.disk.folders[BLOBS])
         if is_holder and is_known:
             node.kill()
+            killed.add(node.name)
         elif is_holder:  # It keeps its lease.
             for peer in nodes:
                 cluster.network.cuts[node.machine, peer.machine] = cluster.network.cuts[peer.machine, node.machine] = 1
+    while any(not killed.isdisjoint(node.node.services.mirror.view.live) for node in nodes if node.name not in killed):
+        time.sleep(0.1)
     if closes:
         cluster.admin().close_round("notes", 1, wait=False)
     time.sleep(300)

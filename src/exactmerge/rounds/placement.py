@@ -132,6 +132,13 @@ def _unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob)]
 
 
+def is_merging(view: View, model: Model) -> bool:
+    """Whether a publish is near, or will be once nodes return. It is not if the round waits for a lost input."""
+    if model.round.open or model.held:
+        return False
+    return all(blob in view.blobs and view.blobs[blob].holders for blob in unreachable_inputs(view, model))
+
+
 def _next_takers(view: View, copies: Copies) -> list[list[str]]:
     is_moving = not view.draining.isdisjoint(copies.holders)
     return takers(view, lasting_holders(view, copies), is_moving, tried=_passed_over(view, copies))

@@ -18,7 +18,7 @@ from exactmerge.rounds import placement, retention
 from exactmerge.rounds.facts import BlobId, Copies
 from exactmerge.rounds.retention import AT_ONCE
 from exactmerge.rounds.room import Need
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.transfers import Transfer
@@ -35,7 +35,7 @@ class Repair:
         self._suspects: set[BlobId] = set()  # of batches that failed. They go alone, so that one holds up no other.
         self._looked_at = -1  # a revision
 
-    def _shortfall(self, view: View, model: Model | None, blob: BlobId, can_be_copied: bool) -> Shortfall:
+    def _shortfall(self, view: View, blob: BlobId, is_merging: bool, can_be_copied: bool) -> Shortfall:
         copies, reachable = view.blobs[blob], len(view.live_holders(blob))
         holder_is_down, lasting = reachable < len(copies.holders), placement.lasting_holders(view, copies)
         return Shortfall(
@@ -44,13 +44,16 @@ class Repair:
             holder_is_down,
             holder_just_left=holder_is_down and self._mirror.just_left(copies.holders, BLIP_S),
             is_draining=not view.draining.isdisjoint(copies.holders) or len(lasting) < reachable,
-            is_merging=model is not None and blob.round == model.round.number and not (model.round.open or model.held),
+            is_merging=is_merging,
             is_upload=copies.kind == "upload",
             can_be_copied=can_be_copied,
         )
 
     def _shortfalls(self, view: View) -> dict[BlobId, Shortfall]:
         models = {model.round.model_id: model for model in view.models.values()}
+        merging = {
+            (each.round.model_id, each.round.number) for each in models.values() if placement.is_merging(view, each)
+        }
         alike: dict[object, Shortfall | None] = {}  # Many blobs have their round and their holders in common.
         possible: dict[frozenset[str], bool] = {}
 
@@ -61,7 +64,7 @@ class Repair:
                 return None
             if (holders := frozenset(copies.holders)) not in possible:
                 possible[holders] = placement.can_be_copied(view, copies)
-            return self._shortfall(view, model, blob, possible[holders])
+            return self._shortfall(view, blob, (blob.model_id, blob.round) in merging, possible[holders])
 
         shorts = {}
         for blob, copies in view.blobs.items():
