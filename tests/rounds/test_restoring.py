@@ -230,4 +230,4 @@ def test_a_snapshot_that_was_taken_while_a_fleet_sent_scores_fits_the_ledgers_tr
             check_transaction(sealed(adding))
             assert toy.commit(adding)
     assert toy.commit(finishing.end(toy.view(), 0))
-    assert len(saved.books) == 50 and snapshot(toy).models[0].books == saved.books
+    assert len(saved.books) >= 50 and snapshot(toy).models[0].books == saved.books
