@@ -35,14 +35,14 @@ def federation(cluster, tmp_path, real_default):
     proofs.recent.clear()  # Other tests train the same values, for other models.
 
 
-def proven(folder, work, state="verified", reason="", casts=(), training=""):
+def proven(folder, work, state="verified", reason="", casts=(), training="", site=""):
     """Gives the folder the proof that a trainer on this workspace's pull would have saved."""
     pull = pull_in(work)
     trained = read_trained(folder, pull.layout)
     factors = {at: item for at, item in trained.items() if isinstance(item, Factors)}
     extras = tuple(Extra(at, (mark({at: trained[at]}),), casts, True) for at in trained.keys() - factors)
     proof = Proof(stamp=pull.stamp.text(), marks=(mark(factors),), state=state, reason=reason, extras=extras)
-    (folder / PROOF_FILE).write_bytes(encode(replace(proof, training=training)))
+    (folder / PROOF_FILE).write_bytes(encode(replace(proof, training=training, site=site)))
     return folder
 
 
@@ -61,7 +61,8 @@ def by_factors(federation, site, folder, assume_start=False):
 def by_form(federation, site, folder, assume_start=False):
     stamp = site.workspace.stamp()
     query = f"&version={stamp.version}&rank={stamp.rank}" + "&assume_start=true" * assume_start
-    answer = curl(federation, folder, query, site.name)
+    refused = federation.admin.refusals(federation.model, site.name)
+    answer = curl(federation, folder, f"{query}&again={refused[0].number if refused else 0}", site.name)
     if answer.get("outcome") == "refused":
         raise Refused(answer["message"], answer["code"])
     return answer["unverified"]
@@ -118,6 +119,15 @@ def test_one_training_counts_for_one_site(federation, push, way_on):
         federation.admin.exclude(federation.model, [first.name])
         (second := federation.site("c")).pull(rank=4)
     assert push(federation, second, folders[1], assume_start=way_on == "vouch") is False
+
+
+@every_route
+def test_a_training_on_another_sites_pull_is_refused_since_that_site_may_carry_it(federation, push):
+    site = federation.site("b")
+    folder = proven(federation.train(site.pull(rank=4)), site.workspace.folder, training="8" * 16, site="a")
+    error = refusal(push, federation, site, folder)
+    assert error.code == "duplicate" and "a pull of site 'a'" in str(error)
+    assert push(federation, site, folder, assume_start=True) is False
 
 
 @pytest.mark.parametrize("push", [by_folder, by_factors])

@@ -36,7 +36,7 @@ def test_a_form_that_was_vouched_for_is_known_without_that_by_either_route(feder
     (rebuilt / CONFIG).write_text(json.dumps(json.loads((rebuilt / CONFIG).read_text()) | {"revision": None}))
     other, query = moved(rebuilt, "unsent", 1, 1e-4), "&version=1&rank=4"
     assert curl(federation, rebuilt, query)["outcome"] == "refused"
-    receipt = curl(federation, rebuilt, f"{query}&assume_start=true")
+    receipt = curl(federation, rebuilt, f"{query}&assume_start=true&again=1")
     for is_open in (True, False):
         assert curl(federation, rebuilt, query) == receipt
         assert site.push(rebuilt, 1, start).upload == receipt["upload"]

@@ -31,11 +31,19 @@ def push_form(federation, folder, site="a", query=""):
     return request(federation.cluster.url, "POST", path, federation.tokens[site], form_of(folder), headers)
 
 
-def test_a_form_that_was_refused_over_its_start_can_be_vouched_for(cluster, tmp_path):
-    federation = Federation(cluster, tmp_path)
-    unmoved = federation.site("a").pull(rank=4).adapter
-    assert [push_form(federation, unmoved).json["code"] for _ in range(2)] == ["untrained", "refused_before"]
-    assert push_form(federation, unmoved, query="&assume_start=true").status == 200
+@pytest.mark.parametrize("code", ["untrained", "unverified", "wrong_start"])
+def test_a_form_that_vouches_gets_past_a_refusal_only_if_it_quotes_it(cluster, tmp_path, real_default, code):
+    """Without the number, it may be an earlier attempt that a paused node has held."""
+    federation, vouching = Federation(cluster, tmp_path), "&assume_start=true&version=0&rank=4"
+    start = federation.site("a").pull(rank=4)
+    folder = start.adapter if code == "untrained" else federation.train(start)
+    if code == "wrong_start":
+        folder, vouching = federation.train(start, fresh_rank=2), "&assume_start=true&version=0&rank=0"
+    refused = push_form(federation, folder).json
+    assert push_form(federation, folder, query=vouching).json.get("code") == "refused_before"
+    assert refused["code"] == code and "again=1" in refused["message"]
+    receipt = push_form(federation, folder, query=vouching + "&again=2").json
+    assert receipt["round"] == 1 and push_form(federation, folder).json == receipt
 
 
 def test_a_form_whose_start_has_expired_is_refused_only_if_it_cannot_have_counted(cluster, tmp_path):

@@ -1,7 +1,5 @@
 """An answer stays true, whatever a node that was frozen does when it wakes."""
 
-import contextlib
-
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
@@ -65,27 +63,6 @@ def test_a_refusal_is_final_for_every_coding_of_the_adapter():
     assert toy.commit(toy.accepting("x", "rounded", factors="f", again=1))
     with pytest.raises(Unavailable):
         refusing(toy, "exact", adapter="f.1")
-
-
-@pytest.mark.parametrize(
-    "refused, vouched, from_form, holds",
-    [
-        ([("wrong_start", False)], True, True, False),
-        ([("untrained", False), ("refused_before", False)], True, True, False),
-        ([("wrong_start", False)], False, True, True),
-        ([("wrong_start", False)], True, False, True),
-        ([("wrong_start", True)], True, True, True),
-        ([("invalid", False)], True, True, True),
-        ([("invalid", False), ("wrong_start", False)], True, True, True),
-    ],
-)
-def test_only_a_form_that_newly_vouches_for_its_start_gets_past_a_refusal(refused, vouched, from_form, holds):
-    toy = Toy()
-    for code, was_vouched in refused:
-        named = refusals.Named(1, "exact", "f.1", was_vouched)
-        assert toy.commit(refusals.refuse(toy.view(), toy.model(), "x", named, Refused("no", code), 0))
-    with pytest.raises(Refused, match="refused before") if holds else contextlib.nullcontext():
-        refusals.check_not_refused(toy.model(), "x", refusals.Named(1, "other", "f.1", vouched), 0, from_form)
 
 
 def capping(examples):

@@ -105,7 +105,6 @@ class Refusal(Struct, frozen=True):
     message: str
     number: int  # among the site's refusals, from 1
     adapter: str = ""  # the upload's `adapter_name`, if that was known
-    vouchable: bool = False  # it was over the start, for which the site had not vouched
 
 
 def mean_text(of: RoundMetrics, name: str) -> str:

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.arithmetic.counts import Units
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, raw_bytes
-from exactmerge.errors import Damaged, Refused
+from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import bundle
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
@@ -97,6 +97,18 @@ def check_not_wrong(verdict: Verdict) -> None:
     """No option and no policy overrides proof of a wrong start."""
     if verdict.state == "wrong":
         raise Refused(verdict.reason, "wrong_start")
+
+
+def check_verdict(verdict: Verdict, site: str, vouched: bool) -> None:
+    """What a proof forbids this site to send, by whichever route."""
+    check_not_wrong(verdict)
+    if verdict.site not in ("", site) and not vouched:
+        raise Refused(
+            f"this adapter was trained on a pull of site {quote(verdict.site)}, which may push or carry it "
+            "too, and then it would count twice. Begin each site's training at its own pull, with an output_dir "
+            "of its own. Only if no other site will send it, push with --assume-start (assume_start=True)",
+            "duplicate",
+        )
 
 
 def lack_of_proof(model: str, reason: str) -> Refused:

@@ -6,8 +6,7 @@ the admin has raised a cap.
 
 An upload is the adapter and its weight. Its bytes vary with the tolerance and the route, so a refusal has both names.
 
-A form that adds `assume_start`, or the proof that it lacked, is the answer to a refusal over its start, so that refusal
-does not hold for it. The Python client needs no such exception, since it asks for the number.
+There is no exception for an attempt that adds `assume_start` or a proof. Only the number shows which came first.
 """
 
 from typing import NamedTuple
@@ -19,7 +18,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.text import printable
-from exactmerge.formats.upload import UNVERIFIED, adapter_name
+from exactmerge.formats.upload import adapter_name
 from exactmerge.rounds.facts import MISSES, Entry, Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -27,7 +26,6 @@ from exactmerge.rounds.view import Model, View
 KEPT = 5  # for each site
 NAMES_KEPT, NAME_CHARACTERS = 128, 12  # of those before them. Past that, a site must show that it knows of them all.
 MESSAGE_CHARACTERS = 500
-START_CODES = ("wrong_start", "untrained", UNVERIFIED)
 
 
 class Named(NamedTuple):
@@ -36,11 +34,6 @@ class Named(NamedTuple):
     round: int
     pack: str
     adapter: str = ""  # its `adapter_name`, if that is known
-    vouched: bool = False
-    verified: bool = False
-
-    def answers(self, refusal: Refusal) -> bool:
-        return refusal.vouchable and (self.vouched or (self.verified and refusal.code == UNVERIFIED))
 
     def is_entry(self, entry: Entry) -> bool:
         is_alike = self.adapter == adapter_name(entry.recent[0], entry.examples)
@@ -68,11 +61,10 @@ def newest(model: Model) -> list[Refusal]:
     return sorted((item for known in model.refusals.values() for item in known.recent), key=lambda item: -item.time)
 
 
-def check_not_refused(model: Model, site: str, upload: Named, again: int, from_form: bool = False) -> None:
+def check_not_refused(model: Model, site: str, upload: Named, again: int) -> None:
     """`again` is the number of the last refusal that the sender knew of."""
     known = of(model, site)
-    holding = (item for item in known.recent if not (from_form and upload.answers(item)))
-    if earlier := next(filter(upload.is_refused_by, holding), None):
+    if earlier := next(filter(upload.is_refused_by, known.recent), None):
         if earlier.number > again:
             raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
         return
@@ -91,11 +83,10 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
     same = [item for item in known.recent if upload and upload.is_refused_by(item)]
     if same and error.code == "refused_before":
         cause = (same[0].code, same[0].message)
-    number, pack, adapter, vouched, _ = upload or (None, None, "", False, False)
+    number, pack, adapter = upload or (None, None, "")
     # It takes the place of an earlier refusal of the same bytes, so it must hold for all that one held for.
-    vouchable = cause[0] in START_CODES and not vouched and all(item.vouchable for item in same)
     adapter = adapter or next((item.adapter for item in same), "")
-    fresh = Refusal(now, site, number, pack, *cause, known.count + 1, adapter, vouchable)
+    fresh = Refusal(now, site, number, pack, *cause, known.count + 1, adapter)
     recent = [fresh, *(item for item in known.recent if not (pack and item.upload == pack))]
     forgotten, forgotten_round, named = known.forgotten, known.forgotten_round, dict(known.named)
     if forgotten_round < model.round.number:  # No attempt at an earlier round can be accepted any more.

@@ -174,8 +174,8 @@ def check_offer(model: Model, offer: Offer) -> None:
             )
     _check_own_training(model, cover)
     adapter = adapter_name(offer.factors, cover.examples)
-    named = refusals.Named(model.round.number, offer.name, adapter, cover.vouched, cover.verified)
-    refusals.check_not_refused(model, cover.site, named, offer.again, offer.from_form)
+    named = refusals.Named(model.round.number, offer.name, adapter)
+    refusals.check_not_refused(model, cover.site, named, offer.again)
 
 
 def _check_own_training(model: Model, cover: Cover) -> None:

@@ -123,7 +123,7 @@ class Incoming:
         model = self.model
         factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
         adapter = upload.adapter_name(factors, cover.examples)
-        self.call.upload = Named(self.round, self.name, adapter, cover.vouched, cover.verified)
+        self.call.upload = Named(self.round, self.name, adapter)
         return rules.Offer(
             model.name,
             self.name,

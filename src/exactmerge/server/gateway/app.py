@@ -39,6 +39,7 @@ from exactmerge.server.gateway import (
     proxied,
     reading_log,
     recovering,
+    refusing,
     reviewing,
     uploads,
     watching,
@@ -152,7 +153,7 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         call.services.presence.see((call.generation.model_id, call.site), call.request.headers.get(PRESENCE_HEADER))
     async with crowd.requests.claim(1, 0) if call.site else nullcontext():
         with _one_of_a_few(call, route), _using_up_staged(call, route):
-            value = await route.handler(call)
+            value = await (refusing.final(call, route.answer_to) if route.final else route.answer_to(call))
     if call.site:
         crowd.note_served(call.caller, route.name)
     if isinstance(value, web.StreamResponse):

@@ -30,7 +30,7 @@ from exactmerge.verify.pulls import PULL_FILE, SAMPLE_DIGITS, Sampler, describe,
 routes = Routes()
 
 
-class PullQuery(Struct, forbid_unknown_fields=True):
+class PullQuery(Struct):
     rank: Annotated[int, Meta(ge=0, le=limits.RANK)]
     alpha: float | None = None
     rslora: bool = False

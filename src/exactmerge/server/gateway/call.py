@@ -12,8 +12,8 @@ from aiohttp import web
 from msgspec import Meta
 
 from exactmerge import limits
-from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.api import Role
+from exactmerge.errors import ExactMergeError, Refused, quote
+from exactmerge.formats.api import Request, Role
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
@@ -129,6 +129,18 @@ class Call:
     def query(self, kind: type[T]) -> T:
         return _convert(dict(self.request.query), kind, "query")
 
+    async def check_understood(self, route: "Route") -> None:
+        """Refuses whatever the route would pass over, since that may be a condition which the caller relies on."""
+        query, known = self.request.query, route.query.__struct_encode_fields__ if route.query else ()
+        for name in query:
+            if name not in known:
+                takes = ", ".join(known) or "none"
+                raise Refused(f"the query has the unknown field {quote(name)}; this route takes {takes}")
+            if len(set(query.getall(name))) > 1:
+                raise Refused(f"the query gives {quote(name)} more than one value")
+        if route.body is None and (self.request.body_exists or self.staged):
+            await self.json(Request)
+
     @property
     def model(self) -> Model:
         model = self.services.view.model(self.path("model"))
@@ -230,10 +242,16 @@ class Route:
     path: str
     access: Access
     handler: Handler
-    query: type | None = None
+    query: type[msgspec.Struct] | None = None
     body: Any = None  # a type for JSON, or a media type
     answer: Any = None  # likewise
     current: bool = True  # whether the node first makes sure that its view of the ledger is current
+    final: bool = False  # whether a refusal is first recorded against the site; see refusing.py
+
+    async def answer_to(self, call: Call) -> object:
+        if self.access not in (Access.ANYONE, Access.PEER):  # A peer may run a later release.
+            await call.check_understood(self)
+        return await self.handler(call)
 
     @property
     def name(self) -> str:

@@ -27,7 +27,6 @@ from exactmerge.formats.pack import Header
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
 from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
-from exactmerge.server.gateway import refusing
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
@@ -43,7 +42,7 @@ UPLOAD = "upload"  # the file that is made of the form
 routes = Routes()
 
 
-class PushQuery(Struct, forbid_unknown_fields=True):
+class PushQuery(Struct):
     examples: Annotated[int, Meta(ge=1, le=limits.EXAMPLES)]
     # The start, which by default is what the stamp or the proof says. A fresh adapter has rank=0.
     version: Number | None = None
@@ -143,8 +142,9 @@ async def _steps(disk: Disk, path: Path) -> AsyncIterator[bytes]:
         yield data
 
 
-@routes.add("POST", MODEL + "/adapters", Access.SITE, query=PushQuery, body="multipart/form-data", answer=Receipt)
-@refusing.final
+@routes.add(
+    "POST", MODEL + "/adapters", Access.SITE, query=PushQuery, body="multipart/form-data", answer=Receipt, final=True
+)
 async def push_adapter(call: Call) -> Receipt:
     """Push an adapter as the form fields `config`, `weights` and `proof`. It cannot resume, but is safe to repeat."""
     services, asked, loop = call.services, call.query(PushQuery), asyncio.get_running_loop()
@@ -186,32 +186,35 @@ async def push_adapter(call: Call) -> Receipt:
         return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, True, form.verdict.reason)
 
     async def receipt_if_vouched(start: Stamp) -> Receipt | None:
-        """A form that is refused as it stands may have been accepted with `assume_start`."""
+        """A form that is refused as it stands may have been sent with `assume_start` too.
+
+        This names that upload for the call, so the refusal also holds for such an attempt that is still on its way.
+        """
         await services.mirror.sync()
-        if (latest := call.model.receipt(call.site or "")) and latest.round > start.version:
-            try:
-                return await incoming_of(start, await spool.read(lambda: convert(start, True))).receipt()
-            except Refused as answer:
-                if answer.code == "set_aside":
-                    raise
+        try:
+            return await incoming_of(start, await spool.read(lambda: convert(start, True))).receipt()
+        except Refused as answer:
+            if answer.code == "set_aside":
+                raise
         return None
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
         spooled(call, size) as spool,
     ):
-        start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
         async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
+            start = stamp_for(call, layout, call.model.version, 0, None)  # of a fresh adapter, which shows none
             try:
+                start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
                 form = await spool.read(lambda: convert(start, asked.assume_start))
             except Refused:
                 _check_kept(call, start.version)  # It may have expired meanwhile.
-                if not asked.assume_start and (receipt := await receipt_if_vouched(start)):
+                if receipt := await receipt_if_vouched(start):
                     return receipt
                 raise
             await spool.use_up()
         incoming = incoming_of(start, form)
         if receipt := await incoming.receipt():
             return receipt
-        upload.check_not_wrong(form.verdict)
+        upload.check_verdict(form.verdict, incoming.site, asked.assume_start)
         return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), form.header.total_size)

@@ -1,10 +1,8 @@
 """A site hears that its upload is refused only once the ledger makes that final; see rounds/refusals.py."""
 
-import functools
 import logging
 
 from exactmerge.errors import Refused
-from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import refusals
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Handler
@@ -12,17 +10,12 @@ from exactmerge.server.gateway.call import Call, Handler
 log = logging.getLogger(__name__)
 
 
-def final(handler: Handler) -> Handler:
+async def final(call: Call, handler: Handler) -> object:
     """For a site's route. It answers Unavailable if a refusal cannot be recorded, or if another attempt has won."""
-
-    @functools.wraps(handler)
-    async def recording(call: Call) -> object:
-        try:
-            return await handler(call)
-        except Refused as refusal:
-            raise await _record(call, call.site or "", refusal) from None
-
-    return recording
+    try:
+        return await handler(call)
+    except Refused as refusal:
+        raise await _record(call, call.site or "", refusal) from None
 
 
 async def _record(call: Call, site: str, error: Refused) -> Refused:
@@ -32,8 +25,7 @@ async def _record(call: Call, site: str, error: Refused) -> Refused:
     )
     log.info("refused an upload of site %r: %s", site, error)
     count = refusals.of(call.model, site).count
-    if error.code == UNVERIFIED and call.request.content_type == "multipart/form-data":
-        return Refused(f"{error}. After that, send this form with again={count} in the URL", error.code)
-    if error.code != "refused_before":
+    is_form = call.upload is not None and call.request.content_type == "multipart/form-data"
+    if error.code in ("round_closed", "set_aside") or not (is_form or error.code == "refused_before"):
         return error
     return Refused(f"{error}. If the cause is mended, push it with again={count} in the URL", error.code)

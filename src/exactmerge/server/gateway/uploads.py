@@ -17,7 +17,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
 from exactmerge.rounds import refusals
 from exactmerge.rounds.facts import BlobId
-from exactmerge.server.gateway import refusing, watching
+from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
@@ -88,8 +88,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         yield chunk
 
 
-@routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False)
-@refusing.final
+@routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False, final=True)
 async def put_upload(call: Call) -> Receipt:
     """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
     services, asked = call.services, call.query(OffsetQuery)
@@ -115,8 +114,7 @@ async def put_upload(call: Call) -> Receipt:
             raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
 
-@routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState)
-@refusing.final
+@routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)
 async def upload_state(call: Call) -> UploadState:
     """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
     incoming = _incoming(call)
