@@ -170,6 +170,51 @@ def restored(federation, site, folder):
     restore(admin, federation.folder / "backup", [federation.model])
 
 
+@pytest.mark.parametrize("has_counted", [True, False])
+def test_an_erased_site_that_is_enrolled_again_carries_nothing_from_before(federation, site, has_counted):
+    twin = shutil.copytree(site.workspace.folder, federation.folder / "twin", symlinks=True)
+    copied = step(federation.site(folder=twin), 0)  # That folder knows of no push.
+    site.push(pushed := step(site, 0), 1)
+    if has_counted:
+        assert close(federation) == [0]
+    federation.admin.erase_site(federation.model, "a")
+    del federation.tokens["a"]
+    (site := federation.site()).latest()
+    assert close(federation) == []
+    for each, folder in ((site, pushed), (federation.site(folder=twin), copied)):
+        fate = each.pull(4, carry=folder).carried
+        assert fate.state == "dropped" and "erased" in fate.reason
+    late = step(site, 1)
+    close(federation)
+    site.push(site.pull(4, carry=late).adapter, 1)
+    assert close(federation) == [1]
+
+
+def test_a_repeat_gets_its_receipt_whatever_the_time_of_its_files(federation, site):
+    receipt = site.push(pushed := step(site, 0), 1)
+    close(federation)
+    site.pull(4)
+    assert site.push(shutil.copytree(pushed, federation.folder / "copy", copy_function=shutil.copy), 1) == receipt
+
+
+@pytest.mark.parametrize("event", ["none", "closed", "excluded"])
+def test_an_upload_that_a_restore_lost_is_sent_again_or_its_site_is_told(federation, site, event, caplog):
+    back_up(admin := federation.admin, federation.folder / "backup")
+    receipt = site.push(step(site, 0), 1, metrics={"epsilon": 3})
+    if event == "excluded":
+        admin.exclude(federation.model, ["a"])
+        assert site.latest().set_aside
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, federation.folder / "backup", [federation.model])
+    if event == "closed":
+        close(federation)
+    for _ in range(2):
+        latest = federation.site().latest()
+        assert (latest.receipt, latest.metrics) == ((receipt, {"epsilon": 3}) if event == "none" else (None, {}))
+    assert caplog.text.count("no longer has the upload that it accepted") == (event != "excluded")
+    assert close(federation) == ([0] if event == "none" else [])
+
+
 @pytest.mark.parametrize(
     ("event", "reason"),
     [

@@ -14,8 +14,10 @@ from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, Trainin
 
 from exactmerge import Refused, Unavailable
 from exactmerge.arithmetic.carry import SHARE
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.train import carrier
 from exactmerge.train.idle import Lap, gains_by_training_on
+from exactmerge.train.schedule import Schedule
 from exactmerge.train.unsent import Claim
 from tests.train.federation import TOKENS, Federation, gap, take_version
 from tests.train.test_device import updates
@@ -214,6 +216,25 @@ def test_new_settings_hold_in_the_next_round_which_keeps_the_work(federation):
     again = next(turns)
     assert (again.number, again.settings) == (2, {"rank": 6})
     assert_carries(learner, plain, work, SHARE)
+
+
+def test_a_round_whose_upload_a_restore_lost_is_taken_again(federation, tmp_path, monkeypatch):
+    learner, admin = federation.learner("site", rank=2), federation.admin
+    back_up(admin, tmp_path / "backup")
+    restored, bring = threading.Event(), Schedule._bring
+    monkeypatch.setattr(Schedule, "_bring", lambda *arguments: restored.wait(120) and bring(*arguments))
+    monkeypatch.setattr(learner.site, "wait", mock.Mock(side_effect=AssertionError("no version will come")))
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    first.push(7)
+    step(ahead := next(turns), 1)
+    assert first.receipt
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, tmp_path / "backup", [federation.model])
+    learner.site.workspace.outbox.discard(1, first.receipt.upload)  # Or the same bytes would go again.
+    restored.set()
+    assert ahead.push(7) is None
+    step(again := next(turns), 2)
+    assert again.push(7).round == 1
 
 
 def test_a_refusal_beside_the_training_stops_it(federation):

@@ -60,6 +60,7 @@ class Round:
         self.idle_share: float | None = None  # of the time from the push before to this round's
         self.claim = Claim()  # of its push
         self.is_put_off = False
+        self.is_lost = False  # A restore took its upload, so the site may take part in it again.
         # For the first process, on the thread that sends: before any byte leaves, and once the cluster has answered.
         self.before_upload: Callable[[], object] = lambda: None
         self.after_upload: Callable[[Answer], None] = lambda _: None
@@ -260,6 +261,7 @@ class Round:
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
         lost = max(latest.version, last_pushed(latest)) < self.number
+        self.is_lost |= lost and self._answer.counted
         if lost or (latest.set_aside and last_pushed(latest) == self.number):
             self._answer = self._answer._replace(counted=False)
 

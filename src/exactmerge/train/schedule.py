@@ -170,7 +170,7 @@ class Schedule:
 
     def _next_open(self, last: Round | None, in_turn: bool = True) -> Latest | None:
         # A round that this site is done with, although it has no upload in it.
-        left_out, awaited = last.number if last and not last.counted else 0, None
+        left_out, awaited = last.number if last and not (last.counted or last.is_lost) else 0, None
         while True:
             latest = patiently(self._site.latest)
             incoming.check_model(latest.model_id, self._learner.held.stamp)

@@ -69,6 +69,8 @@ def decide(
     if onto.version < round or (latest.restored_to is not None and latest.restored_to >= work.stamp.version):
         return dropped("the cluster was restored to an earlier state")
     counted = receipt is not None and receipt.round >= round
+    if round < latest.receipts_from and not counted:
+        return dropped("a site of this name was erased, with the receipts that would show whether it counted")
     if receipt and counted:
         if latest.set_aside:
             return dropped(f"an admin set aside this site's upload in round {receipt.round}")

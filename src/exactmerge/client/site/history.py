@@ -4,7 +4,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
+from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.review import Metrics
 
 PULLS_KEPT = 64
 
@@ -15,6 +18,17 @@ class Pulled(Struct, frozen=True):
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
 
 
+class Accepted(Struct, frozen=True):
+    """An upload that the cluster confirmed. A restore or a recovery can make it forget that."""
+
+    receipt: Receipt
+    metrics: Metrics
+
+    def is_forgotten_in(self, latest: Latest) -> bool:
+        """The answer must be to this site, and younger than the receipt."""
+        return latest.receipt is None or latest.receipt.round < self.receipt.round
+
+
 class History(Document, frozen=True):
     origin: str | None = None  # which tells one model from another of the same name
     seen: int | None = None  # the newest version that the cluster has shown
@@ -23,6 +37,7 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     out_of_turn: bool = False  # the round after the last pull's version had not drawn the site by then
+    accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
 
     @property
     def last_pulled(self) -> int | None:
@@ -40,6 +55,15 @@ class History(Document, frozen=True):
                 )
             return replace(self, seen_manifest=manifest)
         return self
+
+    def with_receipt(self, new: Accepted) -> "History":
+        site = new.receipt.site
+        if (old := self.accepted.get(site)) and (old.receipt.round > new.receipt.round or old.receipt == new.receipt):
+            return self
+        return replace(self, accepted=self.accepted | {site: new})
+
+    def without_receipt(self, old: Accepted) -> "History":
+        return replace(self, accepted={site: each for site, each in self.accepted.items() if each != old})
 
     @property
     def _starts(self) -> list[Pulled]:

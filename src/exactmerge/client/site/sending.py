@@ -14,6 +14,7 @@ from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.fates import RECODED
+from exactmerge.client.site.history import Accepted
 from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
@@ -283,7 +284,8 @@ class Sender:
             raise
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
-        workspace.remember(lambda history: history.saw(cover.version), offer.origin)
+        accepted = Accepted(receipt, offer.metrics)
+        workspace.remember(lambda history: history.saw(cover.version).with_receipt(accepted), offer.origin)
         return receipt
 
     def _resend(self, round: int) -> Receipt:

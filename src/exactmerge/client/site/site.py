@@ -39,7 +39,7 @@ from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
-from exactmerge.verify.judging import judge_factors
+from exactmerge.verify.judging import judge_factors, judge_folder
 from exactmerge.verify.pulls import leave
 
 if TYPE_CHECKING:
@@ -255,7 +255,7 @@ class Site(Client):
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
             is_known = bool(earlier)
-            if earlier and self._was_saved_since_the_pull(folder, version.published.manifest):
+            if earlier and self._was_made_again(folder, version, stamp):
                 # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
                 earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
         try:
@@ -364,7 +364,7 @@ class Site(Client):
 
     def _watcher(self) -> Watcher:
         """Made for each call. A cycle of references would keep a site's connections open after its last use."""
-        return Watcher(self, self.workspace, self.model, self._heard)
+        return Watcher(self, self.workspace, self.model, self.name, self._heard)
 
     def _wait(
         self, after: int | None, timeout: float | str | None, is_wanted: Callable[[Latest], bool] | None
@@ -393,8 +393,15 @@ class Site(Client):
                     return read_saved(folder, self.workspace, version, own, assume_start=True).records, version, own
         return None
 
-    def _was_saved_since_the_pull(self, adapter: Path, start: Manifest) -> bool:
-        saved_ns, pulls = weights_path(adapter).stat().st_mtime_ns, self.workspace.history(start.origin).pulls
+    def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp) -> bool:
+        """Of bytes that were pushed before. Their time decides only if neither a stamp nor a proof names a start."""
+        with contextlib.suppress(Refused):  # Reading the adapter explains it.
+            if judge_folder(adapter, start.layout, stamp, self.workspace.folder).state == "verified":
+                return True
+            if stamp_of(adapter, start.layout):
+                return False
+        saved_ns = weights_path(adapter).stat().st_mtime_ns
+        pulls = self.workspace.history(start.published.manifest.origin).pulls
         return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
 
     def _take(self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest) -> T:

@@ -13,13 +13,13 @@ from msgspec.structs import replace
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
-from exactmerge.client.site.history import History
+from exactmerge.client.site.history import Accepted, History
 from exactmerge.client.site.notes import Teller
 from exactmerge.client.site.sending import send_pack
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
-from exactmerge.errors import ExactMergeError, Refused, Unavailable
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Manifest, Receipt
 
@@ -42,14 +42,19 @@ def has_turn(latest: Latest) -> bool:
     return latest.drawn and (latest.open or not latest.sampled) and not latest.paused
 
 
+def _state(latest: Latest) -> object:
+    return latest.manifest, latest.drawn, latest.paused, latest.receipt
+
+
 def _sit_out(error: Unavailable, deadline: float) -> None:
     log.warning("%s; still waiting", error)
     time.sleep(max(0.0, min(PAUSE_S, deadline - time.monotonic())))
 
 
 class Watcher:
-    def __init__(self, client: Client, workspace: Workspace, model: str, heard: Heard) -> None:
+    def __init__(self, client: Client, workspace: Workspace, model: str, site: str, heard: Heard) -> None:
         self._client, self._workspace, self._model, self._heard = client, workspace, model, heard
+        self._site = site
 
     def latest(self) -> Latest:
         return self._take_in(self._ask())
@@ -61,6 +66,7 @@ class Watcher:
         """Every answer goes through here. It gives way to a later one if its version has expired, or is too old."""
         with disk_errors(self._workspace.folder, "this site"):
             self._workspace.create()
+            held = None  # the receipt that the folder is known to have had before `latest` was asked for
             while True:
                 try:
                     version = self._published(latest.version, latest.manifest)
@@ -72,9 +78,12 @@ class Watcher:
                 manifest, model_id = version.published.manifest, version.origin.model_id
                 self._workspace.turn_to(manifest.origin, model_id)
                 history = self._workspace.history(manifest.origin)
-                if latest.version >= (history.seen or 0):
+                accepted = history.accepted.get(self._site)
+                may_be_older = accepted and accepted != held and accepted.is_forgotten_in(latest)
+                if latest.version >= (history.seen or 0) and not may_be_older:
                     break
-                latest = self._ask(history.seen)  # Only now is the model known to be the one that it was seen of.
+                # Only now is the model known to be the one that it was seen of.
+                held, latest = accepted, self._ask(history.seen)
             if self._was_undone(history, manifest, latest):  # The site may go on, since this number is new to it.
                 log.warning(
                     "the cluster was restored to an earlier state: version %d does not build on the version %d that "
@@ -87,7 +96,32 @@ class Watcher:
             self._heard.teller.tell(latest)
             if latest.resend and latest.receipt:
                 self._resend(latest.receipt)
+            if accepted and accepted.is_forgotten_in(latest):
+                return self.latest() if self._push_again(accepted, latest, manifest.origin) else latest
+            if accepted and latest.set_aside:  # A restore must not bring it back.
+                self._give_up(accepted, manifest.origin)
             return latest
+
+    def _push_again(self, accepted: Accepted, latest: Latest, origin: str) -> bool:
+        """Whether the upload counts once more. After an outage, the next call tries again."""
+        round, name = accepted.receipt.round, accepted.receipt.upload
+        lost = f"the cluster no longer has the upload that it accepted from this site for round {round}"
+        try:
+            if round < latest.receipts_from:
+                raise Refused("a site of this name was erased", "set_aside")
+            if latest.version >= round:
+                raise Refused("the cluster was restored, and has published that round without it", "round_closed")
+            kept = self._workspace.outbox.read(round, name)
+            send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
+        except (Refused, Damaged) as error:
+            log.warning("%s, and it cannot be sent again: %s", lost, error)
+            self._give_up(accepted, origin)
+            return False
+        log.warning("%s, as after a restore. It has been sent again, and counts", lost)
+        return True
+
+    def _give_up(self, accepted: Accepted, origin: str) -> None:
+        self._workspace.remember(lambda history: history.without_receipt(accepted), origin)
 
     def _was_undone(self, history: History, newest: Manifest, latest: Latest) -> bool:
         """Whether the version that the site last saw is not among those that the newest builds on."""
@@ -140,8 +174,7 @@ class Watcher:
             after = max(pulled, latest.receipt.round - 1 if latest.receipt else -1)
 
         def is_news(answer: Latest) -> bool:
-            has_changed = (answer.manifest, answer.drawn) != (latest.manifest, latest.drawn)
-            return has_changed or answer.paused != latest.paused or self._heard.teller.has_news(answer)
+            return _state(answer) != _state(latest) or self._heard.teller.has_news(answer)
 
         while latest.version <= after or (is_wanted and (latest.ended or not is_wanted(latest))):
             if latest.ended:
