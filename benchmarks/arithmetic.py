@@ -44,8 +44,8 @@ def make_sites(rng, head, count, step=0.01, dtype=np.float32):
     return sites
 
 
-def mean_of(sites, head, precise=False, seed=1):
-    accumulator = Accumulator(head, seed, precise)
+def mean_of(sites, head, seed=1):
+    accumulator = Accumulator(head, seed)
     for factors, weight in sites:
         accumulator.add(factors, weight)
     return closed(accumulator, sites).mean(accumulator.rows)

@@ -89,7 +89,7 @@ def make_versions(layout, args):
             before = original, pieces["residual"], grid_of(pieces["grid"], tile)
             move = Adding(move[: tile.weights].reshape(tile.shape))
             pieces, grid_hash, _ = finish_tile(*before, move, head_of(head, tile), BFLOAT16, tile.number)
-            yield packing.CodedTile(original, pieces, grid_hash, update_norm=0.0, error=0.0, precise=False)
+            yield packing.CodedTile(original, pieces, grid_hash, update_norm=0.0, error=0.0)
 
     def history(shard):
         tiles, found = [list(tile_history(tile)) for tile in shard.tiles], []

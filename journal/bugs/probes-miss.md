@@ -17,7 +17,7 @@ less.
 It remains a pair of estimates and not a proof. A worst-case bound on a float32 sum is over 1e-6 for any real round, and would
 send every matrix to float64.
 
-**Test:** `test_an_error_that_the_probes_miss_is_not_trusted` in `tests/arithmetic/test_accumulate.py`.
+**Test:** `test_sites_that_cancel_where_the_probes_miss_it_are_exact` in `tests/arithmetic/test_accumulate.py`.
 
 **Cost:** One more pass over each batch's factors. Sites that cancel to between a third and about a tenth are now summed twice.
 

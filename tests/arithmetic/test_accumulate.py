@@ -10,7 +10,7 @@ from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import Factors
 from tests.arithmetic import twin
-from tests.arithmetic.twin import attempt, merge, random_head, size, trained
+from tests.arithmetic.twin import merge, random_head, size, trained
 
 
 def any_site(rng, head, step):
@@ -40,46 +40,39 @@ def test_any_mix_of_sites_gives_the_float64_mean(instruction_set, seed):
     exact = twin.mean(sites, head, total_weight)
 
     result = merge(sites, head, total_weight, seed)
-    assert result.trusted
-    assert size(result.update - exact) <= 1e-6 * size(exact)
+    assert size(result.update - exact) <= 1e-10 * size(exact)
     assert result.norm == pytest.approx(size(exact), rel=1e-6)
-    # Against the naive sum, this holds the differences form itself to account, apart from any float32 rounding.
-    assert size(attempt(sites, head, total_weight, precise=True).update - exact) <= 1e-10 * size(exact)
 
 
 @pytest.mark.parametrize("step", [1e-1, 1e-3, 1e-6])
-def test_small_steps_from_a_large_head_need_no_fallback(instruction_set, step):
+def test_small_steps_from_a_large_head_lose_no_digits(instruction_set, step):
     rng = np.random.default_rng(1)
     head = random_head(rng, (200, 300))
     sites = [(trained(rng, head, int(rng.choice([4, 16, 64])), step, drift=step), 7) for _ in range(60)]
     exact = twin.mean(sites, head, 420)
-    result = attempt(sites, head, 420)
-    assert result.trusted
-    assert result.error == pytest.approx(size(result.update - exact) / size(exact), rel=0.2)
+    assert size(merge(sites, head, 420).update - exact) <= 1e-9 * size(exact)
 
 
 @pytest.mark.parametrize("survives", [1e-1, 1e-2, 1e-4, 1e-6])
-def test_cancelling_sites_are_noticed_and_summed_again(survives):
+@pytest.mark.parametrize("shape", [(90, 120), (400, 500)], ids=["dense", "stacked"])
+def test_sites_that_cancel_give_their_mean_and_its_norm(survives, shape):
     rng = np.random.default_rng(2)
-    head = first_head(90, 120, 16, 0)
+    head = first_head(*shape, 16, 0)
     site = trained(rng, head, 16, step=1.0)
     sites = [(site, 3), (replace(site, scale=-site.scale * (1 - survives)), 3)]
     exact = twin.mean(sites, head, 6)
-    assert not attempt(sites, head, 6).trusted
+    assert merge(sites, head, 6).norm == pytest.approx(size(exact), rel=1e-6)
     assert size(merge(sites, head, 6).update - exact) <= 1e-8 * size(exact)
 
 
-def test_the_probes_never_trust_a_mean_outside_the_promise():
+def test_small_matrices_whose_sites_cancel_keep_the_promise():
     rng = np.random.default_rng(3)
-    verdicts = set()
     for seed in range(1000):
         head = first_head(*twin.SHAPES[seed % 7], 1, 0)
         site = trained(rng, head, int(rng.choice([1, 4])), step=1.0)
         sites = [(site, 3), (replace(site, scale=-site.scale * (1 - 10 ** rng.uniform(-2.5, 0))), 3)]
-        result, exact = attempt(sites, head, 6, seed=seed), twin.mean(sites, head, 6)
-        assert not result.trusted or size(result.update - exact) <= 1e-6 * size(exact)
-        verdicts.add(result.trusted)
-    assert verdicts == {True, False}
+        result, exact = merge(sites, head, 6, seed=seed), twin.mean(sites, head, 6)
+        assert size(result.update - exact) <= 1e-10 * size(exact)
 
 
 def test_total_cancellation_ends_at_float64_rounding_with_a_finite_error():
@@ -87,7 +80,6 @@ def test_total_cancellation_ends_at_float64_rounding_with_a_finite_error():
     head = first_head(40, 50, 8, 0)
     site = trained(rng, head, 8, step=1.0)
     result = merge([(site, 3), (replace(site, scale=-site.scale), 3)], head, 6)
-    assert result.trusted
     assert result.norm <= 1e-15 * size(twin.update(site, head))
     assert 0 <= result.error <= 1
 
@@ -100,32 +92,30 @@ def test_a_rescaled_but_untrained_adapter_is_no_update():
 
 
 @pytest.mark.parametrize("count", [0, 1, 50])
-def test_untrained_sites_give_exactly_zero_at_the_first_attempt(count):
+def test_untrained_sites_give_exactly_zero(count):
     rng = np.random.default_rng(6)
     head = random_head(rng, (70, 45))
-    result = attempt([(trained(rng, head, 16, step=0, drift=0), 9)] * count, head, 1000)
-    assert (result.trusted, result.norm, result.error) == (True, 0, 0)
+    result = merge([(trained(rng, head, 16, step=0, drift=0), 9)] * count, head, 1000)
+    assert (result.norm, result.error) == (0, 0)
     assert result.update.shape == (70, 45)
     assert not result.update.any()
 
 
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize(("value", "scale", "weight"), [(1e13, limits.SCALE, limits.EXAMPLES), (1e-25, 1e-3, 1)])
-def test_products_outside_the_range_of_float32_fall_back(value, scale, weight):
+def test_products_outside_the_range_of_float32_are_exact(value, scale, weight):
     rng = np.random.default_rng(7)
     head = first_head(20, 30, 4, 0)
     b, a = ((value * rng.standard_normal(shape)).astype(np.float32) for shape in [(20, 4), (4, 30)])
     sites = [(Factors(b, a, scale, 0), weight)]
     exact = twin.mean(sites, head, weight)
-    assert not attempt(sites, head, weight).trusted
     assert size(merge(sites, head, weight).update - exact) <= 1e-12 * size(exact)
 
 
-@pytest.mark.parametrize("precise", [False, True])
-def test_nan_is_never_trusted(precise):
+def test_nan_is_never_called_exact():
     b, a = np.ones((5, 2), np.float32), np.ones((2, 6), np.float32)
     b[3, 1] = np.nan
-    assert not attempt([(Factors(b, a, 1.0, 0), 1)], first_head(5, 6, 2, 0), 1, precise).trusted
+    assert merge([(Factors(b, a, 1.0, 0), 1)], first_head(5, 6, 2, 0), 1).error == 1
 
 
 def test_sites_of_the_largest_rank_fit():
@@ -136,18 +126,17 @@ def test_sites_of_the_largest_rank_fit():
     assert size(merge(sites, head, 3).update - exact) <= 1e-6 * size(exact)
 
 
-@pytest.mark.parametrize("precise", [False, True])
-def test_the_bytes_do_not_depend_on_the_number_of_threads(precise):
+def test_the_bytes_do_not_depend_on_the_number_of_threads():
     rng = np.random.default_rng(9)
     head = random_head(rng, (4300, 1100), 16)
     sites = [(trained(rng, head, 64), weight) for weight in range(1, 11)]
-    alone = attempt(sites, head, 55, precise)
+    alone = merge(sites, head, 55)
     for threads in (2, 5):
         with ThreadPoolExecutor(threads) as pool:
-            shared = attempt(sites, head, 55, precise, pool.map)
+            shared = merge(sites, head, 55, spread=pool.map)
         assert np.array_equal(shared.update, alone.update)
         assert (shared.norm, shared.error) == (alone.norm, alone.error)
-    assert alone.trusted
+    assert alone.error <= 1e-7
 
 
 def test_memory_is_taken_lazily_and_does_not_grow_with_the_sites():
@@ -177,8 +166,7 @@ def test_factors_that_do_not_fit_are_not_read(rows, columns, start_rank):
         Accumulator(first_head(20, 30, 4, 0), 0).add(factors, 1)
 
 
-@pytest.mark.parametrize("precise", [False, True])
-def test_the_rounding_of_a_pulled_adapter_is_not_taken_for_training(precise):
+def test_the_rounding_of_a_pulled_adapter_is_not_taken_for_training():
     rng = np.random.default_rng(11)
     head = random_head(rng, (64, 48), 8)
     sites, changes = [], []
@@ -188,11 +176,11 @@ def test_the_rounding_of_a_pulled_adapter_is_not_taken_for_training(precise):
         sites.append((Factors(moved, a, scale, 8), 1))
         changes.append(scale * (twin.wide(moved) - twin.wide(b)) @ twin.wide(a))
     exact = np.mean(changes, axis=0)
-    assert size(attempt(sites, head, 3, precise).update - exact) <= 1e-6 * size(exact)
+    assert size(merge(sites, head, 3).update - exact) <= 1e-6 * size(exact)
 
 
 @pytest.mark.parametrize("shape", [(3, 1), (40, 40)])
-def test_an_error_that_the_probes_miss_is_not_trusted(shape):
+def test_sites_that_cancel_where_the_probes_miss_it_are_exact(shape):
     """Sites that share one row of A and nearly cancel leave an error of rank one, along a row that the probes miss."""
     rng = np.random.default_rng(12)
     a = np.eye(1, shape[1], dtype=np.float32)

@@ -47,9 +47,8 @@ def test_counts_merge_as_their_factors_do_beside_other_sites(shape):
         if number % 8 == 3:
             sites += [(twin.trained(rng, head, 8), weight), (counted(rng, head, 5, weight + 1)[0], weight)]
     total_weight = sum(weight for _, weight in sites)
-    result = twin.attempt(sites, head, total_weight)
-    assert result.trusted and error(result, sites, head, total_weight) < 3e-7
-    assert error(twin.attempt(sites, head, total_weight, precise=True), sites, head, total_weight) < 1e-11
+    result = twin.merge(sites, head, total_weight)
+    assert error(result, sites, head, total_weight) < 1e-11
 
 
 @pytest.mark.usefixtures("products")
@@ -57,7 +56,7 @@ def test_the_largest_counts_of_one_class_do_not_overflow():
     head = twin.random_head(np.random.default_rng(2), (40, 70))
     units = Units.holding(np.ones(256), np.ones(256), 1)
     sites = [(Counts(np.full((256, 40), -127, np.int8), np.full((256, 70), 127, np.int8), units, 0), 1)] * 9
-    assert error(twin.attempt(sites, head, 9), sites, head, 9) < 3e-7
+    assert error(twin.merge(sites, head, 9), sites, head, 9) < 3e-7
 
 
 @pytest.mark.usefixtures("products")
@@ -82,7 +81,7 @@ def test_the_bytes_do_not_depend_on_runs_or_threads(monkeypatch):
     with ThreadPoolExecutor(4) as pool:
         at_once.add_all(sites, pool.map)
         at_once.close(99)
-        assert at_once.mean(range(800), pool.map).update.tobytes() == twin.attempt(sites, head, 99).update.tobytes()
+        assert at_once.mean(range(800), pool.map).update.tobytes() == twin.merge(sites, head, 99).update.tobytes()
 
 
 @pytest.mark.parametrize("kernel", range(1, _integers.IS_AVAILABLE + 1))
@@ -100,4 +99,4 @@ def test_components_that_wait_for_a_later_product_count_once(kernel, request):
     total.add_all(sites[49:])  # which fill the batch twice more
     total.close(10**5)
     result = total.mean(total.rows)
-    assert result.trusted and error(result, sites, head, 10**5) < 1e-11
+    assert error(result, sites, head, 10**5) < 1e-11

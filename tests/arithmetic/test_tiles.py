@@ -9,7 +9,6 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic import moves
 from exactmerge.arithmetic.accumulate import Accumulator, few, stack_bytes
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.head import first_head
@@ -48,11 +47,6 @@ def exact_mean(sites, head):
     return twin.mean(plain, head, sum(weight for _, weight in sites))
 
 
-def trusted_mean(total, sites, tile):
-    mean = total.mean(tile)
-    return mean if mean.trusted else summed(sites, total.head, [tile], precise=True, makes_head=False).mean(tile)
-
-
 def in_strips(move, residual):
     values = residual.copy()
     for first in range(0, len(values), 50):
@@ -76,8 +70,8 @@ def test_each_tile_moves_by_its_own_exact_mean(instruction_set, kind, count, nor
         mean = total.mean(tile)
         found = in_strips(move := mean.move(following), residual[tile])
         error = size(found - expected[tile]) / size(update[tile])
-        assert mean.trusted and mean.norm == pytest.approx(size(update[tile]), rel=1e-6)
-        assert error < 3e-7 and error == pytest.approx(mean.error, abs=6e-8)
+        assert mean.norm == pytest.approx(size(update[tile]), rel=1e-6)
+        assert error <= mean.error < 1.01e-7
         assert not (found % move.step).any()
 
 
@@ -93,11 +87,10 @@ def test_tiles_whose_update_is_zero_tiny_or_cancelled_keep_the_promise_by_themse
         sites += [(Factors(b, a, 1.0, 0), 3), (Factors(other, a, 1.0, 0), 3)]
     total, update = summed(sites, head), exact_mean(sites, head)
     following = total.next_head(1e-4)
-    means = [trusted_mean(total, sites, tile) for tile in TILES]
-    assert [mean.precise for mean in means] == [False, False, True, False]
+    means = [total.mean(tile) for tile in TILES]
     for tile, mean in zip(TILES, means, strict=True):
         merged = in_strips(mean.move(following), np.zeros_like(update[tile])) + product(following)[tile]
-        assert size(merged - update[tile]) <= 3e-7 * size(update[tile])
+        assert size(merged - update[tile]) <= 1.01e-7 * size(update[tile])
 
 
 def test_an_untrained_tile_moves_only_if_its_head_does():
@@ -109,20 +102,6 @@ def test_an_untrained_tile_moves_only_if_its_head_does():
     assert mean.move(signed(head, 0, 1, 2)).is_zero
     moved = mean.move(other).whole(None)
     assert size(moved - (product(head) - product(other))[TILES[2]]) < 1e-15
-
-
-def test_a_strip_whose_float32_product_is_too_far_off_is_made_again(monkeypatch):
-    rng = np.random.default_rng(4)
-    head = random_head(rng, SHAPE, RANK)
-    sites = any_sites(rng, head, 4, "counts", step=0.5)
-    update, errors = exact_mean(sites, head), []
-    for allowed in (moves.TRUSTED_ERROR, 1e-12):
-        mean = summed(sites, head, None).mean(range(SHAPE[0]))
-        with monkeypatch.context() as patch:
-            patch.setattr(moves, "TRUSTED_ERROR", allowed)
-            patch.setattr(moves, "residual_step", lambda *_: 2.0**-70)
-            errors.append(size(in_strips(mean.move(head), np.zeros(SHAPE)) - update) / size(update))
-    assert errors[1] < 1.01 * mean.error + 1e-12 < errors[0]
 
 
 @pytest.mark.parametrize("count", [4, 300])
@@ -255,8 +234,8 @@ def test_updates_at_the_ends_of_float32_give_a_sound_head_and_exact_tiles(count,
     total, update = summed(sites, head), exact_mean(sites[:1], head)[TILES[2]]
     following = total.next_head(1e-4)
     assert_publishable(following, SHAPE, RANK)
-    moved = trusted_mean(total, sites, TILES[2]).move(following).whole(None)
-    assert size(moved + product(Head(following.b[TILES[2]], following.a)) - update) <= 4e-7 * size(update)
+    moved = total.mean(TILES[2]).move(following).whole(None)
+    assert size(moved + product(Head(following.b[TILES[2]], following.a)) - update) <= 1.01e-7 * size(update)
 
 
 @pytest.mark.filterwarnings("error")
@@ -276,6 +255,22 @@ def test_any_sites_and_tiles_keep_the_promise_over_rounds(seed):
         assert np.isfinite(product(head)).all()
         exact += update
         for at, tile in enumerate(tiles):
-            residual[tile] = in_strips(trusted_mean(total, sites, tile).move(head), residual[tile])
+            residual[tile] = in_strips(total.mean(tile).move(head), residual[tile])
             travelled[at] += size(update[tile])
-            assert size((residual + product(head) - exact)[tile]) <= 5e-7 * travelled[at]
+            assert size((residual + product(head) - exact)[tile]) <= 1.01e-7 * travelled[at]
+
+
+@pytest.mark.parametrize("shape", [(17, 17), (40, 64), SHAPE])
+def test_parallel_components_are_exact_whatever_the_probes(instruction_set, shape):
+    """Like terms round alike in float32. That error has rank one, and this seed's probes all but miss its row."""
+    rng = np.random.default_rng(15)
+    head, signs = first_head(*shape, RANK, 0), rng.choice([-1.0, 1.0], shape[1])
+    seed = min(range(10_000), key=lambda seed: size(Accumulator(head, seed)._probes() @ signs))
+    b = rng.choice([-1, 1], (shape[0], 1)) * np.where(np.arange(64) < 56, 0.00277, -0.00282)
+    site = Factors(b.astype(np.float32), np.tile(signs / 64, (64, 1)).astype(np.float32), 1.0, 0)
+    total = Accumulator(head, seed)
+    total.add(site, 100)
+    total.close(100)
+    following, update = total.next_head(1e-4), twin.update(site, head)
+    merged = total.mean(total.rows).move(following).whole(None) + product(following)
+    assert size(merged - update) <= 1e-7 * size(update)

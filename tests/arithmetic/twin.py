@@ -72,18 +72,12 @@ def trained(rng, head, rank, step=0.01, scale=2.0, dtype=np.float32, start_rank=
     return Factors(unaligned((b / gauge).astype(dtype)), unaligned((a * gauge).astype(dtype)), scale, start_rank)
 
 
-def attempt(sites, head, total_weight, precise=False, spread=map, seed=1):
-    accumulator = Accumulator(head, seed, precise)
+def merge(sites, head, total_weight, seed=1, spread=map):
+    accumulator = Accumulator(head, seed)
     for factors, weight in sites:
         accumulator.add(factors, weight, spread)
     accumulator.close(total_weight)
     return accumulator.mean(accumulator.rows, spread)
-
-
-def merge(sites, head, total_weight, seed=1):
-    """As a merger does it: in float32, and again in float64 if that is not trusted."""
-    result = attempt(sites, head, total_weight, seed=seed)
-    return result if result.trusted else attempt(sites, head, total_weight, precise=True, seed=seed)
 
 
 def units_off(held, exact, dtype):

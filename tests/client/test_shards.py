@@ -209,7 +209,7 @@ def test_a_form_counts_as_the_same_upload_as_the_clients_pack(cluster, tmp_path)
     assert len(site.fetch().layout.parts) < 4 and audit(auditor(federation.admin), federation.model).verdict == "passed"
 
 
-def test_updates_that_cancel_are_summed_again_in_float64(cluster, tmp_path):
+def test_updates_that_cancel_are_merged_exactly(cluster, tmp_path):
     model = Model(cluster, tmp_path)
     adapter = model.noise(size=1.0)
     model.round(adapter, {module: (-b * (1 + 1e-4), a) for module, (b, a) in adapter.items()})

@@ -48,9 +48,9 @@ def workers():
         yield started
 
 
-def summed(earlier, precise):
+def summed(earlier):
     head = head_of(earlier)
-    random, total = np.random.default_rng(0), Accumulator(head, 1, precise)
+    random, total = np.random.default_rng(0), Accumulator(head, 1)
     for _ in range(20):  # More than one batch holds, so part of the sum is already multiplied.
         b, a = (part + random.normal(0, 1e-3, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
         total.add(Factors(b, a, 2.0, 16), 1)
@@ -111,8 +111,8 @@ def peak_bytes(work):
 def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, rank):
     state = first_state(layout := layout_of(shape, rank))
     for _ in range(2):
-        state = state_after(make(state, summed(state, False)), state)
-    work = partial(make, replace(state, original=bytes(state.original)), summed(state, False))
+        state = state_after(make(state, summed(state)), state)
+    work = partial(make, replace(state, original=bytes(state.original)), summed(state))
     # Unlike resident memory, these figures do not depend on what the allocator has kept from other tests.
     earlier = sum(map(len, (state.original, *state.pieces.values())))
     in_a_worker = len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel))
@@ -120,12 +120,11 @@ def test_finishing_takes_no_more_than_the_plan_has_for_it_at_any_rank(shape, ran
     assert finishing_bytes(layout.shards[0]) / 2 < earlier + peak_bytes(work) <= finishing_bytes(layout.shards[0])
 
 
-@pytest.mark.parametrize("precise", [False, True])
 @pytest.mark.parametrize("shape", [(40, 24), (520, 330)])
-def test_a_worker_makes_the_same_result_as_a_thread(workers, shape, precise):
+def test_a_worker_makes_the_same_result_as_a_thread(workers, shape):
     state = first_state(layout_of(shape, 16))
     for _ in range(3):
-        work = partial(make, state, summed(state, precise))
+        work = partial(make, state, summed(state))
         there, process = workers.call(partial(with_its_process, work))
         here = work()
         assert process != os.getpid()
@@ -174,7 +173,7 @@ def data_bytes():
 
 
 def sum_of(kind, number, head, terms):
-    random, total = np.random.default_rng(number), Accumulator(head, 1, precise=True)
+    random, total = np.random.default_rng(number), Accumulator(head, 1)
     b, a = starting_factors(head, 16, 1.0, 0)
     b += random.normal(0, 0.02, b.shape)
     if kind == "far move":

@@ -397,7 +397,7 @@ static int take_stacking(PyObject *args, void *into) {
                           head_b, head_a, &site->head_rank, &site->near, drift, probes, images, b, a, &kind, &site->rank,
                           &site->start_rank, &site->scale, &site->weight))
         return 0;
-    if (!take_panels(panels, buffers, buffers + 1, F32)) return finish(buffers, 9, 0) != NULL;
+    if (!take_panels(panels, buffers, buffers + 1, F64)) return finish(buffers, 9, 0) != NULL;
     const Size height = padded(panels->rows, PANEL_ROWS), width = padded(panels->columns, PANEL_COLUMNS);
     const int fits = within(site->position, 0, panels->capacity) &&
                      within(site->rank, 0, panels->capacity - site->position) &&
@@ -405,7 +405,7 @@ static int take_stacking(PyObject *args, void *into) {
                      holds(head_b, height * site->head_rank, F32) &&
                      holds(head_a, site->head_rank * panels->columns, BF16) &&
                      holds(drift, site->head_rank * width, F64) && holds(probes, PROBES * width, F64) &&
-                     holds(images, height * (PROBES + 1), F64) && holds(b, panels->rows * site->rank, kind) &&
+                     holds(images, height * PROBES, F64) && holds(b, panels->rows * site->rank, kind) &&
                      holds(a, site->rank * panels->columns, kind);
     if (!fits) return finish(buffers, 9, 0) != NULL;
     site->b = b->buf;
@@ -422,7 +422,7 @@ static int take_stacking(PyObject *args, void *into) {
 static void stack_one(void *given) {
     Stacking *job = given;
     const Size width = padded(job->panels.columns, PANEL_COLUMNS);
-    char *memory = calloc(2 * width + job->site.rank * (2 + PROBES + PANEL_ROWS) + 8, sizeof(double));
+    char *memory = calloc(2 * width + job->site.rank * (1 + PROBES + PANEL_ROWS) + 8, sizeof(double));
     job->lacks_memory = !memory;
     if (!memory) return;
     job->site.scratch = (double *)(memory + -(uintptr_t)memory % 64);
@@ -447,7 +447,7 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
     int keep;
     if (!PyArg_ParseTuple(args, PANELS "nnnw*p", PANELS_INTO(panels, buffers), &depth, &first, &last, total, &keep))
         return NULL;
-    int fits = take_panels(&panels, buffers, buffers + 1, F32) && within(depth, 1, panels.capacity) &&
+    int fits = take_panels(&panels, buffers, buffers + 1, F64) && within(depth, 1, panels.capacity) &&
                within(last, 0, panels.rows) && within(first, 0, last) && first % PANEL_ROWS == 0 &&
                (last % PANEL_ROWS == 0 || last == panels.rows) && holds(total, panels.rows * panels.columns, F64);
     if (fits) {
@@ -472,47 +472,6 @@ static PyObject *add_product(PyObject *self, PyObject *args) {
     Py_END_ALLOW_THREADS
     release(buffers, 4);
     return PyFloat_FromDouble(sum);
-}
-
-/* The buffers are the two panels, the update, the residual, the output, the probes and their images. */
-static PyObject *probe(Py_buffer *buffers, Panels *factors, Probing *job) {
-    const Py_buffer *update = buffers + 2, *residual = buffers + 3, *out = buffers + 4;
-    const int fits = take_panels(factors, buffers, buffers + 1, F32) && holds(out, factors->rows * factors->columns, F64) &&
-                     (!update->buf || update->len == out->len) && (!residual->buf || residual->len == out->len) &&
-                     holds(buffers + 5, PROBES * padded(factors->columns, PANEL_COLUMNS), F64) &&
-                     holds(buffers + 6, factors->rows * PROBES, F64);
-    if (!fits) return finish(buffers, 7, 0);
-    job->update = update->buf;
-    job->residual = residual->buf;
-    job->out = out->buf;
-    job->probes = buffers[5].buf;
-    job->images = buffers[6].buf;
-    double squares;
-    Py_BEGIN_ALLOW_THREADS
-    squares = kernels->probe(factors, job);
-    Py_END_ALLOW_THREADS
-    release(buffers, 7);
-    return PyFloat_FromDouble(squares);
-}
-
-static PyObject *add_probed(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7];
-    Panels factors;
-    Probing job = {.moves = 1};
-    if (!PyArg_ParseTuple(args, PANELS "dz*z*w*dy*w*", PANELS_INTO(factors, buffers), &job.scale, buffers + 2, buffers + 3,
-                          buffers + 4, &job.step, buffers + 5, buffers + 6))
-        return NULL;
-    return probe(buffers, &factors, &job);
-}
-
-static PyObject *measure_sum(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7] = {0};
-    Panels factors;
-    Probing job = {0};
-    if (!PyArg_ParseTuple(args, PANELS "dw*y*w*", PANELS_INTO(factors, buffers), &job.scale, buffers + 4, buffers + 5,
-                          buffers + 6))
-        return NULL;
-    return probe(buffers, &factors, &job);
 }
 
 static PyObject *instruction_sets(PyObject *self, PyObject *unused) {
@@ -550,8 +509,6 @@ static PyMethodDef methods[] = {
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
-    {"measure_sum", measure_sum, METH_VARARGS, NULL},
-    {"add_probed", add_probed, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
     {"use", use, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -65,25 +65,6 @@ def sample(
 def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...
-def add_probed(
-    factors: Panels,
-    scale: float,
-    update: Array | None,
-    residual: Array | None,
-    out: Array,
-    step: float,
-    probes: Array,
-    images: Array,
-    /,
-) -> float:
-    """Set `out` to `update + residual + scale * product`, in multiples of `step` unless that is 0.
-
-    `images` gains those of the probes under the product.
-    """
-
-def measure_sum(factors: Panels, scale: float, total: Array, probes: Array, images: Array, /) -> float:
-    """Scale `total`, and return the squares of its sum with the product. `images` gains the probes' under `total`."""
-
 def instruction_sets() -> list[str]:
     """Those that this processor has. The last is the fastest, and is in use from the start."""
 

@@ -14,14 +14,7 @@ import numpy as np
 
 from exactmerge.arithmetic import _integers
 from exactmerge.arithmetic._kernels import PROBES
-from exactmerge.arithmetic.batches import (
-    FLOAT_COMPONENTS,
-    INTEGER_COMPONENTS,
-    Batch,
-    Float32Batch,
-    Float64Batch,
-    IntegerBatch,
-)
+from exactmerge.arithmetic.batches import FLOAT_COMPONENTS, INTEGER_COMPONENTS, Batch, FloatBatch, IntegerBatch
 from exactmerge.arithmetic.blocks import Once, Spread
 from exactmerge.arithmetic.closing import Closed, TileSum, lines_around, multiply
 from exactmerge.arithmetic.counts import Counts
@@ -30,8 +23,7 @@ from exactmerge.arithmetic.outline import KEPT_COMPONENTS, Outline
 from exactmerge.arithmetic.pulled import Pulls
 from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
-# The only errors of a thin matrix have a low rank, which the probes can miss. It is cheap in float64.
-THIN = 16
+THIN = 16  # rows or columns
 SMALL_STACK = 1 << 25  # counts. A larger stack has no more of them than its matrix has weights, if one site still fits.
 
 Site = tuple[Factors | Counts, int]  # with its weight
@@ -40,24 +32,28 @@ Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
 
 def few(rows: int, columns: int) -> int:
     """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
-    return min(2 * FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
+    return min(FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
 
 
 def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
     if kind is IntegerBatch:
         return max(FLOAT_COMPONENTS, min(INTEGER_COMPONENTS, max(SMALL_STACK, rows * columns) // (rows + columns)))
-    return max(FLOAT_COMPONENTS, few(rows, columns) if kind is Float32Batch else 0)
+    return FLOAT_COMPONENTS
+
+
+def _stacks_integers(rows: int, columns: int) -> bool:
+    """A second stack is not worth its memory for a thin matrix, or for one so long that the stack would be shallow."""
+    return min(rows, columns) > THIN and _capacity(IntegerBatch, rows, columns) > FLOAT_COMPONENTS
 
 
 def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True, is_cut: bool = True) -> int:
     """What an accumulator takes beside its tiles' dense sums, which it has once its components are more than `few`."""
-    precise = 8 * (FLOAT_COMPONENTS + head_rank + PROBES)
-    if min(rows, columns) <= THIN:
-        return precise * (rows + columns)
-    stacked, counted = _capacity(Float32Batch, rows, columns), _capacity(IntegerBatch, rows, columns)
-    floats = 4 * stacked + 8 * (head_rank + PROBES)
-    integers = (5 * counted // 3 if is_dense else stacked) + 8 * (head_rank + PROBES)  # with what tasks pack
-    return (max(floats + integers, precise) + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
+    floats = 8 * (FLOAT_COMPONENTS + head_rank + PROBES)
+    if not _stacks_integers(rows, columns):
+        return floats * (rows + columns)
+    counted = 5 * _capacity(IntegerBatch, rows, columns) // 3 if is_dense else FLOAT_COMPONENTS  # with what tasks pack
+    integers = counted + 8 * (head_rank + PROBES)
+    return (floats + integers + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
 
 
 class Accumulator:
@@ -67,18 +63,10 @@ class Accumulator:
     until the first `add`.
     """
 
-    def __init__(
-        self,
-        head: Head,
-        seed: int,
-        precise: bool = False,
-        tiles: Iterable[range] | None = None,
-        makes_head: bool = True,
-    ) -> None:
+    def __init__(self, head: Head, seed: int, tiles: Iterable[range] | None = None, makes_head: bool = True) -> None:
         """Without `tiles`, all rows are one tile."""
-        self.head, self.rows, self._seed, self._precise = head, range(len(head.b)), seed, precise
+        self.head, self.rows, self._seed = head, range(len(head.b)), seed
         self._shape = (len(head.b), head.a.shape[1])
-        self._in_float64 = precise or min(self._shape) <= THIN
         tiles = [self.rows] if tiles is None else list(tiles)
         self._span = self.rows if makes_head else lines_around(tiles, self.rows)  # of B, that are stacked
         self._tiles = {rows: TileSum(rows, self._span, self._shape[1]) for rows in tiles}
@@ -113,13 +101,13 @@ class Accumulator:
     def _in_a_form_to_stack(self, site: Site) -> Site:
         factors, weight = site
         if isinstance(factors, Factors) or (
-            _integers.IS_AVAILABLE and not self._in_float64 and factors.units.weight == weight
+            _integers.IS_AVAILABLE and _stacks_integers(*self._shape) and factors.units.weight == weight
         ):
             return site
         return factors.factors(self.head), weight
 
     def _kind_of_batch(self, site: Site) -> type[Batch]:
-        return IntegerBatch if isinstance(site[0], Counts) else Float64Batch if self._in_float64 else Float32Batch
+        return IntegerBatch if isinstance(site[0], Counts) else FloatBatch
 
     def _stack(self, batch: Batch, sites: Sequence[Site]) -> None:
         batch.stack([(self._cropped(factors), weight) for factors, weight in sites])
@@ -150,9 +138,9 @@ class Accumulator:
 
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
-        is_stacked = self._components <= (0 if self._in_float64 else few(*self._shape))
+        is_stacked = self._components <= few(*self._shape)
         sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
-        closed, self._batches = Closed(*sums, is_stacked, self._in_float64, self._precise), {}
+        closed, self._batches = Closed(*sums, is_stacked), {}
         self._outline = None if is_stacked else self._outline
         self._closed = closed if self._makes_head else None
         for tile in self._tiles.values():

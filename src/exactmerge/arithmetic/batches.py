@@ -16,11 +16,11 @@ from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS, PROBES
 from exactmerge.arithmetic.blocks import even_parts, row_blocks
 from exactmerge.arithmetic.counts import Counts
-from exactmerge.arithmetic.differences import NEAR, differences
+from exactmerge.arithmetic.differences import NEAR
 from exactmerge.arithmetic.factored import Pair
 from exactmerge.arithmetic.integers import Group, all_groups, fullest_group, is_worth_halving
 from exactmerge.arithmetic.panels import KINDS, aligned, empty_panels, in_panels, padded
-from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
 FLOAT_COMPONENTS = limits.RANK  # Any one site must fit.
 INTEGER_COMPONENTS = 3072  # A few hundred of them wait for the next product.
@@ -74,15 +74,12 @@ class Batch(ABC):
         """Of all that is stacked."""
 
     @abstractmethod
-    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
-        """The sum is all the batch's products, plus `b_change @ head.a + head.b @ a_change`.
-
-        `squares` has, for each row, the squared norms of the components that were rounded to float32.
-        """
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
+        """The sum is all the batch's products, plus `b_change @ head.a + head.b @ a_change`."""
 
 
-class Float32Batch(Batch):
-    """Subtracts in float64 and multiplies in float32."""
+class FloatBatch(Batch):
+    """In float64 throughout, since no cheap check of a float32 product is sound. See journal/precision.md."""
 
     def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
         rows, columns = len(head.b), head.a.shape[1]
@@ -92,7 +89,7 @@ class Float32Batch(Batch):
         self._start = (in_panels(head.b, PANEL_ROWS), head.a, head.rank, NEAR)
         self._drift = aligned((head.rank, width), np.float64)
         self._probes = aligned((PROBES, width), np.float64)
-        self._images = aligned((len(self._panels.left), PROBES + 1, PANEL_ROWS), np.float64)  # and the squares
+        self._images = aligned((len(self._panels.left), PROBES, PANEL_ROWS), np.float64)
         for array in (self._drift, self._probes, self._images):
             array.fill(0)
         self._probes[:, :columns] = probes
@@ -119,53 +116,9 @@ class Float32Batch(Batch):
             right.transpose(1, 0, 2).reshape(self.depth, -1)[:, : self._panels.columns],
         )
 
-    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
-        by_row = self._images.transpose(0, 2, 1).reshape(-1, PROBES + 1)[: self._panels.rows]
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
         a_change += self._drift[:, : self._panels.columns]
-        images += by_row[:, :PROBES]
-        squares += by_row[:, PROBES]
-
-
-class Float64Batch(Batch):
-    """The same in float64 throughout."""
-
-    def __init__(self, head: Head, probes: Float64Matrix, capacity: int) -> None:
-        rows, columns = len(head.b), head.a.shape[1]
-        self.capacity, self.depth, self._head, self._probes = capacity, 0, head, probes
-        self._left = np.empty((rows, self.capacity))
-        self._right = np.empty((self.capacity, columns))
-        self._drift = np.zeros((head.rank, columns))
-        self._images = np.zeros((rows, PROBES))
-
-    def stack(self, sites: Sequence[tuple[Factors, int]]) -> None:
-        for factors, weight in sites:
-            parts = differences(factors, self._head)
-            components = slice(self.depth, self.depth + factors.rank)
-            left = np.multiply(parts.left, weight, out=self._left[:, components])
-            self._right[components] = parts.right
-            self._drift[: factors.start_rank] += weight * parts.drift
-            self._images += left @ (parts.right @ self._probes.T)
-            self.depth += factors.rank
-
-    def products(self) -> list[Product]:
-        every_row, right = self.factors()
-
-        def multiply(rows: range, total: Float64Matrix, keep: bool) -> None:
-            left = every_row[rows.start : rows.stop]
-            if not keep:
-                np.matmul(left, right, out=total)
-                return
-            for block in row_blocks(total.shape):
-                total[block] += left[block] @ right
-
-        return _by_rows(multiply)
-
-    def factors(self) -> Pair:
-        return self._left[:, : self.depth], self._right[: self.depth]
-
-    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
-        a_change += self._drift
-        images += self._images
+        images += self._images.transpose(0, 2, 1).reshape(-1, PROBES)[: self._panels.rows]
 
 
 class IntegerBatch(Batch):
@@ -232,8 +185,8 @@ class IntegerBatch(Batch):
         return [partial(multiply, down, across) for down in parts[0] for across in parts[1]]
 
     def factors(self) -> Pair:
-        b, a = (stacked[1:][: self.depth].astype(np.float32) for stacked in (self._b, self._a))
-        return np.ldexp(b.T, self._exponents[: self.depth], order="C"), a
+        b, a = (stacked[1:][: self.depth] for stacked in (self._b, self._a))
+        return np.multiply(b.T, np.ldexp(1.0, self._exponents[: self.depth]), order="C"), a.astype(np.float32)
 
     def seal(self) -> None:
         new, self._sealed = slice(self._sealed, self.depth), self.depth
@@ -250,7 +203,7 @@ class IntegerBatch(Batch):
         """The weighted sums of `dB` and of `dA`, for the components that started from the head."""
         return self._b_drift[:-1].T, self._a_drift[:-1]
 
-    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix, squares: Array) -> None:
+    def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
         b_change += self.changes[0]
         a_change += self.changes[1]
         images += self._images.T

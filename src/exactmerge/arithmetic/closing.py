@@ -50,11 +50,11 @@ class TileSum:
         del self.closed  # After an error, no second try can add the last products twice.
         update = closed.update()
         if closed.is_stacked:
-            return Mean(update.turns, update.check_stacked(self.rows, spread), closed.precise)
+            return Mean(update.turns, update.measure_stacked(self.rows, spread))
         multiply(closed.products(), [self], spread)
         assert self._total is not None
         total = self._total[self.rows.start % LINE :][: len(self.rows)]
-        return Mean(update.turns, update.check_dense(self.rows, total, spread), closed.precise)
+        return Mean(update.turns, update.measure_dense(self.rows, total, spread))
 
 
 def multiply(products: Sequence[Product], tiles: Sequence[TileSum], spread: Spread) -> None:
@@ -71,8 +71,6 @@ class Closed:
     total_weight: int
     probes: Float64Matrix
     is_stacked: bool  # The batches hold every site, and there are no dense sums.
-    in_float64: bool
-    precise: bool
     _update: Once[Update] = field(default_factory=Once)
     _products: Once[list[Product]] = field(default_factory=Once)
 
@@ -82,14 +80,7 @@ class Closed:
                 batch.seal()
             shortfall = self.pulls.shortfall(self.head)
             return Update(
-                self.head,
-                self.batches,
-                self.span,
-                shortfall,
-                self.total_weight,
-                self.probes,
-                self.is_stacked,
-                self.in_float64,
+                self.head, self.batches, self.span, shortfall, self.total_weight, self.probes, self.is_stacked
             )
 
         return self._update.get(make)

@@ -9,7 +9,7 @@ TARGET INLINE void OWN(head_strip)(const Panels *head, Size rank, int precise, S
         Panels tail = *head;
         tail.left = (float *)head->left + rank * PANEL_ROWS;
         tail.right = (float *)head->right + rank * PANEL_COLUMNS;
-        OWN(strip)(&tail, depth, row, first, product, STRIP, 0);
+        OWN(strip)(&tail, depth, row, first, product, STRIP);
     } else {
         const double *left = (double *)head->left + rank * PANEL_ROWS;
         const double *right = (double *)head->right + rank * PANEL_COLUMNS;
@@ -85,7 +85,7 @@ TARGET static int OWN(fold_in_float32)(const Panels *tail, const Grid *grid, con
     const Size depth = tail->capacity;
     for (Size column = 0; depth && column < STRIP; column += PANEL_COLUMNS) {
         const float *right = (float *)tail->right + (first + column) * depth;
-        OWN(tile)((float *)tail->left + row * depth, right, depth, (float *)lines + column, STRIP, NULL);
+        OWN(tile)((float *)tail->left + row * depth, right, depth, (float *)lines + column, STRIP);
     }
     if (!depth) memset(lines[0], 0, sizeof lines[0]);
     if (grid->cells.values)

@@ -28,10 +28,6 @@ enum {
     CHAIN = 64,
     /* Columns worked on together: their part of the right factor stays in the second-level cache. */
     STRIP = 256,
-    /* Rows of a strip whose float32 products are kept until they are probed. */
-    BAND = 64,
-    /* A band's tiles share the fetching of the next panel of columns. */
-    AHEAD_FLOATS = PANEL_COLUMNS * PANEL_ROWS / BAND,
     /* Values widened to float64 at a time: they stay in the first-level cache. */
     RUN = 512,
     /* Entries of one row whose bounds are kept as one sum. A draw finds its lot, and works those out again. */
@@ -69,19 +65,9 @@ typedef struct {
     Size head_rank;
     double *drift;        /* (head_rank, padded columns) */
     const double *probes; /* (PROBES, padded columns) */
-    double *images;       /* (row panels, PROBES + 1, PANEL_ROWS): the products times the probes, and squared */
-    double *scratch;      /* zeroed: 2 * padded columns + rank * (2 + PROBES + PANEL_ROWS) */
+    double *images;       /* (row panels, PROBES, PANEL_ROWS): the products times the probes */
+    double *scratch;      /* zeroed: 2 * padded columns + rank * (1 + PROBES + PANEL_ROWS) */
 } Site;
-
-/* See `add_probed` and `measure_sum` in _kernels.pyi. */
-typedef struct {
-    int moves;
-    const AnyDouble *update, *residual; /* Each may be NULL, or `out` itself. */
-    AnyDouble *out;
-    double scale, step;
-    const AnyDouble *probes; /* (column panels, PROBES, PANEL_COLUMNS) */
-    AnyDouble *images;       /* (rows, PROBES) */
-} Probing;
 
 /* One site's factors and the head that they started from, which is bfloat16. All may be unaligned. */
 typedef struct {
@@ -179,7 +165,6 @@ typedef struct {
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    double (*probe)(const Panels *factors, const Probing *job);
     int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);

@@ -117,15 +117,14 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 #include "products.h"
 
 #include "grams.h"
-#include "probed.h"
 #include "stacking.h"
 
 #include "grids.h"
 #include "sampling.h"
 
 static const Kernels OWN(kernels) = {
-    QUOTE(SET),       OWN(squares), OWN(measure), OWN(narrow), OWN(stack), OWN(multiply),
-    OWN(add_product), OWN(probe), OWN(fold),    OWN(fold_at), OWN(judge), OWN(survey), OWN(place),
+    QUOTE(SET),       OWN(squares), OWN(measure), OWN(narrow), OWN(stack),  OWN(multiply),
+    OWN(add_product), OWN(fold),    OWN(fold_at), OWN(judge),  OWN(survey), OWN(place),
     OWN(bound_lots),  OWN(pick),    OWN(sample),
 };
 

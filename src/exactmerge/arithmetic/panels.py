@@ -44,8 +44,8 @@ def aligned(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
 
 
 def empty_panels(rows: int, columns: int, capacity: int) -> Panels:
-    left = aligned((math.ceil(rows / PANEL_ROWS), capacity, PANEL_ROWS), np.float32)
-    right = aligned((math.ceil(columns / PANEL_COLUMNS), capacity, PANEL_COLUMNS), np.float32)
+    left = aligned((math.ceil(rows / PANEL_ROWS), capacity, PANEL_ROWS), np.float64)
+    right = aligned((math.ceil(columns / PANEL_COLUMNS), capacity, PANEL_COLUMNS), np.float64)
     return Panels(left, right, rows, columns, capacity)
 
 

@@ -14,7 +14,7 @@ TARGET INLINE Floats OWN(accumulate)(Floats sum, Floats one, Floats other) {
 
 /* Some rows of a tile by some vectors of its columns. Both counts are constants, so the sums stay in registers. */
 TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth, float *tile, Size stride, const int rows,
-                              const int vectors, const float *ahead) {
+                              const int vectors) {
     for (Size first = 0; first < depth; first += CHAIN) {
         Floats sums[PANEL_ROWS][4];
         for (int i = 0; i < rows; i++)
@@ -23,7 +23,6 @@ TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth,
         Size k = first;
 #pragma GCC unroll 4
         do {
-            if (ahead) __builtin_prefetch(ahead + k * AHEAD_FLOATS, 0, 2);
             for (int i = 0; i < rows; i++) {
                 const Floats factor = left[k * PANEL_ROWS + i] - (Floats){0};
                 for (int v = 0; v < vectors; v++)
@@ -41,55 +40,37 @@ TARGET INLINE void OWN(block)(const float *left, const float *right, Size depth,
     }
 }
 
-/* The product of two panels. Every entry is summed in the same order, whatever the instruction set.
-   Unless `ahead` is NULL, it fetches AHEAD_FLOATS from there for each component. */
-TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float *tile, Size stride,
-                             const float *ahead) {
+/* The product of two panels. Every entry is summed in the same order, whatever the instruction set. */
+TARGET INLINE void OWN(tile)(const float *left, const float *right, Size depth, float *tile, Size stride) {
     /* AVX2 has the registers for twelve sums, and eight would barely cover the time that each takes. */
     const int rows = LANES == 4 ? 6 : TILE_ROWS;
     for (int row = 0; row + rows <= PANEL_ROWS; row += rows)
         for (int column = 0; column < PANEL_COLUMNS; column += 4 * LANES)
-            OWN(block)(left + row, right + column, depth, tile + row * stride + column, stride, rows, 2,
-                       LANES == 4 ? NULL : ahead);
-    if (LANES == 4) OWN(block)(left + rows, right, depth, tile + rows * stride, stride, 2, 4, ahead);
+            OWN(block)(left + row, right + column, depth, tile + row * stride + column, stride, rows, 2);
+    if (LANES == 4) OWN(block)(left + rows, right, depth, tile + rows * stride, stride, 2, 4);
 }
 
-/* One panel of rows by one strip of columns, added to `out` if `keep` and else stored there. */
-TARGET INLINE void OWN(strip)(const Panels *panels, Size depth, Size row, Size first, double *out,
-                              Size stride, int keep) {
+/* One panel of rows by one strip of columns, widened into `out`. */
+TARGET INLINE void OWN(strip)(const Panels *panels, Size depth, Size row, Size first, double *out, Size stride) {
     const Size rows = least(PANEL_ROWS, panels->rows - row), columns = least(STRIP, panels->columns - first);
     const float *left = (float *)panels->left + row * panels->capacity;
     float tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
     for (Size column = 0; column < columns; column += PANEL_COLUMNS) {
         const Size width = least(PANEL_COLUMNS, columns - column);
-        for (Size i = 0; keep && i < rows; i++)
-            for (int j = 0; j < PANEL_COLUMNS; j += 8) __builtin_prefetch(out + i * stride + column + j, 1);
         /* The next panel of rows, a slice with each tile. */
         for (Size k = column * depth / columns; k < (column + width) * depth / columns; k += 2)
             __builtin_prefetch(left + (panels->capacity + k) * PANEL_ROWS);
         OWN(tile)(left, (float *)panels->right + (first + column) * panels->capacity, depth, (float *)tile,
-                  PANEL_COLUMNS, NULL);
+                  PANEL_COLUMNS);
         for (Size i = 0; i < rows; i++) {
             double *line = out + i * stride + column;
             if (width < PANEL_COLUMNS) {
-                for (Size j = 0; j < width; j++) line[j] = keep ? line[j] + tile[i][j] : tile[i][j];
+                for (Size j = 0; j < width; j++) line[j] = tile[i][j];
                 continue;
             }
-            for (int j = 0; j < PANEL_COLUMNS; j += LANES) {
-                Doubles product = WIDEN(AT(HalfFloats, &tile[i][j]));
-                if (keep) product += AT(Doubles, line + j);
-                AT(Doubles, line + j) = product;
-            }
+            for (int j = 0; j < PANEL_COLUMNS; j += LANES) AT(Doubles, line + j) = WIDEN(AT(HalfFloats, &tile[i][j]));
         }
     }
-}
-
-TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total,
-                                 int keep) {
-    const Size columns = panels->columns;
-    for (Size first = 0; first < columns; first += STRIP)
-        for (Size row = first_row; row < last_row; row += PANEL_ROWS)
-            OWN(strip)(panels, depth, row, first, total + row * columns + first, columns, keep);
 }
 
 /* Like `tile`, for float64 panels. */
@@ -111,6 +92,27 @@ TARGET INLINE void OWN(wide_tile)(const double *left, const double *right, Size 
             for (int i = 0; i < TILE_ROWS; i++)
                 for (int half = 0; half < 2; half++) AT(Doubles, &tile[row + i][column + half * LANES]) = sums[i][half];
         }
+}
+
+/* Some rows of the product of float64 panels, added to `total` if `keep` and else stored there. */
+TARGET static void OWN(multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total,
+                                 int keep) {
+    const Size columns = panels->columns, capacity = panels->capacity, strip = STRIP / 2; /* as many bytes as in float32 */
+    const double *left = panels->left, *right = panels->right;
+    double tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
+    for (Size first = 0; first < columns; first += strip)
+        for (Size row = first_row; row < last_row; row += PANEL_ROWS)
+            for (Size column = first; column < least(first + strip, columns); column += PANEL_COLUMNS) {
+                const Size rows = least(PANEL_ROWS, panels->rows - row), width = least(PANEL_COLUMNS, columns - column);
+                double *corner = total + row * columns + column;
+                for (Size i = 0; i < rows; i++)
+                    for (int j = 0; j < PANEL_COLUMNS; j += 8) __builtin_prefetch(corner + i * columns + j, 1);
+                OWN(wide_tile)(left + row * capacity, right + column * capacity, depth, tile);
+                for (Size i = 0; i < rows; i++) {
+                    double *line = corner + i * columns;
+                    for (Size j = 0; j < width; j++) line[j] = keep ? line[j] + tile[i][j] : tile[i][j];
+                }
+            }
 }
 
 /* Returns the squares of the line's new values, lane by lane. */

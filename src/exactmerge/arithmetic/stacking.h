@@ -32,8 +32,8 @@ TARGET INLINE void OWN(stack_right)(const Panels *panels, const Site *site, doub
 
         const double *probes = site->probes, *next_drift = site->drift + least(j + 1, site->start_rank) * width;
         const char *next_row = site->a + (j + 1) * columns * item_bytes;
-        float *right = (float *)panels->right + (site->position + j) * PANEL_COLUMNS;
-        Doubles sums[PROBES + 1] = {0};
+        double *right = (double *)panels->right + (site->position + j) * PANEL_COLUMNS;
+        Doubles sums[PROBES] = {0};
         for (Size i = 0; i < width; i += PANEL_COLUMNS)
             for (int part = 0; part < PANEL_COLUMNS; part += LANES) {
                 /* A merger turns from matrix to matrix, so what the next component needs has left the caches. */
@@ -41,21 +41,19 @@ TARGET INLINE void OWN(stack_right)(const Panels *panels, const Site *site, doub
                 __builtin_prefetch(next_row + (i + part) * item_bytes);
                 __builtin_prefetch(next_drift + i + part, 1);
                 Doubles value = AT(Doubles, row + i + part);
-                AT(HalfFloats, right + i * capacity + part) = __builtin_convertvector(value, HalfFloats);
+                AT(Doubles, right + i * capacity + part) = value;
                 for (int p = 0; p < PROBES; p++) sums[p] += value * AT(Doubles, probes + p * width + i + part);
-                sums[PROBES] += value * value;
             }
-        for (int p = 0; p <= PROBES; p++) projections[j * (PROBES + 1) + p] = OWN(sum_of)(sums[p]);
+        for (int p = 0; p < PROBES; p++) projections[j * PROBES + p] = OWN(sum_of)(sums[p]);
     }
 }
 
-/* Puts a site's differences into the panels. The probes see them before they are rounded to float32.
-   After the probes' sums comes that of the components' squares. */
+/* Puts a site's differences into the float64 panels, and adds the probes' images under their product. */
 TARGET static void OWN(stack)(const Panels *panels, const Site *site) {
     const Size rank = site->rank;
     const double scale = site->scale, weight = site->weight;
     double *block = site->scratch + 2 * padded(panels->columns, PANEL_COLUMNS);
-    double *projections = block + PANEL_ROWS * rank, *near = projections + (PROBES + 1) * rank;
+    double *projections = block + PANEL_ROWS * rank, *near = projections + PROBES * rank;
     OWN(stack_right)(panels, site, near, projections);
 
     for (Size row = 0; row < panels->rows; row += PANEL_ROWS) {
@@ -64,9 +62,9 @@ TARGET static void OWN(stack)(const Panels *panels, const Site *site) {
         while (count < PANEL_ROWS * rank) block[count++] = 0;
         for (int part = 0; part < PANEL_ROWS; part += LANES) {
             const float *head = site->head_b + row * site->head_rank + part;
-            float *left = (float *)panels->left + row * panels->capacity + site->position * PANEL_ROWS + part;
-            double *images = site->images + row * (PROBES + 1) + part;
-            Doubles sums[PROBES + 1] = {0};
+            double *left = (double *)panels->left + row * panels->capacity + site->position * PANEL_ROWS + part;
+            double *images = site->images + row * PROBES + part;
+            Doubles sums[PROBES] = {0};
             for (Size j = 0; j < rank; j++) {
                 __builtin_prefetch(left + AHEAD * panels->capacity + j * PANEL_ROWS, 1);
                 __builtin_prefetch(head + AHEAD * site->head_rank + j * PANEL_ROWS);
@@ -76,11 +74,10 @@ TARGET static void OWN(stack)(const Panels *panels, const Site *site) {
                 value *= scale;
                 if (near[j] != 0) value -= WIDEN(AT(HalfFloats, head + j * PANEL_ROWS));
                 value *= weight;
-                AT(HalfFloats, left + j * PANEL_ROWS) = __builtin_convertvector(value, HalfFloats);
-                for (int p = 0; p < PROBES; p++) sums[p] += value * projections[j * (PROBES + 1) + p];
-                sums[PROBES] += value * value * projections[j * (PROBES + 1) + PROBES];
+                AT(Doubles, left + j * PANEL_ROWS) = value;
+                for (int p = 0; p < PROBES; p++) sums[p] += value * projections[j * PROBES + p];
             }
-            for (int p = 0; p <= PROBES; p++) AT(Doubles, images + p * PANEL_ROWS) += sums[p];
+            for (int p = 0; p < PROBES; p++) AT(Doubles, images + p * PANEL_ROWS) += sums[p];
         }
     }
 }

@@ -104,7 +104,6 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     repeated_uploads: int
     lost_nodes: list[str]
     lost_after_s: float | None
-    redone_in_float64: int
     digest: str
     floor: FloorTimes | None
     links: LinkTimes | None
@@ -264,7 +263,6 @@ def round_figures(
         repeated_uploads=sum(run.sent_twice for run in sites),
         lost_nodes=record.lost_nodes,
         lost_after_s=record.lost_at and record.lost_at - record.started_at,
-        redone_in_float64=sum(result.precise for result in record.manifest.shards),
         digest=results_digest(record.manifest),
         floor=floor,
         links=links,

@@ -112,7 +112,7 @@ def _checks(one: RoundFigures) -> Iterator[tuple[str, str]]:
     error = f"{checks.probed_error:.1e} in {checks.probed_matrices} matrices by probes"
     if checks.full_error is not None:
         error += f", {checks.full_error:.1e} in {checks.full_matrices} in full"
-    yield "largest error", f"{error}; {one.redone_in_float64} merged again in float64"
+    yield "largest error", error
     if checks.residual_rms is not None:
         yield "residual RMS", f"{checks.residual_rms:.2e}"
     yield "digest", one.digest

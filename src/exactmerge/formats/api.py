@@ -271,7 +271,7 @@ class VersionStatus(Struct, frozen=True):
     sites: int
     closed_at: float
     published_at: float
-    error: float  # the largest over the matrices, as the probes measured it
+    error: float  # the largest over the matrices, relative to the update
     download_bytes: int  # head and patch
     pinned: bool
     uploads_kept: bool

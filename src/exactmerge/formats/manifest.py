@@ -48,8 +48,8 @@ class Result(Struct, frozen=True):
     residual: Piece  # coded by codec.residual, or raw (out, in) float64; empty while it is zero
     head_norm: float  # no less than the norm of any leading part of any of its heads
     update_norm: float = 0.0  # of the round's mean update
-    error: float = 0.0  # measured by the probes; the largest of any tile, relative to that tile's update
-    precise: bool = False  # whether a sum had to be redone in float64
+    error: float = 0.0  # the largest of any tile, relative to that tile's update
+    precise: bool = False  # whether a release up to 0.7.0 redid a float32 sum
     packed_bytes: int = 0  # of the residual in its pack, if it is coded there and yet served raw
     grid: Piece = EMPTY  # coded whole by codec.patch
     grid_hash: str = ""  # of the grid's plain form

@@ -35,7 +35,7 @@ MODEL_GAUGES = {
     "uploads_lost": "Of those, uploads with no reachable copy.",
     "matrices_merged": "Shards of the round under way that have a result.",
     "merge_seconds": "From close to publish, for the newest version.",
-    "merge_error": "The newest version's largest measured error, relative to the update.",
+    "merge_error": "The newest version's largest error, relative to the update.",
     "download_bytes": "The size of the newest version's head and patch.",
     "turnaround_p99_seconds": "The latest measured turnaround.",
 }

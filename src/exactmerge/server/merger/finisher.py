@@ -46,7 +46,7 @@ class Finisher:
         self._reading_a_head = asyncio.Lock()
 
     async def finish(self, number: int, totals: list[Accumulator]) -> None:
-        """Uses up the sums of the shard's matrices. The shard stays wanted if they cannot be trusted, or are wasted."""
+        """Uses up the sums of the shard's matrices. The shard stays wanted if they are wasted."""
         shard = self._layout.shards[number]
         if totals and not shard.heads:
             # Other matrices' last uploads come first, since their heads wait for those.
@@ -85,8 +85,6 @@ class Finisher:
             if shard.number not in self._wanted or (not totals and self._round.restores is None):
                 return
             made, original = await self._make(shard, totals, head)
-            if isinstance(made, results.Doubt):
-                return
             if isinstance(made, results.GiveUp):
                 log.info("a tile of model %s gives up the head in shard %d", name, made.shard)
                 await self._store_and_record(shard, made.shard, made.made, made.replaces)
@@ -103,7 +101,7 @@ class Finisher:
 
     async def _make(
         self, shard: Shard, totals: list[Accumulator], head: results.RecordedHead | None
-    ) -> tuple[PackedResult | results.Doubt | results.GiveUp, Buffer]:
+    ) -> tuple[PackedResult | results.GiveUp, Buffer]:
         """Also returns the shard's original weights."""
         tools, earlier = self._tools, await self._inputs.earlier(shard.number)
         make = partial(results.make, earlier, totals.copy() or None, head)

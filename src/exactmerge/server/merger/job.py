@@ -36,7 +36,7 @@ class Job:
         self.is_repeat = False  # of other nodes' work
         self.summed: list[Receipt] = []
         self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
-        self._doubtful: set[int] = set()  # shards that wait for the others, to be summed again
+        self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._inputs = Inputs(tools, model, layout, self._note)
         self._shares = Shares(layout.sides, {matrix for shard in self._specs() for matrix in shard.matrices})
@@ -50,7 +50,7 @@ class Job:
 
     def lacks_heads(self) -> bool:
         """Whether all that it waits for is tiles whose heads have yet to be recorded."""
-        view, layout, awaited = self._mirror.view, self._layout, self.shards - self._doubtful
+        view, layout, awaited = self._mirror.view, self._layout, self.shards - self._wasted
         return all(gaps.lacks_its_head(view, self._model, layout, layout.shards[number]) for number in awaited)
 
     def backlog_bytes(self) -> float:
@@ -89,13 +89,13 @@ class Job:
         reading = spawn(self._inputs.read_ahead(self.shards))
         try:
             await changed.until(self._has_work, None)
-            memory, precise = self._tools.memory, False
+            memory = self._tools.memory
             is_dense = memory.need(self._specs()) <= memory.spare  # To save so little is not worth a second start.
             while self.shards:
                 is_dense = is_dense or not self._has_few_components()
                 async with self._room(is_dense):
-                    has_ended = await self._merge(is_dense, precise)
-                is_dense, precise = True, has_ended  # What is left then could not be trusted.
+                    await self._merge(is_dense)
+                is_dense = True
         finally:
             reading.cancel()
 
@@ -125,29 +125,28 @@ class Job:
             return Urgency.OPEN_REPEAT if self.is_repeat else Urgency.OPEN
         return Urgency.LACKS_HEADS if self.lacks_heads() else Urgency.REPEAT if self.is_repeat else Urgency.CLOSED
 
-    async def _merge(self, is_dense: bool, precise: bool) -> bool:
-        """False if the uploads have become too many for sums that are not dense."""
+    async def _merge(self, is_dense: bool) -> None:
+        """Ends early if the uploads have become too many for sums that are not dense."""
         tools, layout, is_rollback = self._tools, self._layout, self.round.restores is not None
-        totals = {number: [] for number in self.shards} if is_rollback else await self._sum(is_dense, precise)
+        totals = {number: [] for number in self.shards} if is_rollback else await self._sum(is_dense)
         if totals is None:
-            return False
+            return
         if self._model.round.restores != self.round.restores:  # Results would name that, and not what this job makes.
             self.shards.clear()
         finisher = Finisher(tools, layout, self._inputs, self.summed, self.shards, self._note)
 
         async def finish(number: int, sums: list[Accumulator]) -> None:
             await finisher.finish(number, sums)
-            self._doubtful |= self.shards & {number}
+            self._wasted |= self.shards & {number}
 
         # An owner begins with its first shard, so a repeat gains most by beginning with the last.
         await all_of(*(finish(*each) for each in sorted(totals.items(), reverse=self.is_repeat)))
-        self._doubtful.clear()
-        return True
+        self._wasted.clear()
 
-    async def _sum(self, is_dense: bool, precise: bool) -> dict[int, list[Accumulator]] | None:
+    async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:
         tools, number, self.summed = self._tools, self.round.number, []
         heads = await self._inputs.heads(self.shards)
-        sums = Sums(self._layout, self._specs(), heads, number, precise)
+        sums = Sums(self._layout, self._specs(), heads, number)
         following = follow(self._store, self.name, number, sums.parts, self._shares, tools.window_bytes)
         async with aclosing(following) as waves:
             async for wave in waves:

@@ -40,7 +40,6 @@ class CodedTile(NamedTuple):
     grid_hash: str
     update_norm: float
     error: float
-    precise: bool
     grid: Grid | None = None
 
 
@@ -102,7 +101,6 @@ def pack(
         base=made.result.base if has_own_base else parent.original,
         update_norm=math.hypot(*(tile.update_norm for tile in tiles)),
         error=max((tile.error for tile in tiles), default=0.0),
-        precise=any(tile.precise for tile in tiles),
         grid_hash=bundle.joint_hash([tile.grid_hash for tile in tiles]),
         measured_from="pull" if merged else None,
         against=against,

@@ -1,6 +1,5 @@
 """Makes one shard of a version from the stored pieces of an earlier one. Only the coroutines do I/O."""
 
-import logging
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -28,8 +27,6 @@ from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack
 from exactmerge.server.merger.packing import PackedResult as PackedResult
 from exactmerge.server.store.catalog import Catalog, address_in
 
-log = logging.getLogger(__name__)
-
 
 @dataclass(frozen=True)
 class Earlier:
@@ -52,10 +49,6 @@ class RecordedHead(NamedTuple):
     head: Head
     against: Against
     parent: Parent  # of the head's shard
-
-
-class Doubt:
-    """A sum cannot be trusted, and must be made again in float64."""
 
 
 class GiveUp(NamedTuple):
@@ -115,7 +108,7 @@ async def recorded_head(catalog: Catalog, model: Model, shard: int) -> RecordedH
 
 def make(
     earlier: Earlier, totals: Sequence[Accumulator] | None, head: RecordedHead | None = None, spread: Spread = map
-) -> PackedResult | Doubt | GiveUp:
+) -> PackedResult | GiveUp:
     """`totals` has a closed sum for each of the shard's matrices, and is None in a rollback.
 
     A shard that has only a tile needs the `head`.
@@ -127,8 +120,6 @@ def make(
     heads = _next_heads(earlier, totals, spread)
     for at, source in enumerate(_sources(earlier)):
         mean = totals[at].mean(source.tile.rows, spread) if totals else None
-        if _is_doubtful(mean, source.tile, earlier.number):
-            return Doubt()
         last, is_held = source.last_grid()
         move, dtype = mean.move(heads[at]) if mean else None, FLOATS[shard.shapes[at].start_dtype]
         heads[at], finished = finish_matrix(
@@ -153,12 +144,10 @@ def _next_heads(earlier: Earlier, totals: Sequence[Accumulator] | None, spread: 
 
 def _make_tile(
     earlier: Earlier, total: Accumulator | None, recorded: RecordedHead, spread: Spread
-) -> PackedResult | Doubt | GiveUp:
+) -> PackedResult | GiveUp:
     (source,), head = _sources(earlier), recorded.head
     tile, dtype = source.tile, FLOATS[earlier.shard.shapes[0].start_dtype]
     mean = total.mean(tile.rows, spread) if total else None
-    if _is_doubtful(mean, tile, earlier.number):
-        return Doubt()
     moving = mean or (None if head.b.any() else _no_update(earlier, tile))
     last, is_held = source.last_grid()
     move, rows = moving.move(head) if moving else None, Head(head.b[tile.slice], head.a)
@@ -173,16 +162,9 @@ def _make_tile(
 def _no_update(earlier: Earlier, tile: Tile) -> Mean:
     """If a rollback has given up the head that it repeats, this moves that into the residual."""
     (head,) = heads_in(earlier.pieces["head"], earlier.shard)
-    total = Accumulator(head, 0, precise=True, tiles=[tile.rows], makes_head=False)
+    total = Accumulator(head, 0, tiles=[tile.rows], makes_head=False)
     total.close(1)
     return total.mean(tile.rows)
-
-
-def _is_doubtful(mean: Mean | None, tile: Tile, number: int) -> bool:
-    if mean is None or mean.trusted or mean.precise:
-        return False
-    log.info("matrix %d of round %d is not precise enough, so it is redone in float64", tile.matrix, number)
-    return True
 
 
 class _Source(NamedTuple):
@@ -218,5 +200,5 @@ def _sources(earlier: Earlier) -> list[_Source]:
 
 def _coded(source: _Source, finished: Finished, is_held: bool, mean: Mean | None) -> CodedTile:
     pieces = {kind: piece for kind, piece in finished.pieces.items() if is_held or kind != "patch"}
-    figures = (mean.norm, mean.error, mean.precise) if mean else (0.0, 0.0, False)
+    figures = (mean.norm, mean.error) if mean else (0.0, 0.0)
     return CodedTile(source.original, pieces, finished.grid_hash, *figures, finished.grid)

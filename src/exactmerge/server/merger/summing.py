@@ -20,16 +20,14 @@ RUNS_AHEAD = 16  # about a batch of a large matrix, and at most one wave
 
 
 class Sums:
-    def __init__(
-        self, layout: Layout, shards: Iterable[Shard], heads: Mapping[int, Head], number: int, precise: bool
-    ) -> None:
+    def __init__(self, layout: Layout, shards: Iterable[Shard], heads: Mapping[int, Head], number: int) -> None:
         self._layout, self._shards = layout, {shard.number: shard for shard in shards}
         tiles: dict[int, list[range]] = {matrix: [] for shard in self._shards.values() for matrix in shard.matrices}
         for tile in chain.from_iterable(shard.tiles for shard in self._shards.values()):
             tiles[tile.matrix].append(tile.rows)
         self._totals = {
             matrix: Accumulator(
-                heads[matrix], seed_for(number, matrix), precise, rows, layout.head_shard(matrix).number in self._shards
+                heads[matrix], seed_for(number, matrix), rows, layout.head_shard(matrix).number in self._shards
             )
             for matrix, rows in tiles.items()
         }
