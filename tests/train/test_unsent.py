@@ -130,12 +130,9 @@ def a_scaled_base(learner):
     learner.model.get_base_model().get_submodule(MODULE).base_layer.weight.data *= 1.01
 
 
-UNSEEN = pytest.mark.xfail(strict=True, reason="a later save only samples the base; see journal/saving-work.md")
-
-
 @pytest.mark.parametrize(
     ("fault", "is_pushed"),
-    [(a_scaled_base, False), (another_base, True), pytest.param(another_base, False, marks=UNSEEN)],
+    [(a_scaled_base, False), (another_base, True), (another_base, False)],
 )
 def test_a_later_save_keeps_no_steps_on_a_base_that_has_changed_since(federation, fault, is_pushed):
     learner = federation.learner("site", rank=4)

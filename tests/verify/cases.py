@@ -596,6 +596,18 @@ unpacked(
     "the merged model is saved over the base",
     change=lambda: pulled().merge_and_unload().save_pretrained("work/base"),
 )
+unpacked(
+    OVERWRITTEN, "the config is edited", change=lambda: base(hidden_act="relu").config.save_pretrained("work/base")
+)
+
+
+def other_embeddings():
+    (model := copy.deepcopy(base())).get_input_embeddings().weight.data[7, 7] += 1
+    model.save_pretrained("other")
+    shutil.move("other/model.safetensors", "work/base/model.safetensors")
+
+
+unpacked(OVERWRITTEN, "other embeddings are saved over the base", change=other_embeddings)
 
 # Right runs that look wrong from their files
 

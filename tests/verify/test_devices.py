@@ -133,10 +133,9 @@ def test_a_grad_scaler_may_skip_steps(device, fused):
 
 
 @pytest.mark.parametrize("part", ["lora_A", "base_layer"])
-def test_a_write_that_only_the_device_sees_ends_the_proof(device, part, monkeypatch):
-    monkeypatch.setattr(chain, "SAMPLED_WEIGHTS", 7)  # So the first layer has its turn in the last step.
+def test_a_write_that_only_the_device_sees_ends_the_proof(device, part):
     optimizer = torch.optim.AdamW(trainable(model := pulled().to(device)))
-    next(each for name, each in steps(model, optimizer, 1).named_parameters() if part in name).data.mul_(1.01)
+    next(each for name, each in steps(model, optimizer, 1).named_parameters() if part in name).data[1, 3] *= 1.01
     assert verdict(steps(model, optimizer)).state == "unverified"
 
 

@@ -36,6 +36,20 @@ def is_weight_read(model: Any, module: str) -> bool:
     return bool(re.search(rf"{layer}\.weight\b(?!{unless}\.(device|shape|size))", code))
 
 
+def is_rewritten(module: Any, buffer: str) -> bool:
+    """Whether a pass may set a buffer that no checkpoint holds, as for a longer text. Any other library's may."""
+    kind: type = type(module)
+    if not kind.__module__.startswith("transformers.models."):
+        return True
+    if re.search("dynamic|longrope", str(getattr(module, "rope_type", ""))):
+        return "original" not in buffer
+    try:
+        code = _running_code(kind)
+    except OSError:  # A method was patched in, from a notebook or a string.
+        return True
+    return bool(re.search(rf"register_buffer|self\.{buffer}( [-+*/]?= |\.\w+_\()", code))
+
+
 def _in_parent(model: Any, module: str) -> tuple[str, str]:
     """The parent's code, and a pattern for the layer in it."""
     parent, _, name = module.rpartition(".")

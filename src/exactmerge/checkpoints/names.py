@@ -23,8 +23,10 @@ class Names:
         # Later entries win. A key is a name too, for releases of transformers that rename nothing.
         self._keys = {name: key for key in self.shapes for name in self._with_bare(key)[1:]}
         self._keys |= {key: key for key in self.shapes}
-        self._keys |= {name: key for key in self.shapes for name in self._names[key]}
-        self._keys |= {name: key for key in self.shapes for name in self._names[key][:1]}
+        # Tensors that a class ties list the same names, though it leaves them apart if they differ, as in Flan-T5.
+        # A name then follows the tensor that lists it earliest: its own, or else the first of the tie.
+        claims = [(place, name, key) for key in self.shapes for place, name in enumerate(self._names[key])]
+        self._keys |= {name: key for _, name, key in sorted(claims, key=lambda claim: -claim[0])}
         self._keys |= {_parameter(matrix): matrix.key for matrix in layout.matrices if not matrix.parameter}
 
     def spellings(self, spec: Matrix) -> list[str]:
@@ -35,6 +37,11 @@ class Names:
     def key(self, module: str, parameter: str = "weight") -> str | None:
         names = self._with_bare(f"{module}.{parameter}" if module else parameter)
         return next((self._keys[name] for name in names if name in self._keys), None)
+
+    def integer_key(self, name: str) -> str | None:
+        """Of a tensor that holds no floats, if it is stored under its own name."""
+        keys = (tensor.key for tensor in self.layout.tensors if tensor.dtype not in FLOATS)
+        return next((key for key in keys if not set(self._with_bare(key)).isdisjoint(self._with_bare(name))), None)
 
     def under_other_wrappers(self, module: str) -> str:
         """The model's name for a layer that another library nests in its own way. Failing that, the name as given."""

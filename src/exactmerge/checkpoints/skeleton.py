@@ -108,6 +108,11 @@ class Skeleton:
     def loaded_as(self, key: str) -> str | None:
         return self.names.get(key) or self.converted.get(key)
 
+    def made_with(self, first: str) -> list[str]:
+        """All that one conversion makes, by the name in `converted`."""
+        patterns = self.rules[first].target_patterns
+        return [first.replace(patterns[0], each) for each in patterns]
+
     def build(self) -> Any:
         kind, config = getattr(transformers, self.name), copy.deepcopy(self._config)
         if kind.config_class is type(config.get_text_config()):
@@ -136,10 +141,9 @@ class Skeleton:
             if own not in state:
                 continue
             rule = _rule_for(key, renamings, converters) if pattern else None
-            names = [own.replace(rule.target_patterns[0], each) for each in rule.target_patterns] if rule else [own]
-            loaded.update(names)
             if pattern:
                 self.patterns[key], self.rules[own] = pattern, rule
+            loaded.update(names := self.made_with(own) if rule else [own])
             if rule and _only_cuts_rows(rule) and all(name in state for name in names):
                 self._cuts[key] = {name: tuple(state[name].shape) for name in names}
             if not parts[0].part_of:

@@ -15,6 +15,7 @@ from exactmerge.formats.documents import Document
 
 PROOF_FILE = "exactmerge-proof.json"
 PROOF_BYTES = limits.MIB
+STAMP_LETTERS = limits.MATRICES // 4 + 256  # It may have a bit for each matrix, in hex.
 
 State = Literal["verified", "unverified", "wrong"]
 Casts = Annotated[tuple[Literal["F32", "F16", "BF16"], ...], Meta(max_length=8)]
@@ -34,7 +35,7 @@ class Extra(Struct, frozen=True, array_like=True):
 class Proof(Document, frozen=True):
     """Of one state of an adapter."""
 
-    stamp: Annotated[str, Meta(max_length=2048)]  # of the pull that the model was compared with
+    stamp: Annotated[str, Meta(max_length=STAMP_LETTERS)]  # of the pull that the model was compared with
     marks: Marks  # of the factors
     state: State
     reason: Annotated[str, Meta(max_length=2048)] = ""

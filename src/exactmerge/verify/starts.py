@@ -5,7 +5,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from exactmerge.arithmetic.types import Array, Factors
+import numpy as np
+
+from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.fused import file_with_parts
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
@@ -23,8 +25,10 @@ class Start:
     work: Path | None  # that keeps the proofs
     site: str  # whose work a training is that begins here
     factors: Callable[[int], Factors | None]  # by a stack's first matrix, and packed as PEFT has them
-    stored: Callable[[str], Array | None]  # by the checkpoint's key; None for a tensor that the caller watches
+    # By the checkpoint's key. Bytes for a tensor that holds no floats, and None for one that the caller watches.
+    stored: Callable[[str], Array | None]
     base: Path | None = None  # that has the config; None if the caller watches that
+    check_files: Callable[[], None] = lambda: None
 
 
 def start_of(pull: Pull) -> Start:
@@ -36,9 +40,11 @@ def start_of(pull: Pull) -> Start:
     def opened(name: str) -> TensorFile:
         return file_with_parts(pull.folder / name, pull.layout.tensors)
 
+    @functools.cache
     def read(name: str, key: str) -> Array:
-        pull.check_unchanged(name, key, values := opened(name).floats(key))
-        return values
+        file = opened(name)
+        pull.check_unchanged(name, key, file.raw(key) if key in file.entries else np.empty(0, np.uint8))
+        return file.floats(key) if file.entries[key].dtype in FLOATS else file.raw(key)
 
     @functools.cache
     def scale() -> float:
@@ -57,4 +63,4 @@ def start_of(pull: Pull) -> Start:
     def stored(key: str) -> Array:
         return read(f"base/{files[key]}", key)
 
-    return Start(pull.stamp, pull.layout, pull.work, pull.site, factors, stored, pull.folder / "base")
+    return Start(pull.stamp, pull.layout, pull.work, pull.site, factors, stored, pull.folder / "base", pull.check_files)

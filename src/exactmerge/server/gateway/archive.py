@@ -2,10 +2,11 @@
 
 import json
 import tarfile
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Annotated
 
 from aiohttp import web
+from blake3 import blake3
 from ml_dtypes import finfo
 from msgspec import Meta, Struct
 
@@ -25,7 +26,16 @@ from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.downloads import kept_version
 from exactmerge.server.gateway.multipart import stamp_for, starting_matrix
 from exactmerge.server.store.catalog import Address
-from exactmerge.verify.pulls import PULL_FILE, SAMPLE_DIGITS, Sampler, describe, sample
+from exactmerge.verify.pulls import (
+    HASH_DIGITS,
+    PULL_FILE,
+    SAMPLE_DIGITS,
+    Sampler,
+    describe,
+    hash_of,
+    hashed_files,
+    sample,
+)
 
 routes = Routes()
 
@@ -36,6 +46,14 @@ class PullQuery(Struct):
     rslora: bool = False
     targets: str | None = None  # name endings, with commas between
     trust_code: bool = False  # of an embedder, which a library may run unasked
+
+
+@dataclass
+class _Sent:
+    """For the verifier. Each is taken as its tensor or file is sent, and until then has a stand-in of its length."""
+
+    samples: dict[str, str]
+    hashes: dict[str, str]
 
 
 def _entry(name: str, size: int) -> bytes:
@@ -53,18 +71,19 @@ def _member(name: str, content: list[Buffer]) -> list[Buffer]:
     return [_entry(name, size), *content, _padding(size)]
 
 
-def _factor_samples(layout: Layout, factors: dict[int, tuple[Array, Array]]) -> dict[str, str]:
-    return {key: sample(values) for key, values in starting.factor_tensors(layout, factors).items()}
+def _note_factors(layout: Layout, factors: dict[int, tuple[Array, Array]], sent: _Sent) -> None:
+    for key, values in starting.factor_tensors(layout, factors).items():
+        sent.samples[key], sent.hashes[key] = sample(values), hash_of(raw_bytes(values))
 
 
-async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, samples: dict[str, str]) -> list[Buffer]:
+async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, sent: _Sent) -> list[Buffer]:
     alpha = starting.default_alpha(stamp.rank, asked.rslora) if asked.alpha is None else asked.alpha
     config = json.dumps(starting.adapter_config(layout, stamp, alpha, asked.rslora, "base"), indent=2).encode()
     scale, factors = starting.scale(stamp.rank, alpha, asked.rslora), {}
     for matrix in stamp.matrices:
         head = await call.services.catalog.head(call.model, stamp.version, matrix)
         factors[matrix] = await call.services.threads.run(starting_factors, head, stamp.rank, scale, matrix)
-    samples |= await call.services.threads.run(_factor_samples, layout, factors)
+    await call.services.threads.run(_note_factors, layout, factors, sent)
     whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
     weights = await call.services.threads.run(starting.adapter_file, layout, factors, whole)
     return [
@@ -103,46 +122,54 @@ async def _check_range(call: Call, layout: Layout, stamp: Stamp) -> None:
             await starting_matrix(call, stamp, matrix)
 
 
-async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan, samples: dict[str, str]) -> None:
+async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan, sent: _Sent) -> None:
     services = call.services
     stored = {tensor.key: tensor.dtype for tensor in layout.tensors}
     fixed: dict[tuple[str, str], list[Address]] = {}
     for chunk, address in zip(layout.fixed_chunks(), await services.catalog.fixed_addresses(call.model), strict=True):
         fixed.setdefault((chunk.kind, chunk.name), []).append(address)
 
-    async def send_fixed(kind: str, name: str) -> None:
+    async def send(data: Buffer, hasher: blake3) -> None:
+        await services.threads.run(hasher.update, data)
+        await call.write(data)
+
+    async def send_fixed(kind: str, name: str) -> str:
+        hasher = blake3()
         for address in fixed.get((kind, name), []):
             async with services.catalog.bases.hold(address) as data:
                 if kind == "tensor" and layout.site_dtype:
                     dtypes = (stored[name], plan.positions[name].dtype)
-                    await call.write(await services.threads.run(writer.converted, data, *dtypes, name))
+                    await send(await services.threads.run(writer.converted, data, *dtypes, name), hasher)
                 else:
-                    await call.write(data)
+                    await send(data, hasher)
+        return hasher.hexdigest()[:HASH_DIGITS]
 
-    async def send_trained(tensor: Tensor) -> None:
-        sampler = Sampler(tensor.size)
+    async def send_trained(tensor: Tensor) -> str:
+        sampler, hasher = Sampler(tensor.size), blake3()
         for matrix in layout.trained[tensor.key]:
             spec, values = layout.matrices[matrix], await starting_matrix(call, stamp, matrix)
             if spec.transposed:
                 values = await services.threads.run(transpose, values)
             sampler.add(data := raw_bytes(values.reshape(len(spec.keys), -1)[spec.keys.index(tensor.key)]))
-            await call.write(data)
-        samples[tensor.key] = sampler.result()
+            await send(data, hasher)
+        sent.samples[tensor.key] = sampler.result()
+        return hasher.hexdigest()[:HASH_DIGITS]
 
     for file in plan.files:
-        await call.write(_entry(f"base/{file.name}", file.size) + file.lead)
-        if not file.lead:
-            await send_fixed("file", file.name)
+        await call.write(_entry(path := f"base/{file.name}", file.size) + file.lead)
+        found = hash_of(file.lead) if file.lead else await send_fixed("file", file.name)
+        if path in sent.hashes:
+            sent.hashes[path] = found
         for tensor in file.tensors:
-            await send_fixed("tensor", tensor.key)
-            if tensor.key in layout.trained:
-                await send_trained(tensor)
+            is_trained = tensor.key in layout.trained
+            sent.hashes[tensor.key] = await (send_trained(tensor) if is_trained else send_fixed("tensor", tensor.key))
         await call.write(_padding(file.size))
 
 
-def _end(layout: Layout, stamp: Stamp, samples: dict[str, str]) -> bytes:
+def _end(layout: Layout, stamp: Stamp, sent: _Sent) -> bytes:
     """It comes last, so that an archive which was cut never names this version beside a part of the last base."""
-    return b"".join([*_member(PULL_FILE, [describe(layout, stamp, samples)]), bytes(2 * tarfile.BLOCKSIZE)])
+    description = describe(layout, stamp, sent.samples, sent.hashes)
+    return b"".join([*_member(PULL_FILE, [description]), bytes(2 * tarfile.BLOCKSIZE)])
 
 
 @routes.add(
@@ -169,15 +196,16 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
         await _check_range(call, layout, stamp)
-        samples = dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS)  # Each is taken as its matrix is sent.
-        adapter = await _adapter(call, layout, stamp, asked, samples) if stamp.rank else []
+        hashed = [*layout.by_key, *hashed_files(layout)]
+        sent = _Sent(dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS), dict.fromkeys(hashed, "0" * HASH_DIGITS))
+        adapter = await _adapter(call, layout, stamp, asked, sent) if stamp.rank else []
         base_bytes = sum(
             len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
         )
-        size = sum(map(len, adapter)) + base_bytes + len(_end(layout, stamp, samples))
+        size = sum(map(len, adapter)) + base_bytes + len(_end(layout, stamp, sent))
         response = await call.start(size, Content_Type="application/x-tar")
         for buffer in adapter:
             await call.write(buffer)
-        await _send_base(call, layout, stamp, plan, samples)
-        await call.write(_end(layout, stamp, samples))
+        await _send_base(call, layout, stamp, plan, sent)
+        await call.write(_end(layout, stamp, sent))
     return response

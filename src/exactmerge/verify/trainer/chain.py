@@ -1,10 +1,11 @@
 """Notices whatever changes a model between two optimizer steps, without waiting for its devices.
 
 The host sees new memory and most writes. A write through `.data` shows only in the values, so each device sums the bits
-of all that is trained, samples the base, and keeps a flag of any difference. The flags are read when a proof is made.
+of all that the model holds, and keeps a flag of any difference. The flags are read when a proof is made.
 """
 
-from collections import defaultdict, deque
+import math
+from collections import defaultdict
 from collections.abc import Iterable
 
 import torch
@@ -16,12 +17,11 @@ from exactmerge.verify.trainer.comparing import CPU_STEP_ENTRIES, STEP_ENTRIES, 
 from exactmerge.verify.trainer.held import Held
 from exactmerge.verify.trainer.shards import Weight
 
-SAMPLED_ENTRIES = 64
-SAMPLED_WEIGHTS = 64  # of the base in one step. They take turns, since each costs 10 microseconds.
-BITS = {2: torch.int16, 4: torch.int32, 8: torch.int64}
+JOINED_WEIGHTS = 64  # of the base, whose rows' sums are held at once
+BITS = {8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.int8}
 
 ByKind = dict[tuple[torch.device, torch.dtype], Tensor]
-Look = tuple[tuple[int, int], bytes]  # a weight's identity, and its sample
+Look = tuple[tuple[int, int], list[int]]  # a weight's identity, and its print
 
 
 class Chain:
@@ -30,22 +30,25 @@ class Chain:
         self._identities, self._surroundings = self._identities_now(), self._surroundings_now()
         self._scales = held.scales()
         self._hold_memory()
-        base = list(held.base.values())
-        turns = -(-len(base) // SAMPLED_WEIGHTS)
-        parts = (base[len(base) * turn // turns : len(base) * (turn + 1) // turns] for turn in range(turns))
-        self._sums, self._samples = _sums(self._batches), deque((part, _samples(part)) for part in parts)
-        devices = {weight.values().device for weight in base} | {device for device, _ in self._sums}
-        self._flags = {each: torch.zeros((), dtype=torch.bool, device=each) for each in devices if each.type != "meta"}
+        self._sums, self._prints = _sums(self._batches), _prints(held.base.values())
+        self._flags = {
+            device: torch.zeros((), dtype=torch.bool, device=device) for device, _ in self._sums | self._prints
+        }
 
     def looks_undisturbed(self) -> bool:
         return self._identities == self._identities_now() and self._surroundings == self._surroundings_now()
 
     def before_step(self) -> None:
-        self._samples.rotate()
-        part, samples = self._samples[0]
-        for last, now in ((self._sums, _sums(self._batches)), (samples, _samples(part))):
-            for kind, values in now.items():
-                self._flags[kind[0]].logical_or_((values != last[kind]).any())
+        self._flag(self._sums, _sums(self._batches))
+        self.watch_base()
+
+    def watch_base(self) -> None:
+        """Only while it looks undisturbed."""
+        self._flag(self._prints, _prints(self._held.base.values()))
+
+    def _flag(self, last: ByKind, now: ByKind) -> None:
+        for kind, values in now.items():
+            self._flags[kind[0]].logical_or_((values != last[kind]).any())
 
     def after_step(self) -> None:
         before, self._identities = self._identities, self._identities_now()
@@ -58,7 +61,7 @@ class Chain:
         same_weights = [weight.identity() for _, weight in held.trained_weights()] == self._identities
         if not (same_weights and self.looks_undisturbed() and self._has_the_sums(self._batches)):
             return False
-        return all(torch.equal(now, last[kind]) for part, last in self._samples for kind, now in _samples(part).items())
+        return _are_equal(_prints(self._held.base.values()), self._prints)
 
     def casts_into(self, held: Held) -> dict[int, Casts] | None:
         """How each extra has been cast since the last step. None if more than steps and casts has happened."""
@@ -87,8 +90,7 @@ class Chain:
         self._batches = _batches(self._memory)
 
     def _has_the_sums(self, batches: list[list[Tensor]]) -> bool:
-        sums = _sums(batches)
-        return sums.keys() == self._sums.keys() and all(torch.equal(sums[kind], self._sums[kind]) for kind in sums)
+        return _are_equal(_sums(batches), self._sums)
 
     def _identities_now(self) -> list[tuple[int, int]]:
         return [weight.identity() for _, weight in self._weights]
@@ -98,22 +100,36 @@ class Chain:
 
 
 def look_at(weight: Weight) -> Look:
-    sample = _sample(weight.values())
-    copy = torch.empty(sample.shape, dtype=sample.dtype, device="cpu").copy_(sample)
-    return weight.identity(), copy.view(torch.uint8).numpy().tobytes()
+    return weight.identity(), [int(each) for each in _prints([weight]).values()]
 
 
-def _sample(values: Tensor) -> Tensor:
-    entries = values.numel()
-    return values.as_strided((min(entries, SAMPLED_ENTRIES),), (max(1, (entries - 1) // SAMPLED_ENTRIES),))
+def _are_equal(one: ByKind, other: ByKind) -> bool:
+    return one.keys() == other.keys() and all(torch.equal(one[kind], other[kind]) for kind in one)
 
 
-def _samples(weights: Iterable[Weight]) -> ByKind:
-    samples = defaultdict(list)
-    for weight in weights:
-        if (values := weight.values()).numel() and not values.is_meta:
-            samples[values.device, values.dtype].append(_sample(values))
-    return {kind: torch.cat(each).view(torch.uint8) for kind, each in samples.items()}
+def _prints(weights: Iterable[Weight]) -> ByKind:
+    """They show a change of any entry, and of the order of the rows, for one read of the weights and no copy."""
+    by_kind = defaultdict(list)
+    for values in (weight.values() for weight in weights):
+        if values.numel() and not values.is_meta:
+            by_kind[values.device, values.dtype].append(values)
+    return {
+        kind: torch.stack([_print(each[at : at + JOINED_WEIGHTS]) for at in range(0, len(each), JOINED_WEIGHTS)])
+        for kind, each in by_kind.items()
+    }
+
+
+def _print(tensors: list[Tensor]) -> Tensor:
+    sums = torch.cat([_row_sums(values) for values in tensors])
+    return (sums * torch.arange(1, 2 * len(sums), 2, device=sums.device)).sum()
+
+
+def _row_sums(values: Tensor) -> Tensor:
+    """Of its bytes, as the widest integers that they can be read as. The sums wrap around."""
+    rows = len(values) if values.ndim > 1 and values.shape[-1] > 1 else 1
+    data = values.contiguous().as_strided((values.numel(),), (1,)).view(torch.uint8).view(rows, -1)
+    words = BITS[math.gcd(8, data.shape[1], data.data_ptr(), int(data.storage_offset()))]
+    return data.view(words).sum(1, dtype=words)
 
 
 def _batches(tensors: Iterable[Tensor]) -> list[list[Tensor]]:

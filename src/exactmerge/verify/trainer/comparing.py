@@ -14,6 +14,12 @@ from exactmerge.formats.proof import Casts
 from exactmerge.verify.trainer.shards import Weight
 
 DTYPES = {"F32": torch.float32, "F16": torch.float16, "BF16": torch.bfloat16}
+OTHER_DTYPES = {
+    **{f"{kind[0].upper()}{bits}": f"{kind}{bits}" for kind in ("int", "uint") for bits in (8, 16, 32, 64)},
+    **{f"F8_{kind.upper()}": f"float8_{kind}" for kind in ("e5m2", "e4m3fnuz", "e5m2fnuz")},
+    **{"F8_E4M3": "float8_e4m3fn", "F8_E8M0": "float8_e8m0fnu", "BOOL": "bool", "C64": "complex64"},
+}
+COMPUTED_ERROR = 1e-5
 SAVED_AS: list[Casts] = [(), ("BF16",), ("F16",)]
 # Each half can lose what the other keeps, and a third cast loses nothing more.
 WAYS: list[Casts] = [*SAVED_AS, ("F16", "BF16"), ("BF16", "F16")]
@@ -27,6 +33,12 @@ def as_tensor(values: Array) -> Tensor:
         if values.dtype == BFLOAT16:
             return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
         return torch.from_numpy(values)
+
+
+def from_bytes(data: Array, dtype: str, shape: tuple[int, ...]) -> Tensor:
+    """A stored tensor of a dtype that is never trained. torch compares no floats of one byte, so those are widened."""
+    values = as_tensor(data.copy()).view(getattr(torch, OTHER_DTYPES[dtype])).reshape(shape)
+    return values.float() if values.is_floating_point() else values
 
 
 def cast(values: Tensor, casts: Casts) -> Tensor:
@@ -67,7 +79,18 @@ def quantized_bits(weight: Weight) -> int | None:
     return {"Params4bit": 4, "Int8Params": 8}.get(type(weight.parameter).__name__)
 
 
+def is_computed_as(weight: Weight, computed: Tensor) -> bool:
+    """Another device, or another dtype on the way, rounds otherwise."""
+    held = weight.values().cpu()
+    if weight.shape != computed.shape or not (held.is_floating_point() and held.numel()):
+        return weight.shape == computed.shape and is_loaded_from(weight, computed)
+    error, floor = max(COMPUTED_ERROR, precision_of(held)), torch.finfo(torch.float16).smallest_normal
+    return torch.allclose(held.double(), weight.cut(computed).to(held.dtype).double(), error, error * floor, True)
+
+
 def is_loaded_from(weight: Weight, stored: Tensor) -> bool:
+    if not stored.is_floating_point():
+        return all(_equal(one, other) for one, other in steps(weight.cut(stored), weight.values()))
     if not (bits := quantized_bits(weight)):
         return casts_between(weight.cut(stored), weight.values()) is not None
     from bitsandbytes import functional

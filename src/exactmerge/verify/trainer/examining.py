@@ -1,12 +1,15 @@
 """Compares a model in memory with the start that it should have."""
 
+import functools
 import math
+import re
 from collections.abc import Collection, Iterator
 
 import torch
 from msgspec.structs import replace
 from torch import Tensor
 
+from exactmerge.arithmetic.types import FLOATS
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.checkpoints.saved_config import check_held_config
 from exactmerge.errors import Refused
@@ -16,14 +19,29 @@ from exactmerge.verify import judging, proofs
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import products
 from exactmerge.verify.trainer.chain import Look, look_at
-from exactmerge.verify.trainer.comparing import DTYPES, as_tensor, casts_between, is_loaded_from, quantized_bits, steps
+from exactmerge.verify.trainer.comparing import (
+    DTYPES,
+    as_tensor,
+    casts_between,
+    from_bytes,
+    is_computed_as,
+    is_loaded_from,
+    quantized_bits,
+    steps,
+)
 from exactmerge.verify.trainer.experts import is_transposed, stored_stack
 from exactmerge.verify.trainer.held import Held, Pair
-from exactmerge.verify.trainer.shards import Weight
+from exactmerge.verify.trainer.shards import Buffer, Weight
+
+try:
+    from exactmerge.verify.trainer import twin
+except ImportError:  # transformers 4, which rearranges nothing
+    twin = None  # type: ignore[assignment]
 
 # Of each weight that was found right: what for, and how it looked then.
 Compared = dict[str, tuple[object, Look]]
 
+MARKED_ENTRIES = 64  # of each matrix that factors were taken out of
 RELOAD = "Load the pulled base anew after each pull"
 FROM_A_CHECKPOINT = "a checkpoint of an earlier round or of a run without the verifier"
 
@@ -42,7 +60,7 @@ class Examination:
         self, held: Held, start: Start, compared: Compared, stepped: Collection[int], is_converted: bool
     ) -> None:
         self._held, self._start, self._compared, self._stepped = held, start, compared, stepped
-        self._is_converted = is_converted
+        self._is_converted, self._stored = is_converted, functools.partial(_stored, start)
         self._borrowers: set[int] = set()  # matrices with a product that only a change of the base can make up for
 
     def origin(self, reached: Proof | None = None) -> Proof:
@@ -151,10 +169,15 @@ class Examination:
         if self._is_converted:
             yield Verdict("unverified", "the base was loaded from a quantized format other than bitsandbytes'")
             return
-        for name in (name for name in held.keys if name not in numbers):
-            if objection := self._of_weight(name, None):
+        fixed = [name for name in held.base if name not in numbers and not self._is_known(name, True)]
+        unstored = []
+        for name in fixed if self._start.base else ():
+            if not self._key(name) and not (self._twin and self._twin.is_rearranged(name)):
+                unstored.append(name)
+            elif objection := self._of_weight(name, None):
                 yield objection
                 return
+        yield from self._of_unstored(unstored)
         for matrix in strange:
             module = held.layout.matrices[matrix].module
             yield self._unless_resharded(
@@ -171,26 +194,61 @@ class Examination:
                 yield objection
                 return
 
+    @functools.cached_property
+    def _twin(self) -> "twin.Twin | None":
+        """None for a model with code of its own, whose tensors are stored under their own names."""
+        held = self._held
+        name = twin.library_class(held.model()) if twin and self._start.base else None
+        return twin.Twin(name, held.config, held.layout, self._stored) if name else None
+
+    def _key(self, name: str) -> str | None:
+        return self._held.keys.get(name) or (self._twin.keys.get(name) if self._twin else None)
+
+    def _of_unstored(self, names: list[str]) -> Iterator[Verdict]:
+        """What the checkpoint lacks must be what every site's loading computes, as it does RoPE's frequencies."""
+        computed = self._twin.computed(names) if names and self._twin else {}
+        for name in names:
+            weight = self._held.base[name]
+            if name in computed and not weight.values().is_meta and is_computed_as(weight, computed[name]):
+                self._note(name, True)
+            elif not isinstance(weight, Buffer):
+                yield Verdict(
+                    "wrong" if name in computed else "unverified",
+                    f"{name} is not in the pulled base, and no upload carries it, so each site would train against "
+                    "its own. Load the class that config.json names, or have the admin create the model with --task",
+                )
+            elif self._twin and (weight.is_saved or name in computed):
+                yield Verdict("unverified", f"{name} is not what loading the pulled base gives. {RELOAD}")
+
     def _of_casts(self) -> Iterator[Verdict]:
         """A router's bias in 16 bits sends most tokens to other experts. Other such tensors suffer little."""
-        for tensor, weight in self._held.kept_in_float32:
-            if (stored := self._stored(tensor.key)) is None or quantized_bits(weight) or _obstacle(weight, stored):
+        held = self._held
+        rounded = {}
+        for name, key in held.keys.items():
+            weight = held.weights[name]
+            if not held.layout.by_key[key].not_in or (stored := self._stored(key)) is None:
                 continue
-            if set(casts_between(weight.cut(stored), weight.values()) or ()) & set(tensor.not_in):
+            if not (quantized_bits(weight) or _obstacle(weight, stored)):
+                rounded[name] = set(casts_between(weight.cut(stored), weight.values()) or ())
+        # The layout also marks what is only stored in float32, and which a plain load rounds.
+        kept = twin.float32_names(held.model()) if twin and any(rounded.values()) else {}
+        for name, casts in reversed(rounded.items()):  # Buffers first.
+            if not casts.isdisjoint(kept.get(name, ())):
                 yield Verdict(
                     "unverified",
-                    f"{tensor.key} must stay in float32, and a cast of the model has rounded it. Give the dtype to "
-                    "from_pretrained, and do not cast the model afterwards",
+                    f"{held.keys[name]} must stay in float32, and a cast of the model has rounded it. Give the "
+                    "dtype to from_pretrained, and do not cast the model afterwards",
                 )
 
     def _of_architecture(self) -> Iterator[Verdict]:
         """The right weights may be in another model: one with other settings, or with fewer layers."""
         held, start = self._held, self._start
-        if start.base and held.config:
-            try:
+        try:
+            start.check_files()
+            if start.base and held.config:
                 check_held_config(held.config, start.base)
-            except Refused as refusal:
-                yield Verdict("unverified", str(refusal))
+        except Refused as refusal:
+            yield Verdict("unverified", str(refusal))
         specs = dict(enumerate(held.layout.matrices))
         needed = {at: spec for at, spec in specs.items() if spec.alias} or specs  # A text model may be loaded alone.
         for matrix, spec in needed.items():
@@ -202,17 +260,32 @@ class Examination:
                     "base's own class, or pull with --targets for the layers that you train",
                 )
                 return
+        # A whole part may be dropped, such as a vision tower. Then it is not used.
+        kinds = set(map(_unnumbered, held.weights))
+        for name in self._twin.parameters if self._twin else ():
+            if name not in held.weights and _unnumbered(name) in kinds:
+                yield Verdict("unverified", f"the model lacks {name}, which the merged model has. {RELOAD}")
+                return
+
+    def _expected(self, name: str, matrix: int | None) -> Tensor | None:
+        """None for a weight that needs no comparison."""
+        held = self._held
+        if matrix is not None and self._is_known(name, False):
+            return None
+        if matrix is not None and held.layout.matrices[matrix].parameter:
+            return stored_stack(held.layout, matrix, self._stored, held.base[name])
+        if matrix is None and self._twin and self._twin.is_rearranged(name):
+            return self._twin.rearranged(name)
+        return self._stored(self._key(name) or name)
 
     def _of_weight(self, name: str, matrix: int | None) -> Verdict | None:
-        weight, layout = self._held.base[name], self._held.layout
-        if matrix is not None and layout.matrices[matrix].parameter:
-            stored = stored_stack(layout, matrix, self._stored, weight)
-        else:
-            stored = self._stored(self._held.keys[name])
+        weight, stored = self._held.base[name], self._expected(name, matrix)
         if stored is not None and (obstacle := _obstacle(weight, stored)):
             return Verdict("unverified", f"{name} {obstacle}")
         now = self._held.pair(matrix) if matrix is not None and matrix in self._borrowers else None
-        if stored is None or self._is_loaded(name, stored, is_fixed=matrix is None):
+        if stored is None or is_loaded_from(weight, stored):
+            if stored is not None:
+                self._note(name, is_fixed=matrix is None)
             if not now:
                 return None
             return self._unless_resharded(
@@ -221,6 +294,12 @@ class Examination:
                 "give each round its own output_dir"
             )
         if matrix is None:
+            if isinstance(weight, Buffer) and hasattr(weight.owner(), "track_running_stats"):
+                return Verdict(
+                    "wrong",
+                    f"{name} has moved, as batch norm's statistics do in training mode, and no upload carries them. "
+                    "Load the base anew, and call exactmerge.train.hold_statistics(model) before its first pass",
+                )
             if not quantized_bits(weight) and _is_unrelated(weight.cut(stored), weight.values()):
                 return Verdict("wrong", f"{name} is another model's, or was drawn anew. {RELOAD}")
             return Verdict("unverified", f"{name} is not the pulled one, as in a quantized copy or a related model")
@@ -249,22 +328,37 @@ class Examination:
             product = product.mT
         return products.is_rounded_beside(weight.cut(stored), weight.values(), weight.cut(product))
 
-    def _is_loaded(self, name: str, stored: Tensor, is_fixed: bool) -> bool:
-        weight, stamp = self._held.base[name], self._start.stamp
-        look = (stamp.model_id if is_fixed else stamp, look_at(weight))
-        if self._compared.get(name) != look and not is_loaded_from(weight, stored):
-            return False
-        self._compared[name] = look
-        return True
+    def _look(self, name: str, is_fixed: bool) -> tuple[object, Look]:
+        return self._start.stamp.model_id if is_fixed else self._start.stamp, look_at(self._held.base[name])
+
+    def _is_known(self, name: str, is_fixed: bool) -> bool:
+        return name in self._compared and self._compared[name] == self._look(name, is_fixed)
+
+    def _note(self, name: str, is_fixed: bool) -> None:
+        self._compared[name] = self._look(name, is_fixed)
 
     def _kind(self, matrix: int) -> str:
         return self._held.layout.matrices[matrix].kind
 
-    def _stored(self, key: str) -> Tensor | None:
-        return None if (values := self._start.stored(key)) is None else as_tensor(values)
-
     def _base_mark(self) -> str:
-        return digest(*(look_at(self._held.base[name])[1] for name in self._held.matrices.values()))[:32]
+        return digest(*(_sample(self._held.base[name].values()) for name in self._held.matrices.values()))[:32]
+
+
+def _stored(start: Start, key: str) -> Tensor | None:
+    if (values := start.stored(key)) is None:
+        return None
+    tensor = start.layout.by_key[key]
+    return as_tensor(values) if tensor.dtype in FLOATS else from_bytes(values, tensor.dtype, tensor.shape)
+
+
+def _sample(values: Tensor) -> bytes:
+    entries = values.numel()
+    sample = values.as_strided((min(entries, MARKED_ENTRIES),), (max(1, (entries - 1) // MARKED_ENTRIES),))
+    return torch.empty(sample.shape, dtype=sample.dtype, device="cpu").copy_(sample).view(torch.uint8).numpy().tobytes()
+
+
+def _unnumbered(name: str) -> str:
+    return re.sub(r"\.\d+\.", "..", name)
 
 
 def _obstacle(weight: Weight, stored: Tensor) -> str | None:
@@ -272,7 +366,9 @@ def _obstacle(weight: Weight, stored: Tensor) -> str | None:
         return "is offloaded"
     if quantized_bits(weight):
         return None
-    if type(values) is not Tensor or values.dtype not in (*DTYPES.values(), torch.float64):
+    if type(values) is not Tensor or (
+        stored.is_floating_point() and values.dtype not in (*DTYPES.values(), torch.float64)
+    ):
         return "is quantized by another library than bitsandbytes"
     return None if weight.shape == stored.shape else "has another shape than the pulled one"
 

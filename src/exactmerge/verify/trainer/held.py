@@ -1,7 +1,8 @@
 """A PEFT model in memory, sorted by the layout into factors, extras and base."""
 
 import re
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import torch
@@ -45,43 +46,38 @@ class Held:
             _adapted_name(path, each): each for path, each in model.named_modules() if "lora_A" in each._modules
         }
         self.layout = layout
+        self.model: Callable[[], Any] = weakref.ref(model)
         self.config = model.config if isinstance(model, PreTrainedModel) else None
         self.active = sorted({name for each in layers.values() for name in each.active_adapters if name in each.r})
         self.adapted: dict[int, Adapted] = {}
         self.extras: dict[int, Weight] = {}
-        self.base: dict[str, Weight] = {}  # by the model's own names
-        self.keys: dict[
-            str, str
-        ] = {}  # of those that the checkpoint has. No round changes what is rearranged on loading.
+        self.base: dict[str, Weight] = {}  # with the buffers, by the model's own names
+        self.keys: dict[str, str] = {}  # of the base's tensors and the extras, as far as the layout names them
         self.matrices: dict[int, str] = {}  # the names of the layout's, adapted or not
-        factors, others = self._sort(model)
-        for name, weight in others.items():
+        factors, self.weights = self._sort(model)
+        for name, weight in self.weights.items():
             if name in names.stacks:
                 self.base[name], self.matrices[names.stacks[name]] = weight, name
                 weight.is_rebound = True
                 continue
-            key = names.copied_key(*name.rpartition(".")[::2])
+            key = None
+            if weight.is_saved and (key := names.copied_key(*name.rpartition(".")[::2]) or names.integer_key(name)):
+                self.keys[name] = key
             if key and names.is_whole(key) and weight.shape == names.shapes[key] and not quantized_bits(weight):
                 self.extras[names.matrices[key]] = weight
                 continue
             self.base[name] = weight
-            if key:
-                self.keys[name] = key
             if key in names.matrices:
                 self.matrices[names.matrices[key]] = name
         for matrix, name in self.matrices.items():
             if sides := factors.get(module := name.removesuffix(".weight")):
                 self.adapted[matrix] = Adapted(layers[module], sides["B"], sides["A"])
-        buffers = {WRAPPER.sub("", path): weight for path, weight in buffers_of(model)}
-        kept = {tensor.key: tensor for tensor in layout.tensors if tensor.not_in}
-        keyed = ((names.key(*name.rpartition(".")[::2]), weight) for name, weight in (buffers | others).items())
-        self.kept_in_float32 = [(kept[key], weight) for key, weight in keyed if key in kept]  # as transformers loads
         self.is_sharded = any(weight.is_shard for _, weight in self.trained_weights())
 
     def _sort(self, model: torch.nn.Module) -> tuple[dict[str, dict[str, Weight]], dict[str, Weight]]:
         factors: dict[str, dict[str, Weight]] = {}
         others, copies, modules = {}, {}, dict(model.named_modules())
-        for path, weight in weights_of(model):
+        for path, weight in (*weights_of(model), *buffers_of(model)):
             name = WRAPPER.sub("", path)
             if factor := FACTOR.fullmatch(name):
                 if factor[3] in self.active[:1]:

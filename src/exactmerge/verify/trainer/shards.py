@@ -10,9 +10,12 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from exactmerge.checkpoints.bypassing import is_rewritten
+
 
 class Weight:
     is_shard = False
+    is_saved = True  # in a checkpoint
     is_rebound = False  # in each pass, as PEFT does to a bare parameter. Autograd counts that as a write.
 
     def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
@@ -41,6 +44,16 @@ class Weight:
         """Changes with new memory and with any write that autograd hears of. The device is not asked."""
         parameter = self._table[self._leaf]
         return parameter.data_ptr(), 0 if self.is_rebound else parameter._version
+
+
+class Buffer(Weight):
+    def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
+        super().__init__(owner, leaf)
+        self.is_saved = leaf not in owner._non_persistent_buffers_set
+
+    def identity(self) -> tuple[int, int]:
+        """DDP writes each buffer in each pass, and FSDP gives it new memory in each save. So its values must tell."""
+        return self.parameter.numel(), hash((self.parameter.dtype, self.parameter.device))
 
 
 class _Shard(Weight):
@@ -112,14 +125,19 @@ def weights_of(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
     flattened = _flattened() if any(hasattr(each, "_fsdp_flattened") for each in model.parameters()) else {}
     for path, owner in model.named_modules():
         own = flattened.get(owner, {})
-        for leaf in dict.fromkeys([*own, *(leaf for leaf, each in owner._parameters.items() if each is not None)]):
+        plain = (leaf for leaf, each in owner._parameters.items() if each is not None and leaf != "_flat_param")
+        for leaf in dict.fromkeys([*own, *plain]):
             yield f"{path}.{leaf}".lstrip("."), own.get(leaf) or _kind(owner._parameters[leaf])(owner, leaf)
 
 
 def buffers_of(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
+    """But for those that are a module's working memory."""
     for path, owner in model.named_modules():
+        if vars(owner).get("quant_mode") is False:  # I-BERT then gathers ranges, and uses none.
+            continue
         for leaf in (leaf for leaf, each in owner._buffers.items() if each is not None):
-            yield f"{path}.{leaf}".lstrip("."), Weight(owner, leaf)
+            if (buffer := Buffer(owner, leaf)).is_saved or not is_rewritten(owner, leaf):
+                yield f"{path}.{leaf}".lstrip("."), buffer
 
 
 def _kind(parameter: Any) -> type[Weight]:

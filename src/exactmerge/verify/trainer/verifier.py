@@ -132,6 +132,8 @@ class Verifier:
         """On the adapter as it is now. Unlike a proof, this hashes no factors while the chain holds."""
         with self._harmless():
             if run := self.run:
+                if run.chain and run.chain.looks_undisturbed():
+                    run.chain.watch_base()
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
                 proof = proof or _disturbed(run.origin)

@@ -1,0 +1,37 @@
+# Everything is matched, or there is no proof
+
+## The problem
+
+The verifier of 0.7.0 compared the parameters for which the layout names one stored tensor, with the files in `work/base`, and passed all else.
+Testers got six kinds of wrong run verified and merged: other experts, another buffer, drifting batch norm, a random head, an edited config file, and edited
+weight files. Their logits were 39% to 147% off. Each was the same mistake: what the verifier could not match counted as right.
+
+## What a tensor should hold
+
+| Option | Outcome |
+|---|---|
+| Load the pull a second time, as a `Learner` does | Not built. Fused experts are new memory, so each process would hold most of the model twice. |
+| Record in the layout how each tensor is rearranged | Not built. Layouts that exist cannot change, and it would repeat transformers' conversions. |
+| Note each tensor as `from_pretrained` returns | Not built. It misses a model that was loaded before the verifier came on, and one that is refilled in place. |
+| **Build the loaded class without weights, and run its own conversions for one parameter at a time** | Shipped, as `verify/trainer/twin.py`. |
+
+One rule serves all that the checkpoint lacks: the twin initialises those tensors under a fresh seed. RoPE's frequencies and Marian's sinusoids come out the same.
+A new head does not. So no list of harmless names is needed.
+
+A buffer that no checkpoint holds, and that its module rewrites in a pass, is working memory, and is passed over. Dynamic RoPE is one; its original frequencies are still compared.
+A model with code of its own has no twin. Its stored tensors are compared, any other parameter ends the proof, and a buffer that its code makes is trusted as that code is.
+
+## What the files should hold
+
+The pull hashes every tensor and file after it has written them. To hash each tile as it is written would spare that read, but a transposed tensor and an expert's slice are not written in the order in which they are read.
+File times were ruled out: an archive and a copied workspace have other times, and a write through a map may leave them alone.
+
+## What may change between steps
+
+We first meant to hash the base as each proof is made. That cannot tell an edit between two steps from a harmless `merge_adapter` after the last, and misses an edit that was undone.
+So each step now sums the whole base where it lies, as 64-bit words by row, with an odd weight for each row. That is less code than the samples that took turns.
+
+## What no check can see
+
+A patched `forward` is any program at all, and right runs patch it too, as for fused kernels. An earlier base that a cast has made equal to the same cast of the pulled one is, in memory, the pulled one:
+the run is bit for bit the right run.

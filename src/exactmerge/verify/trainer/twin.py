@@ -1,0 +1,80 @@
+"""What `from_pretrained` makes of the pull, where that is more than a copy of one stored tensor.
+
+Only transformers knows how it fuses and reorders tensors, and what it computes in place of those that are not stored.
+So the model's class is built once more, with no memory behind its weights. See journal/matching-everything.md.
+"""
+
+import contextlib
+import copy
+import secrets
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from typing import Any
+
+import torch
+import transformers
+from torch import Tensor
+from transformers.core_model_loading import dot_natural_key
+from transformers.modeling_utils import set_zero3_state
+
+from exactmerge.checkpoints.fused import by_stored_key
+from exactmerge.checkpoints.skeleton import Skeleton, kept_in_float32, quietly
+from exactmerge.formats.layout import Half, Layout
+
+unsharded: Any = set_zero3_state  # Under ZeRO-3 each part would be sharded as it is built, together with all processes.
+
+
+def library_class(model: torch.nn.Module) -> str | None:
+    """The class of transformers that the model is of. Under FSDP2 and in scripts it may be a subclass."""
+    kinds = (kind for kind in type(model).__mro__ if kind.__module__.startswith("transformers.models."))
+    name = next((kind.__name__ for kind in kinds), "")
+    return name if not name.endswith("PreTrainedModel") and hasattr(transformers, name) else None
+
+
+def float32_names(model: torch.nn.Module) -> dict[str, tuple[Half, ...]]:
+    """Those that loading keeps from each 16-bit dtype. None if the model is not of a kind that transformers builds."""
+    with contextlib.suppress(Exception), unsharded():
+        return kept_in_float32(model)
+    return {}
+
+
+class Twin:
+    def __init__(self, class_name: str, config: Any, layout: Layout, stored: Callable[[str], Any]) -> None:
+        with quietly(), unsharded():
+            self._skeleton = own = Skeleton(class_name, config, layout.tensors)
+        self._stored, self._parts = stored, by_stored_key(layout.tensors)
+        self.parameters = [name for name, _ in own.model.named_parameters()]
+        self.keys = {name: key for key, name in own.names.items()}
+        self._sources: dict[str, list[str]] = defaultdict(list)  # the stored keys, by the first name made of them
+        for key in sorted(self._parts, key=dot_natural_key):
+            if first := own.converted.get(self._parts[key][0].key):
+                self._sources[first].append(key)
+        self._firsts = {name: first for first in self._sources for name in own.made_with(first)}
+
+    def is_rearranged(self, name: str) -> bool:
+        return name in self._firsts
+
+    def rearranged(self, name: str) -> Tensor:
+        own, first = self._skeleton, self._firsts[name]
+        rule = copy.deepcopy(own.rules[first])
+        for key in self._sources[first]:
+            parts = [self._stored(part.key) for part in self._parts[key]]
+            rule.add_tensor(first, key, own.patterns[key], torch.cat(parts) if len(parts) > 1 else parts[0])
+        made = rule.convert(first, model=own.model, config=own.model.config)[name]
+        values: Tensor = made[0] if isinstance(made, list) else made
+        return values
+
+    def computed(self, names: Collection[str]) -> dict[str, Tensor]:
+        """What loading gives these tensors, which the checkpoint lacks. Those that it draws differ each time."""
+        model, made = copy.deepcopy(self._skeleton.model), {}
+        own = dict(model.named_parameters(remove_duplicate=False)) | dict(model.named_buffers(remove_duplicate=False))
+        for name in own.keys() & names:
+            path, _, leaf = name.rpartition(".")
+            room = torch.zeros_like(own[name], device="cpu")
+            is_parameter = isinstance(own[name], torch.nn.Parameter)
+            setattr(owner := model.get_submodule(path), leaf, torch.nn.Parameter(room, False) if is_parameter else room)
+            made[name] = owner, leaf
+        with quietly(), unsharded(), torch.device("cpu"):
+            torch.default_generator.manual_seed(secrets.randbits(63))
+            model.initialize_weights()
+        return {name: getattr(*place).data for name, place in made.items()}

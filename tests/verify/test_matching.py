@@ -1,0 +1,196 @@
+"""All that acts on a model's output is matched with what was published. Each case also has a right run."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from peft import LoraConfig, get_peft_model
+from safetensors.torch import load_file, save_file
+
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.starting import target_options, whole_options
+from exactmerge.formats.documents import encode
+from exactmerge.formats.proof import PROOF_FILE, Proof
+from exactmerge.limits import MATRICES
+from exactmerge.train import hold_statistics
+from exactmerge.verify import proofs, switch
+from exactmerge.verify.judging import judge_folder
+from exactmerge.verify.pulls import PULL_FILE, leave
+from exactmerge.verify.trainer.verifier import WrongStart
+from tests.train.architectures import TOKENS, tiny
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+LLAMA, WEIGHTS = "LlamaForCausalLM", "base/model.safetensors"
+GLM = {"n_routed_experts": 4}
+YARN = {"rope_type": "yarn", "rope_theta": 1e4, "factor": 4.0, "original_max_position_embeddings": 8}
+
+
+@pytest.fixture(autouse=True)
+def alone(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(switch, "workspaces", {})
+    proofs.recent.clear()
+
+
+class Pulled:
+    """A first pull at rank 0, in the current folder."""
+
+    def __init__(self, kind, extras=(), change=lambda tensors: tensors, **config):
+        tiny(kind, **config).save_pretrained("base")
+        save_file(change({key: each.clone() for key, each in load_file(WEIGHTS).items()}), WEIGHTS)
+        self.kind, self.layout = kind, Checkpoint(Path("base")).layout(None, extras=extras)
+        self.stamp = Stamp("model", 0, "manifest", 0, (0,))
+        leave(Path.cwd(), Path.cwd(), self.layout, self.stamp)
+
+    def load(self, kind=None, **options):
+        base = getattr(transformers, kind or self.kind).from_pretrained("base", **options)
+        targets = target_options(self.layout, [spec for spec in self.layout.matrices if not spec.whole])
+        return get_peft_model(base, LoraConfig(r=2, **targets, **whole_options(self.layout)))
+
+    def outcome(self, model, between=lambda: None, run=None):
+        optimizer = torch.optim.SGD((run or model).parameters(), 0.1)
+        inputs = torch.randn(2, 3, 32, 32) if model.main_input_name == "pixel_values" else TOKENS
+        more = {"decoder_input_ids": TOKENS} if model.config.is_encoder_decoder else {}
+        try:
+            for then in (between, lambda: model.save_pretrained("trained")):
+                (run or model).train()(inputs, **more)[0].square().mean().backward()
+                optimizer.step()
+                then()
+        except WrongStart as stop:
+            return f"stopped: {stop}"
+        verdict = judge_folder(Path("trained"), self.layout, self.stamp)
+        return f"{verdict.state}: {verdict.reason}".removesuffix(": ")
+
+
+def tensor(model, ending):
+    return next(each for name, each in (*model.named_parameters(), *model.named_buffers()) if name.endswith(ending))
+
+
+def edit_config():
+    path = Path("base/config.json")
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"rope_parameters": YARN}))
+
+
+def edit_embedding():
+    tensors = {key: each.clone() for key, each in load_file(WEIGHTS).items()}
+    tensors["model.embed_tokens.weight"][20, 3] += 1
+    save_file(tensors, WEIGHTS)
+
+
+def edit_a_target_in_place():
+    entry = load_file(WEIGHTS)["model.layers.0.mlp.up_proj.weight"][-1, -1].item()
+    mapped = np.memmap(WEIGHTS, np.float32)
+    mapped[mapped == entry] += 1
+
+
+@pytest.mark.parametrize("edit", [edit_config, edit_embedding, edit_a_target_in_place])
+def test_a_pull_that_was_edited_on_disk_is_not_the_start(edit):
+    pull = Pulled(LLAMA)
+    Path("base/generation_config.json").write_text("{}")
+    assert pull.outcome(pull.load()) == "verified"
+    edit()
+    assert "overwritten since the pull" in pull.outcome(pull.load())
+
+
+def test_a_pull_that_an_earlier_release_described_is_still_verified():
+    pull, described = Pulled(LLAMA), json.loads(Path(PULL_FILE).read_text())
+    del described["hashes"]
+    Path(PULL_FILE).write_text(json.dumps(described))
+    assert pull.outcome(pull.load()) == "verified"
+
+
+@pytest.mark.parametrize(
+    ("kind", "config", "ending"),
+    [
+        ("Qwen3MoeForCausalLM", {}, "1.mlp.experts.gate_up_proj"),
+        ("MixtralForCausalLM", {}, "1.mlp.experts.down_proj"),
+        ("Glm4MoeForCausalLM", GLM, "e_score_correction_bias"),
+        (LLAMA, {}, "rotary_emb.inv_freq"),
+        (LLAMA, {}, "embed_tokens.weight"),
+        ("BertForMaskedLM", {"max_position_embeddings": 12}, "token_type_ids"),
+        ("MarianMTModel", {}, "embed_positions.weight"),
+    ],
+)
+def test_one_changed_entry_of_any_tensor_ends_the_proof(kind, config, ending):
+    def change():
+        tensor(model, ending).data.view(-1)[-2] += 1
+
+    pull = Pulled(kind, **config)
+    assert pull.outcome(pull.load()) == pull.outcome(pull.load(dtype=torch.bfloat16)) == "verified"
+    assert pull.outcome(model := pull.load(), change).startswith("unverified: something other than a step")
+    model = pull.load()
+    change()
+    assert ending in pull.outcome(model)
+
+
+def test_two_rows_that_are_swapped_between_steps_end_it_too():
+    def swap():
+        rows = tensor(model, "embed_tokens.weight").data
+        rows[[4, 5]] = rows[[5, 4]]
+
+    pull = Pulled(LLAMA)
+    model = pull.load()
+    assert pull.outcome(model, swap).startswith("unverified")
+
+
+def test_frequencies_that_the_model_itself_stretches_for_a_long_text_are_no_change():
+    rope = {"rope_type": "dynamic", "rope_theta": 1e4, "factor": 2.0}
+    pull = Pulled(LLAMA, rope_parameters=rope, max_position_embeddings=4)
+    assert pull.outcome(model := pull.load()) == "verified"
+    assert not torch.equal(tensor(model, ".inv_freq"), tensor(model, "original_inv_freq"))
+
+
+def test_a_head_that_was_drawn_at_random_stops_the_run():
+    pull = Pulled(LLAMA)
+    assert pull.outcome(pull.load("LlamaModel")) == "verified"
+    outcome = pull.outcome(pull.load("LlamaForSequenceClassification"))
+    assert outcome.startswith("stopped") and "score.weight is not in the pulled base" in outcome
+
+
+def test_a_whole_tower_may_be_dropped_but_no_layer():
+    pull = Pulled("LlavaForConditionalGeneration")
+    del (model := pull.load()).get_base_model().model.vision_tower
+    assert pull.outcome(model) == "verified"
+    del (model := pull.load()).get_base_model().model.language_model.layers[1]
+    assert "the model lacks model.language_model.layers.1" in pull.outcome(model)
+
+
+def test_batch_norm_must_keep_its_statistics():
+    pull = Pulled("MobileViTForImageClassification", hidden_sizes=[16] * 3, neck_hidden_sizes=[8] * 7)
+    outcome = pull.outcome(pull.load())
+    assert outcome.startswith("stopped") and "hold_statistics" in outcome
+    hold_statistics(model := pull.load())
+    assert pull.outcome(model) == "verified"
+
+
+def test_a_plain_load_may_round_what_is_only_stored_in_float32():
+    def mix(tensors):
+        return {key: torch.rand_like(each) if "norm" in key else each.bfloat16() for key, each in tensors.items()}
+
+    pull = Pulled(LLAMA, change=mix)
+    assert pull.outcome(pull.load(dtype=torch.bfloat16)) == "verified"
+
+
+def test_a_t5_with_a_head_of_its_own_is_verified_whichever_is_stored_last():
+    def with_head(tensors):  # safetensors puts the narrower dtype last.
+        return tensors | {"lm_head.weight": torch.randn_like(tensors["shared.weight"]).half()}
+
+    pull = Pulled("T5ForConditionalGeneration", change=with_head)
+    assert pull.layout.tensors[-1].key == "lm_head.weight"
+    assert pull.outcome(pull.load()) == "verified"
+
+
+def test_an_extra_may_have_a_buffer():
+    pull = Pulled("Glm4MoeForCausalLM", ["gate"], **GLM)
+    assert pull.outcome(pull.load()) == "verified"
+
+
+def test_a_proof_has_room_for_the_longest_stamp():
+    matrices = np.flatnonzero(np.random.default_rng(0).random(MATRICES) < 0.5)
+    stamp = Stamp("m" * 64, 10**17, "a" * 64, 64, (0, *map(int, matrices), MATRICES - 1), 1.23456e-5)
+    Path(PROOF_FILE).write_bytes(encode(proof := Proof(stamp=stamp.text(), marks=(), state="verified")))
+    assert proofs.beside(Path.cwd()) == [proof]
