@@ -187,7 +187,9 @@ class Members:
     def voters(self, i):
         self.wait(i)  # etcd 3.4 lists them as far as this member has applied its log.
         members = json.loads(eventually(lambda: self.etcdctl(i, "member", "list", "-w=json")))["members"]
-        return {member.get("name"): member["ID"] for member in members if not member.get("isLearner")}
+        voters = [member for member in members if not member.get("isLearner")]
+        assert len(voters) <= len(self.names), voters  # By name, an old id and its successor would count as one.
+        return {member.get("name"): member["ID"] for member in voters}
 
     def ledger(self, *which):
         """A client that tries these members in this order."""

@@ -4,7 +4,23 @@ import time
 
 import pytest
 
-from tests.ledger.members import CRASHING, Scene, eventually, read_log
+from tests.ledger.members import CRASHING, Scene, eventually, pause, read_log
+
+# Runs the command. Before it asks for the learner's place it makes the named file, and waits until that is gone.
+HESITANT = """
+import asyncio, pathlib, sys
+from exactmerge.cli.main import main
+from exactmerge.deploy.member.voters import Voters
+flag, usual = pathlib.Path(sys.argv.pop(1)), Voters.add_learner
+async def add_learner(*arguments):
+    Voters.add_learner = usual
+    flag.touch()
+    while flag.exists():
+        await asyncio.sleep(0.05)
+    return await usual(*arguments)
+Voters.add_learner = add_learner
+main()
+"""
 
 
 @pytest.fixture
@@ -68,6 +84,19 @@ def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
     scene.check_whole(0, 1, 2, 3)
     scene.start(4)
     scene.check_whole()
+
+
+@pytest.mark.parametrize("scene", [5], indirect=True)
+def test_two_that_rejoin_at_once_make_no_sixth_voter(scene):
+    """One gets its vote while the other's old id is still a voter, and before that one asks for a place."""
+    scene.wipe(3)
+    scene.start(3, program=("-c", HESITANT, str(flag := scene.folder / "hesitating")))
+    eventually(flag.exists)
+    pause(scene.supervisor(scene.leader()))  # It would soon remove the old id.
+    scene.start(4)
+    scene.wait(4)
+    flag.unlink()
+    assert sorted(scene.voters(3)) == scene.names
 
 
 def test_a_member_that_was_only_paused_rejoins_when_it_wakes(tmp_path):

@@ -15,7 +15,7 @@ from exactmerge.deploy.member.founding import Seats
 from tests.client.roles import auditor
 from tests.drivers import programs
 from tests.ops.tools import until
-from tests.recovery.scenes import SeveralHosts, recovering
+from tests.recovery.scenes import SeveralHosts, recover, recovering
 
 MEMBERS = ("ma", "mb", "mc")
 
@@ -100,6 +100,13 @@ def test_two_recoveries_at_once_leave_one_ledger(hosts):
         with command:
             command.communicate()
     hosts.recover()
+    assert_whole(hosts, before)
+
+
+def test_a_recovery_with_the_settings_of_a_running_node_leaves_it_running(hosts):
+    before = busy(hosts)
+    settings = ("--config", hosts.home("a") / "node.toml", "--member-config", hosts.home("ma") / "ledger.toml")
+    assert not recover(*settings, "--from", hosts.furthest())["nodes_behind"]
     assert_whole(hosts, before)
 
 

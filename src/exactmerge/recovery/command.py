@@ -159,6 +159,7 @@ class _Recovery:
     def _stop_nodes(self) -> None:
         if self.settings.local:
             local.stop_nodes(self.settings.local)
+            self.nodes.running.clear()
         for name, url in self.nodes.urls.items() if self.home.needs_stopped_nodes else ():
             is_locked = name in self.nodes.configured and isinstance(self.nodes[name], RunningNode)
             if is_locked or accepts_connections(url):

@@ -1,6 +1,7 @@
 """A recovery's way to each node: through its folder if it is stopped on this machine, and otherwise over HTTP."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -79,6 +80,7 @@ class Nodes:
         """`are_here` says that the folders in the settings are this machine's."""
         self.urls = {config.name: config.url for config in configs}
         self.configured = frozenset(self.urls)
+        self.running: set[str] = set()  # Their folders are left alone, since a node lets go of its own to start afresh.
         self._folders = {config.name: config.dir for config in configs if are_here}
         for folder in self._folders.values():
             require_same_user(folder)
@@ -90,10 +92,11 @@ class Nodes:
         )
 
     def __getitem__(self, name: str) -> StoppedNode | RunningNode:
-        try:
-            return StoppedNode(self._files, self._folders[name])
-        except (KeyError, Refused):
-            return RunningNode(self._session, self.urls[name])
+        if name not in self.running:
+            with suppress(KeyError, Refused):
+                return StoppedNode(self._files, self._folders[name])
+        self.running.add(name)
+        return RunningNode(self._session, self.urls[name])
 
     async def aclose(self) -> None:
         self._files.close()
