@@ -1,6 +1,7 @@
 """A backup saves all that it can, destroys nothing, and gets over faults of its own folder."""
 
 import errno
+import json
 import os
 import signal
 import time
@@ -11,6 +12,9 @@ import pytest
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
+from exactmerge.client.admin.backup.encrypted import read_key, unlocked
+from exactmerge.client.admin.backup.store import Folder
+from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.deploy.local import down, up
 from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
@@ -130,8 +134,6 @@ def test_all_else_is_saved_if_an_upload_is_lost_during_the_run_or_in_both_places
     a, b, _ = (site.receipt.upload for site in federation.admin.sites(federation.model))
     for path in (*copies(federation, f"*.{a}"), *folder.glob(f"blobs/*.{a}"), *copies(federation, f"*.{b}")):
         spoil(path)
-    with pytest.raises(Refused, match=a):
-        verify(folder)
     taken = back_up(auditor(hasty(federation)), folder)
     assert taken.lost == verify(folder, taken.snapshot).lost == {federation.model: ["a", "b"]}
     assert list(snapshots(folder)[-1].backup.models[0].uploads) == ["a", "b", "c"]
@@ -154,7 +156,8 @@ def test_a_lost_version_does_not_keep_the_rest_from_being_saved(federation, fold
 
 
 @pytest.mark.parametrize("harm", ["a flipped bit", "a bad sector", "a lost end", "a lost file"])
-def test_a_blob_that_a_check_finds_damaged_is_copied_again(federation, folder, monkeypatch, harm):
+@pytest.mark.parametrize("is_checked", [False, True])
+def test_a_damaged_blob_is_copied_again(federation, folder, monkeypatch, harm, is_checked):
     back_up(auditor(federation.admin), folder)
     victim, read_whole = next(folder.glob("blobs/*")), files.read_whole
     data = victim.read_bytes()
@@ -171,8 +174,9 @@ def test_a_blob_that_a_check_finds_damaged_is_copied_again(federation, folder, m
             "a lost end": lambda: victim.write_bytes(data[:-1]),
             "a lost file": victim.unlink,
         }[harm]()
-        with pytest.raises(Refused, match=victim.name):
-            verify(folder)
+        if is_checked:
+            with pytest.raises(Refused, match=victim.name):
+                verify(folder)
         assert back_up(auditor(federation.admin), folder).moved_bytes == len(data)
     assert back_up(auditor(federation.admin), folder).moved_bytes == 0
     assert verify(folder).versions == {federation.model: 0}
@@ -288,3 +292,87 @@ def test_a_restore_beside_a_backup_is_whole_and_one_whose_snapshot_is_pruned_sho
     restore(other, folder)
     status = other.model_status(model)
     assert (status.version, status.accepted, status.lost) == ((1, 0, []) if is_pruned else (0, 1, []))
+
+
+def test_a_prune_relies_on_no_snapshot_whose_damage_nobody_has_noticed(federation, folder):
+    first = back_up(auditor(federation.admin), folder).snapshot
+    federation.advance()
+    back_up(auditor(federation.admin), folder)
+    spoil(next(folder.glob("blobs/*.1.*")))
+    assert first in prune(folder, keep=1).kept and verify(folder, first)
+
+
+def test_records_that_the_cluster_has_lost_outlast_a_prune_and_come_back(federation, folder, start_cluster):
+    admin, model, site = federation.admin, federation.model, federation.site("a")
+
+    def score(numbers, rows):
+        for number in numbers:
+            site.report(0, {f"m{number}": 1}, 1)
+            admin.cap_site(model, "a", 1000 + number)
+
+        def bound():
+            facts = facts_of(admin, look=True)
+            return len(facts.log) < 200 and [each.rows for each in facts.models[0].volumes.values()] == [rows]
+
+        until(bound, "the volumes")
+        return facts_of(admin, look=True)
+
+    score(range(210), 100)
+    hashes = {line.hash for line in admin.log()}
+    whole = back_up(admin, folder).snapshot
+    facts = score(range(210, 310), 200)
+    for volume in (*facts.log_volumes, *facts.models[0].volumes.values()):
+        spoil(*copies(federation, f"*.{volume.hash}"))
+    for _ in range(2):
+        with pytest.raises(Unavailable, match=r"some records.*a part of the log"):
+            back_up(hasty(federation), folder)
+    assert prune(folder, keep=1).kept == [whole, snapshots(folder)[-1].id]
+    restore(other := admin_of(start_cluster(nodes=1)), folder)
+    assert other.scores(model)[0].metrics.keys() >= {f"m{number}" for number in range(210)}
+    assert hashes <= {line.hash for line in other.log()} and other.verify_log()
+
+
+def test_a_restore_brings_back_lost_lines_of_the_log_without_an_erased_name(federation, folder):
+    admin, model = federation.admin, federation.model
+    admin.add_sites(model, ["a", "leaver"])
+    for number in range(210):
+        admin.cap_site(model, "leaver" if number < 5 else "a", 1000 + number)
+    until(lambda: facts_of(admin, look=True).log_volumes, "the log's first volume")
+    back_up(admin, folder)
+    admin.erase_site(model, "leaver")
+    back_up(admin, federation.folder / "later")
+    head = admin.verify_log().head
+    spoil(*copies(federation, f"log.*.{facts_of(admin, look=True).log_volumes[0].hash}"))
+    for source in (folder, federation.folder / "later"):
+        with pytest.raises(ExactMergeError, match="lines were lost"):
+            admin.verify_log()
+        assert restore(admin, source).restored == ()
+    assert admin.verify_log(head) and not [line for line in admin.log() if "leaver" in line.detail]
+    assert not back_up(admin, federation.folder / "new").gaps
+
+
+def test_a_model_that_lives_on_at_another_cluster_cannot_be_forgotten(federation, folder, start_cluster):
+    admin, other = federation.admin, admin_of(start_cluster(nodes=1))
+    moved = admin.create_model("moved", federation.base)
+    back_up(admin, folder)
+    restore(other, folder, ["moved"])
+    admin.delete_model("moved", moved.id)
+    live = back_up(other, folder).snapshot
+    with pytest.raises(Refused, match=f"lives on.*{live}"):
+        back_up(admin, folder, forget=[moved.id])
+    assert not back_up(admin, folder).deleted
+
+
+@pytest.mark.parametrize("is_encrypted", [False, True])
+def test_damage_to_a_file_without_data_stops_nothing(federation, folder, is_encrypted):
+    (key := federation.folder / "key").write_text("ab" * 32)
+    key_file = key if is_encrypted else None
+    back_up(federation.admin, folder, key_file=key_file)
+    store = unlocked(Folder(folder), key_file and read_key(key))
+    store.put("condemned/killed", b"a.0.b\n"), store.put("unfinished", b"a.0.b\n")
+    for path in filter(Path.is_file, (*folder.iterdir(), *folder.glob("condemned/*"))):
+        spoil(path)
+    assert restore(federation.admin, folder, key_file=key_file) and prune(folder, 1, key_file=key_file).kept
+    last = back_up(federation.admin, folder, key_file=key_file).snapshot
+    assert prune(folder, 1, key_file=key_file).kept == [verify(folder, key_file=key_file).snapshot] == [last]
+    assert json.loads(bytes(store.get("backup.json")))["format"] == 2

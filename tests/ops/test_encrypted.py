@@ -133,9 +133,9 @@ def test_a_wrong_or_missing_key_is_named_and_changes_nothing(federation, tmp_pat
 
 
 @pytest.mark.parametrize("step", [(Archive, "claim"), (Folder, "put")])
-@pytest.mark.parametrize("order", [1, -1])
-def test_of_two_first_backups_with_and_without_a_key_only_one_goes_on(federation, tmp_path, monkeypatch, step, order):
-    folder, (loser, winner) = tmp_path / "backup", [None, new_key(tmp_path / "key")][::order]
+@pytest.mark.parametrize("keys", [(None, "key"), ("key", None), ("key", "other")])
+def test_of_two_first_backups_with_and_without_a_key_only_one_goes_on(federation, tmp_path, monkeypatch, step, keys):
+    folder, (loser, winner) = tmp_path / "backup", (name and new_key(tmp_path / name) for name in keys)
     real, left = getattr(*step), {}
 
     def overtaken(*arguments):
@@ -175,8 +175,9 @@ def test_a_changed_blob_is_found_and_copied_again_and_a_changed_snapshot_can_be_
     assert prune(folder, drop=[first.snapshot], key_file=key).dropped == [first.snapshot]
     verify(folder, key_file=key)
     flip(label := next(folder.glob("*.encrypted")))
-    with pytest.raises(Damaged, match=label.name):
-        back_up(federation.admin, folder, key_file=key)
+    flipped = label.read_bytes()
+    back_up(federation.admin, folder, key_file=key)
+    assert label.read_bytes() != flipped
     label.unlink()
     back_up(federation.admin, folder, key_file=key)
     assert label.exists()

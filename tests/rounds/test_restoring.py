@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup
-from exactmerge.rounds.facts import Enrolment, Placed
+from exactmerge.rounds import admin, backup, books
+from exactmerge.rounds.facts import Copies, Enrolment, Placed, Volume
 from exactmerge.rounds.lineage import Lineage
 from exactmerge.rounds.seals import sealed
 from exactmerge.server.ledger.bounds import check_transaction
@@ -231,3 +231,13 @@ def test_a_snapshot_that_was_taken_while_a_fleet_sent_scores_fits_the_ledgers_tr
             assert toy.commit(adding)
     assert toy.commit(finishing.end(toy.view(), 0))
     assert len(saved.books) >= 50 and snapshot(toy).models[0].books == saved.books
+
+
+def test_a_volume_that_the_snapshot_lacks_leaves_no_hole_in_its_book():
+    toy, volumes = Toy(), [Volume(1, f"hash{index}", 1, 1, "a", "b") for index in range(12)]
+    for index, volume in enumerate(volumes):
+        toy.put(f"volume/m/scores/{index}", volume)
+        if index != 1:
+            toy.put(f"blob/m1.1/records/{volume.hash}", Copies("records", 1, ("a", "b")))
+    restore_in_place(toy, snapshot(toy))
+    assert books.volumes(toy.view(), books.Title("m", "scores")) == [volumes[0], *volumes[2:]]

@@ -6,8 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
+from exactmerge.formats.api import Action
+from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, backup, retention
 from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.history import Point
 from exactmerge.rounds.snapshots import Snapshot, builds_on, newest, newest_of, surplus
 from tests.rounds.test_restoring import (
     Toy,
@@ -168,3 +171,56 @@ def test_a_prune_keeps_the_snapshot_that_links_a_spared_one_to_a_new_cluster():
     snapshots = named(**taken, last=snapshot(new))
     assert pruned(snapshots) == {"surplus"}
     assert newest([each for each in snapshots if each.id != "surplus"]).id == "last"
+
+
+@pytest.mark.parametrize("deleted_at", ["old", "new"])
+def test_a_deletion_does_not_reach_into_the_cluster_where_the_model_lives_on(deleted_at):
+    toys = {"old": Toy(), "new": Toy()}
+    restore_in_place(toys["new"], first := snapshot(toys["old"]))
+    delete(deleting := toys.pop(deleted_at))
+    deleting.create("m2")
+    assert newest(named(first=first, without=snapshot(deleting))).id == "without"
+    (living,), own = toys.values(), {}
+    for name in "abc":
+        advance(living, 1)
+        own[name] = snapshot(living)
+    snapshots = named(first=first, without=snapshot(deleting), **own)
+    assert pruned(snapshots, keep=3) <= {"first"}
+    with pytest.raises(Refused, match=r"rival histories.*without.* or c"):
+        newest(snapshots)
+
+
+@pytest.mark.parametrize("is_forked", [False, True])
+@pytest.mark.parametrize("evidence", ["a pin", "figures", "means", "an upload", "a site", "a line", "none"])
+def test_an_earlier_releases_snapshot_is_not_passed_over_for_a_cluster_that_went_back_on_it(evidence, is_forked):
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    disks = dict(toy.keys)
+
+    def publish(mark):
+        advance(toy, 1)
+        toy.put("history/m", [Point(1, 1, mark if evidence == "figures" else 0.5, 0.0, 1000)])
+        if evidence == "a pin":
+            toy.put("pin/m/1", 1)
+        if evidence == "means":
+            toy.put("means/m/1", RoundMetrics(1, 1, 1, {"loss": mark}))
+
+    publish(1.0)
+    if evidence == "an upload":
+        assert toy.commit(toy.accepting("y", "y"))
+    if evidence == "a site":
+        toy.put("site/m/new", Enrolment("hash"))
+    if evidence == "a line":
+        toy.put("log/last", Action(9.0, "cap_site", "m: 'x' at 5"))
+    earlier = as_of_an_earlier_release(snapshot(toy))
+    if is_forked:
+        roll_back(toy, disks)
+        publish(2.0)
+    advance(toy, 3)
+    if evidence == "none":
+        toy.put("history/m", [])
+    snapshots = named(earlier=earlier, last=snapshot(toy))
+    if is_forked or evidence == "none":
+        with pytest.raises(Refused, match="rival histories"):
+            newest(snapshots)
+    else:
+        assert newest(snapshots).id == "last"

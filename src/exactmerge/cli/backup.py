@@ -51,7 +51,7 @@ def register(commands: Commands) -> None:
     )
     group = add_group(commands, "snapshot", "list, verify or prune a backup's snapshots; needs no cluster")
     listing = add_command(group, "list", "list the snapshots", _list)
-    verify = add_command(group, "verify", "read and hash the snapshots, so that the next backup mends them", _verify)
+    verify = add_command(group, "verify", "read and hash the snapshots", _verify)
     prune = add_command(group, "prune", "delete snapshots, and the blobs that no other needs", _prune)
     for parser in (restore, listing, verify, prune):
         parser.add_argument("--from", dest="folder", required=True, metavar="PLACE", help="a folder or s3:// URL")

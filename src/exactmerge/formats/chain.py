@@ -19,6 +19,7 @@ from exactmerge.formats.documents import encode
 
 SALT_BYTES, DIGEST_DIGITS = 12, 32
 LOST = "lost"  # the action of a line that stands for a lost one
+RESTORED = "restore_log"  # and of one that ties a backup's lines in
 # As `quote` writes it: whole, or cut at 200 characters.
 QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*\1)""")
 
@@ -79,22 +80,28 @@ def _broken(cause: str) -> ExactMergeError:
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
     seen, tips, found = set[str](), dict[str, int](), Verified(0, "")
-    first_lost = last_lost = 0
+    first_lost = last_lost = last_restored = 0
+    owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
         if line == lost(place):
             first_lost, last_lost = first_lost or place, place
             continue
         if hash_of(line) != line.hash:
             raise _broken(f"line {place} does not match its hash")
-        if line.number != place or not (last_lost or seen.issuperset(line.previous)):
+        if line.number != place:
             raise _broken(f"a line is missing or out of place before line {place}")
+        owed |= {each: place for each in line.previous if each not in seen}
         seen.add(line.hash)
+        if line.action == RESTORED:
+            owed, last_restored = {each: at for each, at in owed.items() if each not in seen}, place
         tips = {tip: at for tip, at in tips.items() if tip not in line.previous} | {line.hash: place}
         found = Verified(place, line.hash)
-    if last_lost:
+    if last_lost and (owed or last_lost > last_restored):
         raise _broken(
             f"lines were lost with their disks, from line {first_lost} to {last_lost}; all others match their hashes"
         )
+    if owed:
+        raise _broken(f"a line is missing or out of place before line {min(owed.values())}")
     if len(tips) > 1:
         raise _broken(f"no line follows line {min(tips.values())}")
     if head is not None and head not in seen:

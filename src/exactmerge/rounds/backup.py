@@ -4,6 +4,7 @@ A restore begins by creating the model as unfinished, under its old id. So its b
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from typing import ClassVar, Literal
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
-from exactmerge.formats.chain import identity
+from exactmerge.formats.chain import RESTORED, identity
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
@@ -44,6 +45,7 @@ from exactmerge.rounds.view import Model, View
 Withheld = Literal["role", "sealed"]
 
 STORED = "backed_up"  # the key of the time of the newest snapshot that a backup is known to hold
+SOURCE = "source/"  # with a model's id: the position of the snapshot that it was last restored from. It outlives it.
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
 
@@ -97,6 +99,16 @@ class SavedModel(Document, frozen=True):
         """Of the round under way, in ledger order."""
         return {site: entry for site, entry in self.entries.items() if entry.round == self.round.number}
 
+    @property
+    def volumes(self) -> dict[str, Volume]:
+        keys = (key for key in self.books if key.startswith("volume/"))
+        return {key: decode(self.books[key].encode(), Volume, "a volume in the backup") for key in keys}
+
+    @property
+    def lacking_volumes(self) -> dict[str, Volume]:
+        listed = {(blob.round, blob.hash) for blob in self.blobs}
+        return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
+
     def sets_aside(self, site: str) -> bool:
         return self.round.sets_aside(site, self.round.number)
 
@@ -115,8 +127,7 @@ class SavedModel(Document, frozen=True):
         }
         named = self.round.model_id.isascii() and self.round.model_id.isalnum()
         named &= all(key.startswith(books.tables_of(self.name)) for key in self.books)
-        for key in (key for key in self.books if key.startswith("volume/")):
-            decode(self.books[key].encode(), Volume, "a volume in the backup")
+        named &= all(key.rpartition("/")[2].isdecimal() for key in self.volumes)
         if not (named and needed <= listed and {0, self.version} <= self.versions.keys()):
             raise Refused(f"the backup of model {self.name} is not complete")
 
@@ -131,6 +142,7 @@ class Backup(Document, frozen=True):
     gaps: tuple[str, ...] = ()  # in words, the versions that could not be read
     admins: tuple[AdminStatus, ...] = ()
     log_volumes: tuple[SavedBlob, ...] = ()  # with the lines before those
+    sources: dict[str, Position] = msgspec.field(default_factory=dict)  # of those `deleted` that had been restored
 
     @property
     def log_sizes(self) -> dict[BlobId, int]:
@@ -244,6 +256,11 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         lineage=_lineage(view),
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
+        sources={
+            model_id: msgspec.json.decode(fact.value, type=Position)
+            for model_id in sorted(view.gone)
+            if (fact := view.raw.get(SOURCE + model_id)) and fact.value
+        },
     )
 
 
@@ -323,6 +340,15 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     return facts
 
 
+def _book_facts(saved: SavedModel) -> Iterator[Put]:
+    """A volume that the snapshot lacks would make its whole book unreadable, so the later ones move up."""
+    lacking, counts = saved.lacking_volumes, Counter[str]()
+    for key in sorted(saved.books.keys() - lacking.keys(), key=lambda key: (len(key), key)):
+        book = key.rpartition("/")[0]
+        yield Put(f"{book}/{counts[book]}" if key.startswith("volume/") else key, saved.books[key].encode())
+        counts[book] += 1
+
+
 def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     """All but the model's own key. Uploads of the round under way go one by one, as revisions give their order."""
     name = saved.name
@@ -333,10 +359,11 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
     yield [Put(f"asked/{name}", encode(saved.asked)), Put(f"ranking/{name}", encode(saved.ranking))]
     yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
+    yield from batches(Put(SOURCE + saved.id, encode(life.lineage.position)) for life in saved.lives[-1:])
     yield from batches(_token_facts(view, saved))
     yield from batches(expiry.restored(name, saved.expiry))
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
-    yield from batches([Put(key, value.encode()) for key, value in saved.books.items()])
+    yield from batches(_book_facts(saved))
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)
 
@@ -377,11 +404,17 @@ class Finishing:
         return admin.logged(transaction, now, "restore", detail)
 
 
+def lacking_lines(lines: Iterable[Action], log: Iterable[Action]) -> Iterator[Action]:
+    """Each once. Lines that differ only in a name have one identity, so a hash decides where there is one."""
+    known: set[object] = {mark for line in log for mark in (line.hash, identity(line))}
+    for line in lines:
+        if (line.hash or identity(line)) not in known:
+            known.add(line.hash)
+            yield line
+
+
 def add_lines(view: View, lines: Sequence[Action], now: float) -> Transaction | None:
     """Those of a backup's that the ledger lacks. A last line ties them in, and shows who brought them."""
-    known = set(map(identity, view.log.values()))
-    if not (lacking := [trail.Actor(ROOT).sign(line) for line in lines if identity(line) not in known]):
+    if not (lacking := [trail.Actor(ROOT).sign(line) for line in lacking_lines(lines, view.log.values())]):
         return None
-    return trail.adding(
-        [*lacking, Action(now, "restore_log", f"the {len(lacking)} lines before this are from a backup")]
-    )
+    return trail.adding([*lacking, Action(now, RESTORED, f"the {len(lacking)} lines before this are from a backup")])

@@ -5,8 +5,9 @@ from collections.abc import Collection, Mapping, Sequence
 from msgspec.structs import replace
 
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
+from exactmerge.rounds.books import Title
 from exactmerge.rounds.facts import LOG_ID, BlobId
-from exactmerge.rounds.snapshots import Snapshot, builds_on, tips
+from exactmerge.rounds.snapshots import Snapshot, builds_on, descends, includes, tips
 
 
 def lost_uploads(model: SavedModel) -> dict[str, BlobId]:
@@ -45,8 +46,8 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
         }
         numbers |= {number for number, blob in moved.items() if blob in unreadable}
         gap = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
-        if any(blob.kind == "records" and model.id_of(blob) in unreadable for blob in model.blobs):
-            gaps.append(f"some records of model {model.name}")
+        records = (blob for blob in model.blobs if blob.kind == "records" and model.id_of(blob) in unreadable)
+        gaps += [f"some records of model {model.name} (file {blob.hash[:8]})" for blob in records]
         if numbers.isdisjoint({0, model.version, model.round.restores}):
             models.append(_without(model, numbers, unreadable))
             gaps += [gap] if numbers else []
@@ -55,5 +56,34 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
         models += [was for each in tips(own)[-1:] if (was := each.backup.model(model.id))]
         gaps.append(f"{gap}, and all else that is new in that model")
     volumes = tuple(blob for blob in backup.log_volumes if BlobId(LOG_ID, blob.round, blob.hash) not in unreadable)
-    gaps += ["a part of the log"] * (volumes != backup.log_volumes)
+    gaps += [f"a part of the log (file {blob.hash[:8]})" for blob in backup.log_volumes if blob not in volumes]
     return replace(backup, log_volumes=volumes, models=models, gaps=tuple(gaps))
+
+
+def _erased(model: SavedModel) -> set[int]:
+    return {each.number for each in model.sites.values() if each.erased}
+
+
+def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> SavedModel:
+    """For each volume that it lacks, the rows that an earlier snapshot has, unless a site was erased since."""
+    for key, lost in model.lacking_volumes.items():
+        own = [
+            each
+            for each in others
+            if (was := each.backup.model(model.id)) and descends(model, was)
+            if key not in was.lacking_volumes and _erased(was) == _erased(model)
+        ]
+        for was in filter(None, (each.backup.model(model.id) for each in tips(own)[-1:])):
+            rows = Title(*key.split("/")[1:3]).rows
+            found = {name: row for name, row in was.books.items() if rows + lost.first <= name <= rows + lost.last}
+            model = replace(model, books=found | model.books)
+            if old := was.volumes.get(key):
+                blob = SavedBlob(old.round, old.hash, "records", old.size)
+                model = replace(model, books=model.books | {key: was.books[key]}, blobs=[*model.blobs, blob])
+    return model
+
+
+def sources_of_log(backup: Backup, others: Sequence[Snapshot]) -> list[Backup]:
+    """The snapshot itself and, if it has gaps, the last one before it that has none."""
+    before = [each for each in others if backup.gaps and not each.backup.gaps and includes(backup, each.backup)]
+    return [backup, *(each.backup for each in tips(before)[-1:])]

@@ -4,6 +4,8 @@ from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from exactmerge.errors import Refused, quote
+from exactmerge.formats.chain import identity
+from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.lineage import NOWHERE
 
@@ -23,24 +25,59 @@ def descends(now: SavedModel | None, was: SavedModel) -> bool:
     )
 
 
+def _has_version(now: SavedModel, was: SavedModel) -> bool:
+    """Something must show it: the hash of the snapshot's newest version, or its figures, which outlast it."""
+
+    def figures(model: SavedModel) -> list[tuple[int, float, int]]:
+        return [
+            (each.sites, each.merge_s, each.download_bytes) for each in model.history if each.version == was.version
+        ]
+
+    means = {each.round: each.means for each in now.metrics}
+    return (
+        (was.version in now.versions or figures(now) == figures(was) != [])
+        and all(now.versions.get(number, kept).manifest == kept.manifest for number, kept in was.versions.items())
+        and all(means.get(each.round, each.means) == each.means for each in was.metrics)
+    )
+
+
+def _has_site(now: SavedModel, was: SavedModel, site: str) -> bool:
+    """With its last upload, or one to a later round."""
+    old, new = was.entries.get(site), now.entries.get(site)
+    has_upload = old is None or (new is not None and (new.round > old.round or new.upload == old.upload))
+    return (site in now.sites and has_upload) or tokens.any_in(now.ended, [tokens.erased(site)])
+
+
 def builds_on(now: SavedModel | None, was: SavedModel) -> bool:
-    """An earlier release recorded no position, so its model is taken to be built on unless something says otherwise."""
+    """An earlier release recorded no position, so its model is judged by what both still hold."""
     if now is None or was.format >= FIRST_WITH_POSITIONS or descends(now, was):
         return descends(now, was)
-    same = (now.versions.get(number, kept).manifest == kept.manifest for number, kept in was.versions.items())
     forks = tuple(fork for fork in now.round.forks if fork[0] <= was.version)
-    return now.version >= was.version and all(same) and forks == was.round.forks
+    return forks == was.round.forks and _has_version(now, was) and all(_has_site(now, was, site) for site in was.sites)
 
 
-def _includes(later: Backup, earlier: Backup) -> bool:
+def includes(later: Backup, earlier: Backup) -> bool:
     return earlier.lineage.position != NOWHERE and later.lineage.includes(earlier.lineage.position)
+
+
+def _has_deleted(later: Backup, was: SavedModel) -> bool:
+    """Of another ledger's model. It may live on there, so only the state that was restored here is deleted."""
+    is_source = later.sources.get(was.id) == was.lives[-1].lineage.position
+    return was.id in later.deleted and (is_source or was.format < FIRST_WITH_POSITIONS)
+
+
+def _has_lost_lines(later: Backup, earlier: Backup) -> bool:
+    """Whether the last line of an earlier release's log is missing. Only a log without volumes can show that."""
+    is_comparable = earlier.lineage.position == NOWHERE and earlier.models and earlier.log and not later.log_volumes
+    return bool(is_comparable) and identity(earlier.log[-1]) not in map(identity, later.log)
 
 
 def _follows(later: Backup, earlier: Backup) -> bool:
     """By the ledger's history if they share one, and otherwise model by model, as after a restore on a new cluster."""
-    if _includes(later, earlier) or _includes(earlier, later):
-        return _includes(later, earlier)
-    return all(was.id in later.deleted or builds_on(later.model(was.id), was) for was in earlier.models)
+    if includes(later, earlier) or includes(earlier, later):
+        return includes(later, earlier)
+    go_on = (_has_deleted(later, was) or builds_on(later.model(was.id), was) for was in earlier.models)
+    return all(go_on) and not _has_lost_lines(later, earlier)
 
 
 def _is_after(one: Snapshot, other: Snapshot) -> bool:
@@ -88,15 +125,37 @@ def deleted(snapshots: Sequence[Snapshot]) -> dict[str, str]:
     return {model.id: model.name for each in snapshots for model in each.backup.every_model if model.id not in present}
 
 
+def check_deleted(ids: Collection[str], cluster: Backup, snapshots: Sequence[Snapshot]) -> None:
+    """Before models are erased from every snapshot."""
+    if unknown := set(ids) - ({*cluster.deleted, *deleted(snapshots)} - {model.id for model in cluster.models}):
+        raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
+    for name, backup in tips([*snapshots, Snapshot("", cluster)]):
+        if alive := [model.id for model in backup.models if model.id in ids]:
+            raise Refused(
+                f"model {alive[0]} lives on in another history, whose newest snapshot is {name}; nothing was changed. "
+                "Delete it on that cluster too and back up, or drop that history's snapshots with `snapshot prune`",
+                "conflict",
+            )
+
+
+def _has_all_of(one: Backup, other: Backup) -> bool:
+    """A file that the cluster has lost for good is a gap in each later snapshot, and must not stop every prune."""
+    return set(one.gaps) <= set(other.gaps)
+
+
 def surplus(snapshots: Sequence[Snapshot], whole: Collection[str], keep: int) -> list[Snapshot]:
-    """All but the last `keep` whole ones of each history, and the last of a model before it was deleted or restored."""
+    """All but the last `keep` whole ones of each history, and the last of a model before it was deleted or restored.
+
+    `whole` are those that have their blobs. One with gaps counts only against those that have the same gaps.
+    """
     sound = [each for each in snapshots if each.id in whole]
-    later = {each.id: sum(_is_after(other, each) for other in sound) for each in snapshots}
+    later = {each.id: [other.backup for other in sound if _is_after(other, each)] for each in snapshots}
     kept: list[Backup] = []
     found = []
-    for each in sorted(snapshots, key=lambda snapshot: later[snapshot.id]):
-        lives_on = (any(descends(other.model(was.id), was) for other in kept) for was in each.backup.every_model)
-        if later[each.id] >= keep and all(lives_on):
+    for each in sorted(snapshots, key=lambda snapshot: len(later[snapshot.id])):
+        heirs = [other for other in kept if _has_all_of(other, each.backup)]
+        lives_on = (any(descends(other.model(was.id), was) for other in heirs) for was in each.backup.every_model)
+        if sum(_has_all_of(other, each.backup) for other in later[each.id]) >= keep and all(lives_on):
             found.append(each)
         elif each.id in whole:
             kept.append(each.backup)

@@ -125,7 +125,6 @@ async def finish_restore(call: Call) -> None:
     if backup.is_restored(mirror.view, saved):
         return
     finishing = backup.Finishing(mirror.view, saved)
-    await binding.give_up_lost_lines(call.services.store)  # The backup's own lines have been added by now.
     for facts in finishing.batches:
         if finishing.add(mirror.view, facts):
             await mirror.transact(partial(finishing.add, facts=facts))
@@ -134,8 +133,9 @@ async def finish_restore(call: Call) -> None:
 
 @routes.add("POST", "/v1/restore/log", Access.OWNER, body=list[Action])
 async def restore_log(call: Call) -> None:
-    """Add a backup's lines to the admin log."""
-    log = await _facts(call, list[Action])
+    """Add a backup's lines to the admin log. An empty list ends them, and gives up any file of the log that is lost."""
+    if not (log := await _facts(call, list[Action])):
+        await binding.give_up_lost_lines(call.services.store)
     for lines in backup.batches_of_lines(log):
         await call.services.mirror.transact(partial(backup.add_lines, lines=lines, now=host.wall()))
 

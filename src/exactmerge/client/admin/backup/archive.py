@@ -12,9 +12,10 @@ lists, and is done only if each of its blobs has an object that is on none. So o
 A run copies a condemned blob under another name, and so never waits for a sweep, even one that was killed.
 """
 
+import asyncio
 import contextlib
 import secrets
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, count
 from pathlib import Path
 from typing import ClassVar, NamedTuple
@@ -23,6 +24,7 @@ import msgspec
 
 from exactmerge.client import files
 from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
+from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import Folder, Store
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import pack
@@ -50,6 +52,8 @@ class _Sealed(Document, frozen=True):
 
 
 _LABEL = encode(_Label(format=_Label.NEWEST))
+LEAST_SNAPSHOT_BYTES = 100  # A shorter label holds no earlier release's snapshot, so its damage loses nothing.
+EARLIER = "earlier"  # the id of such a snapshot while it cannot be read
 
 
 class Listing(NamedTuple):
@@ -91,7 +95,11 @@ def _opened(data: Buffer, what: str) -> Backup:
 
 
 def _lines(store: Store, name: str) -> list[str]:
-    return bytes(store.get(name) or b"").decode(errors="replace").split()
+    """A list matters only while its run lasts, and one that has had the time to rot was left by a killed run."""
+    try:
+        return bytes(store.get(name) or b"").decode(errors="replace").split()
+    except Damaged:
+        return []
 
 
 def _put_lines(store: Store, name: str, lines: Iterable[object]) -> None:
@@ -133,14 +141,28 @@ class Blobs:
         self._store.put(BLOBS + next(name for name in names if name not in self._condemned), data)
         self._store.delete(f"{DAMAGED}{blob}")
 
-    def get(self, blob: BlobId) -> Buffer | None:
-        """None unless it is whole. What is found is noted for the next run, if the medium can be written."""
-        data = None
-        for name in self._objects.get(blob, ()):
+    def _first_whole(self, blob: BlobId, names: Iterable[str]) -> Buffer | None:
+        for name in names:
             with contextlib.suppress(Damaged):
                 if (found := self._store.get(BLOBS + name)) is not None and is_whole(found, blob):
-                    data = found
-                    break
+                    return found
+        return None
+
+    async def unsound(self, sizes: Mapping[BlobId, int]) -> set[BlobId]:
+        """Reads them all. Returns those without a whole object that every sweep spares."""
+        found = set[BlobId]()
+
+        async def check(blob: BlobId, _: int) -> None:
+            safe = sorted(self._objects.get(blob, {}).keys() - self._condemned)
+            if await asyncio.to_thread(self._first_whole, blob, safe) is None:
+                found.add(blob)
+
+        await each_blob(sizes, check)
+        return found
+
+    def get(self, blob: BlobId) -> Buffer | None:
+        """None unless it is whole. What is found is noted for the next run, if the medium can be written."""
+        data = self._first_whole(blob, self._objects.get(blob, ()))
         with contextlib.suppress(OSError):
             if data is None and blob in self._objects:
                 self._store.put(f"{DAMAGED}{blob}", b"")
@@ -151,7 +173,7 @@ class Blobs:
 
 class Archive:
     def __init__(self, store: Store, has_other_label: Callable[[], bool] = lambda: False) -> None:
-        """The other label is an encrypted one if this backup is plain, and a plain one if it is encrypted."""
+        """The other label is one with another key, or with a key where this backup has none, or the reverse."""
         self._store, self._has_other_label = store, has_other_label
 
     def __str__(self) -> str:
@@ -160,29 +182,39 @@ class Archive:
     def blobs(self) -> Blobs:
         return Blobs(self._store)
 
-    def _earlier(self) -> dict[str, Buffer]:
+    def _label(self) -> Buffer:
+        """Raises Damaged only if it may hold a snapshot."""
+        try:
+            return self._store.get(LABEL) or b""
+        except Damaged:
+            if self._store.list("").get(LABEL, 0) >= LEAST_SNAPSHOT_BYTES:
+                raise
+            return b""
+
+    def _earlier(self, data: Buffer) -> dict[str, Buffer]:
         """By its id, the snapshot that an earlier release has left in the label's place."""
-        if (data := self._store.get(LABEL)) is None or data == _LABEL:
-            return {}
         with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):  # Damage shows once it is read.
             if stated := msgspec.json.decode(data, type=dict[str, msgspec.Raw]).get("format"):
                 decode(encode({"format": stated}), _Label, f"{self}/{LABEL}")
-        return {f"earlier-{pack.digest(data)[:6]}": data}
+        return {f"{EARLIER}-{pack.digest(data)[:6]}": data} if len(data) >= LEAST_SNAPSHOT_BYTES else {}
 
     def claim(self) -> None:
         """Before the first write. It moves an earlier release's snapshot in among the others."""
         names = {name for name in self._store.list("") if not name.endswith(files.DRAFT)} - {"lost+found"}
         if names and names.isdisjoint({LABEL, ".lock"}) and not self.read().snapshots:
             raise Refused(f"{self} holds other files; give a new folder or an earlier backup")
-        earlier = self._earlier()
-        for name, data in earlier.items():
-            self._store.put(f"{SNAPSHOTS}{name}.json", data)
-        if earlier or LABEL not in names:
-            self._store.put(LABEL, _LABEL)
+        rival = Refused(f"two backups that do not share a key were begun in {self}; give each a place of its own")
+        if self._has_other_label():
+            raise rival
+        with contextlib.suppress(Damaged):  # It stays as a snapshot that cannot be read, until it is dropped.
+            for name, data in self._earlier(label := self._label()).items():
+                self._store.put(f"{SNAPSHOTS}{name}.json", data)
+            if label != _LABEL:
+                self._store.put(LABEL, _LABEL)
         if self._has_other_label():  # After the write, so that one of two first runs always sees the other.
             if not names:
                 self._store.delete(LABEL)
-            raise Refused(f"both a plain and an encrypted backup were begun in {self}; give each a place of its own")
+            raise rival
 
     def is_claimed(self) -> bool:
         return LABEL in self._store.list("")
@@ -191,9 +223,9 @@ class Archive:
         """The models are still to be checked, so that a faulty one does not keep the others from being restored."""
         earlier, found = {}, Listing([], {})
         try:
-            earlier = self._earlier()
+            earlier = self._earlier(self._label())
         except Damaged as error:
-            found.unreadable["earlier"] = str(error)
+            found.unreadable[EARLIER] = str(error)
         stored = (name for name in self._store.list(SNAPSHOTS) if name.endswith(".json") and name[0] != ".")
         for name in sorted({*earlier, *(name.removesuffix(".json") for name in stored)}):
             try:
@@ -218,6 +250,8 @@ class Archive:
         return Snapshot(name, backup)
 
     def drop(self, snapshot: str) -> None:
+        if snapshot == EARLIER:
+            self._store.put(LABEL, _LABEL)
         self._store.delete(f"{SNAPSHOTS}{snapshot}.json")
 
     def begin_run(self, blobs: Iterable[BlobId]) -> None:
@@ -268,8 +302,9 @@ def _store_at(place: Path | str, job: str) -> Iterator[Store]:
 def archive_in(place: Path | str, job: str, key_file: str | Path | None) -> Iterator[Archive]:
     key = None if key_file is None else read_key(key_file)
     with _store_at(place, job) as store:
+        opened = unlocked(store, key)
 
         def has_other_label() -> bool:
-            return any(name == LABEL if key else STORED_NAME.fullmatch(name) for name in store.list(""))
+            return any(map(STORED_NAME.fullmatch, opened.list(""))) or (key is not None and LABEL in store.list(""))
 
-        yield Archive(unlocked(store, key), has_other_label)
+        yield Archive(opened, has_other_label)

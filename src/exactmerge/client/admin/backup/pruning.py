@@ -6,10 +6,13 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from exactmerge.client.admin.backup.archive import Archive, archive_in
+from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
 from exactmerge.client.admin.backup.store import place_of
+from exactmerge.client.http.blocking import Client
 from exactmerge.client.units import whole_number
 from exactmerge.rounds import snapshots
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.snapshots import Snapshot
 
 
 class Pruned(msgspec.Struct, frozen=True):
@@ -28,6 +31,20 @@ def erase_models(archive: Archive, ids: Collection[str]) -> None:
     archive.sweep()
 
 
+def _surplus(found: Sequence[Snapshot], blobs: Blobs, keep: int) -> list[Snapshot]:
+    """It reads the blobs of those that stay, except for any that all the others need as well."""
+    whole, read = {each.id: each.backup.sizes for each in found if blobs.will_keep_all(each.backup)}, set[BlobId]()
+    while going := snapshots.surplus(found, whole, keep):
+        shared = set.intersection(*(set(each.backup.sizes) for each in going))
+        staying = (whole[name] for name in whole.keys() - {each.id for each in going})
+        unread = {blob: size for own in staying for blob, size in own.items() if not (blob in shared or blob in read)}
+        if not (damaged := Client.run(blobs.unsound(unread))):
+            break
+        read.update(unread)
+        whole = {name: own for name, own in whole.items() if damaged.isdisjoint(own)}
+    return going
+
+
 def prune(
     source: str | Path, keep: int | None = None, drop: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Pruned:
@@ -43,10 +60,9 @@ def prune(
         for name in dropped:
             if not found.unreadable.pop(name, None):
                 found.snapshots.remove(*found.only(name))
-        left, blobs = found.only(), archive.blobs()
+        left = found.only()
         if keep:
-            whole = {each.id for each in left if blobs.will_keep_all(each.backup)}
-            dropped += [each.id for each in snapshots.surplus(left, whole, keep)]
+            dropped += [each.id for each in _surplus(left, archive.blobs(), keep)]
         archive.claim()
         for name in dropped:
             archive.drop(name)

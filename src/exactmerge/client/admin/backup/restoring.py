@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,13 +18,13 @@ from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
-from exactmerge.errors import ExactMergeError, Refused, unless_landed
+from exactmerge.errors import ExactMergeError, Refused, quote, unless_landed
+from exactmerge.formats import chain
 from exactmerge.formats.api import Action
-from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Header
-from exactmerge.rounds import books, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches_of_lines, sizes_of
+from exactmerge.rounds import books, salvage, snapshots, tokens
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches_of_lines, lacking_lines, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -117,19 +117,41 @@ def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:
     yield from source.log
 
 
-def _put_back_people(admin: Oversight, archive: Archive, source: Backup) -> None:
-    transport, known = admin.transport, set(map(identity, admin.log_lines()))
-    for lines in batches_of_lines([line for line in _lines(archive.blobs(), source) if identity(line) not in known]):
-        admin.run(transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+def _without_erased(line: Action, erased: Collection[tuple[str, str]]) -> Action:
+    for name, site in erased:
+        if name in chain.models_naming(line, site):
+            line = chain.erased(line, quote(site))
+    return line
+
+
+def _put_back_log(admin: Oversight, blobs: Blobs, sources: Sequence[Backup], cluster: Backup) -> None:
+    """The lines that the cluster lacks or has lost, without the names that it or the first source has erased since."""
+    erased = {
+        (was.name, site)
+        for source in sources
+        for was in source.models
+        for now in filter(None, (cluster.model(was.id), sources[0].model(was.id)))
+        for since in [now.ended - was.ended]
+        for site in was.sites
+        if tokens.any_in(since, [tokens.erased(site)])
+    }
+    lacking = lacking_lines((line for source in sources for line in _lines(blobs, source)), admin.log_lines())
+    for lines in (*batches_of_lines(_without_erased(line, erased) for line in lacking), []):
+        admin.run(admin.transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+
+
+def _put_back_admins(admin: Oversight, source: Backup) -> None:
     if source.admins:
-        admin.run(transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
+        admin.run(admin.transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
         valid = {each.name for each in source.admins if not each.revoked}
         if ended := [each.name for each in admin.admins() if each.revoked and each.name in valid]:
             log.warning("a backup holds no admin's token; `admin rotate` lets %s back in", listed(ended, 100))
 
 
-def _put_back(admin: Oversight, archive: Archive, models: Sequence[SavedModel], source: Backup) -> int:
-    """Returns the bytes that were sent."""
+def _put_back(
+    admin: Oversight, archive: Archive, models: Sequence[SavedModel], sources: Sequence[Backup], cluster: Backup
+) -> int:
+    """Returns the bytes that were sent. The sources after the first only fill gaps in its log."""
     transport, moved_bytes = admin.transport, 0
 
     def begin(model: SavedModel) -> list[SavedBlob]:
@@ -138,7 +160,9 @@ def _put_back(admin: Oversight, archive: Archive, models: Sequence[SavedModel], 
     check_blobs(archive, sizes_of(models))
     if models:
         begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-    _put_back_people(admin, archive, source)
+    _put_back_log(admin, archive.blobs(), sources, cluster)
+    if models or not sources[0].models:
+        _put_back_admins(admin, sources[0])
     restored: list[str] = []
     with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
         for model in models:
@@ -176,14 +200,16 @@ def restore(
         picks = [snapshots.newest_of(offered, name) for name in models]
         taken = max((each for each, _ in picks), key=offered.index) if picks else snapshots.newest(offered)
         picked = list({model.id: model for _, model in picks}.values()) or taken.backup.models
-        chosen = [_with_ended_tokens(model, found.snapshots) for model in picked]
+        blobs = archive.blobs()
+        whole = [each for each in found.snapshots if blobs.has_all(each.backup)]
+        chosen = [_with_ended_tokens(salvage.with_earlier_records(model, whole), found.snapshots) for model in picked]
         for model in chosen:
             model.check()
         if len({model.name for model in chosen}) < len(chosen):
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
         cluster = facts_of(admin, look=True)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        moved_bytes = _put_back(admin, archive, lacking, taken.backup) if lacking or not chosen else 0
+        moved_bytes = _put_back(admin, archive, lacking, salvage.sources_of_log(taken.backup, whole), cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]
     for model in present:

@@ -19,7 +19,7 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
-from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote, unless_landed
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.rounds import salvage, snapshots
 from exactmerge.rounds.backup import Backup
 from exactmerge.rounds.facts import BlobId
@@ -53,6 +53,7 @@ class _Run:
         self._admin, self._archive, self._check_room = admin, archive, check_room
         self._failures = Counter[BlobId]()
         self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
+        self._sound = set[BlobId]()  # those that it has written, or read back whole
         self.moved_bytes = 0
 
     def take(self) -> Snapshot:
@@ -86,10 +87,12 @@ class _Run:
         archive.begin_run(sizes)
         records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
         order = [*backup.log_sizes, *sorted(records), *sorted(sizes)]  # The newest records are soon written anew.
-        wanted = {blob: sizes[blob] for blob in order if not blobs.will_keep(blob, sizes[blob])}
-        self._check_room(sum(wanted.values()))
-        with self._admin.progress_bar("backup", sum(wanted.values())) as bar:
-            self._admin.run(self._copy(blobs, wanted, bar))
+        self._add(blobs, {blob: sizes[blob] for blob in order if not blobs.will_keep(blob, sizes[blob])})
+        reused = {blob: size for blob, size in sizes.items() if blob not in self._sound}  # Last, as new ones expire.
+        damaged = self._admin.run(blobs.unsound(reused))
+        self._sound |= reused.keys() - damaged
+        if damaged:
+            self._add(blobs, {blob: sizes[blob] for blob in damaged})
         if not archive.blobs().will_keep_all(backup):
             return None
         snapshot = archive.add(backup)
@@ -101,10 +104,16 @@ class _Run:
         archive.end_run()
         return snapshot
 
+    def _add(self, blobs: Blobs, sizes: dict[BlobId, int]) -> None:
+        self._check_room(sum(sizes.values()))
+        with self._admin.progress_bar("backup", sum(sizes.values())) as bar:
+            self._admin.run(self._copy(blobs, sizes, bar))
+
     async def _copy(self, blobs: Blobs, sizes: dict[BlobId, int], progress: Progress | None) -> None:
         async def copy(blob: BlobId, lane: int) -> None:
             condemned = await asyncio.to_thread(blobs.get, blob) if blobs.has(blob, sizes[blob]) else None
             await asyncio.to_thread(blobs.put, blob, condemned or await self._fetch(blob, lane))
+            self._sound.add(blob)
             self.moved_bytes += sizes[blob]
             if progress:
                 progress(sizes[blob])
@@ -148,10 +157,6 @@ def _report_stored(admin: Client, snapshot: Snapshot) -> None:
         log.warning("snapshot %s is stored, but the cluster's metrics may not show that: %s", snapshot.id, error)
 
 
-def _deleted(cluster: Backup, archive: Archive) -> set[str]:
-    return {*cluster.deleted, *snapshots.deleted(archive.read().only())} - {model.id for model in cluster.models}
-
-
 def back_up(
     admin: Client, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Summary:
@@ -163,8 +168,8 @@ def back_up(
             files.need_space(place, size, "the backup")
 
     with archive_in(place, "the backup", key_file) as archive:
-        if forget and (unknown := set(forget) - _deleted(facts_of(admin, look=True), archive)):
-            raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
+        if forget:
+            snapshots.check_deleted(forget, facts_of(admin, look=True), archive.read().only())
         archive.claim()
         run = _Run(admin, archive, check_room)
         snapshot = run.take()
