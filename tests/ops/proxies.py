@@ -51,11 +51,12 @@ def haproxy(cluster, folder):
 
 
 def nginx(cluster, upstream, folder):
-    (port,), tls = take_ports(1), Path(cluster.ca).parent
+    (port, inner), tls = take_ports(2), Path(cluster.ca).parent
     changes = {
         "merge.example.org:443": upstream.removeprefix("https://"),
         "merge.example.org": "localhost",
         "listen 443": f"listen 127.0.0.1:{port}",
+        "127.0.0.1:8442": f"127.0.0.1:{inner}",
         "/var/cache/nginx/exactmerge": folder / "cache",
         "/etc/exactmerge/ca.pem": cluster.ca,
         "/etc/exactmerge/region.pem": tls / TLS_FILES["certificate"],

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from safetensors.numpy import save_file
 
 from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.audit import audit
@@ -18,7 +19,7 @@ from exactmerge.deploy import processes
 from tests.client.federation import Federation, weights
 from tests.client.roles import auditor
 from tests.ops.proxies import example, haproxy, nginx
-from tests.ops.tools import fresh_factors, layout_of, request, until
+from tests.ops.tools import connect, fresh_factors, head, layout_of, request, until
 
 
 @contextlib.contextmanager
@@ -197,6 +198,26 @@ def test_nginx_serves_versions_from_its_cache_and_access_is_still_checked(start_
         federation.advance()
         until(lambda: 2 not in admin.latest(model).kept, "version 2 to expire")
         assert get("base", token).json["code"] == "not_found"
+
+
+def test_a_revocation_ends_a_download_from_the_cache_of_nginx(start_cluster, tmp_path):
+    cluster, size = start_cluster(nodes=1, tls=True), 96 << 20
+    admin, base = Admin(cluster.url, cluster.admin_token, ca=cluster.ca), tmp_path / "base"
+    base.mkdir()
+    shapes = {"model.layers.0.self_attn.q_proj.weight": (16, 16), "model.embed_tokens.weight": (size >> 12, 1024)}
+    save_file({key: np.ones(shape, np.float32) for key, shape in shapes.items()}, base / "model.safetensors")
+    path = f"/v1/models/m/versions/0/fixed?model={admin.create_model('m', base, ['q_proj'], max_rank=2).id}"
+    token = admin.add_site("m", "a")
+    with nginx(cluster, cluster.url, tmp_path) as url, connect(url, cluster.ca) as link:
+        assert len(request(url, "GET", path, token, ca=cluster.ca).body) >= size
+        link.sendall(head("GET", path, token, "Connection: close"))
+        assert b"X-Cache: HIT" in link.recv(4096)
+        admin.revoke_token("m", "a")
+        got = 0
+        with contextlib.suppress(ConnectionError):
+            while data := link.recv(1 << 20):
+                got += len(data)
+    assert got < size / 2
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")

@@ -1,5 +1,6 @@
 """Sites' tokens that expire and renew themselves, on a node whose clock the test moves."""
 
+import json
 import os
 import shutil
 import time
@@ -12,7 +13,7 @@ from exactmerge.cli.main import run
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import token_hash
-from exactmerge.formats.renewals import RENEWAL_HEADER, split_renewal
+from exactmerge.formats.renewals import RENEWAL_HEADER, Renewal, split_renewal
 from exactmerge.rounds import expiry
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Put
@@ -24,12 +25,16 @@ DAY = 86400
 CLOCK = """
 import os, time
 real = time.time
-time.time = lambda: real() + 86400 * os.stat({days!r}).st_size
+def days():
+    own = {days!r} + str(os.getpid())
+    return os.stat(own if os.path.exists(own) else {days!r}).st_size
+time.time = lambda: real() + 86400 * days()
 """
 
 
 class Programme(Federation):
-    def __init__(self, start_cluster, folder, **policy):
+    def __init__(self, start_cluster, folder, nodes=1, **policy):
+        self._nodes = nodes
         self.days, self._start_cluster, self.began = folder / "days", start_cluster, time.time()
         self.days.touch()
         (folder / "sitecustomize.py").write_text(CLOCK.format(days=str(self.days)))
@@ -38,10 +43,15 @@ class Programme(Federation):
     def new_cluster(self):
         with pytest.MonkeyPatch.context() as patched:
             patched.setenv("PYTHONPATH", str(self.days.parent), prepend=os.pathsep)
-            return self._start_cluster(nodes=1)
+            return self._start_cluster(nodes=self._nodes)
 
     def go_to(self, day):
         os.truncate(self.days, day)
+
+    def set_clock(self, node, day):
+        """Of that node alone, from now on."""
+        (new := self.days.with_name("new")).write_bytes(bytes(day))
+        new.rename(f"{self.days}{self.cluster.nodes[node].pid}")
 
     def ends(self, model=None):
         """In days."""
@@ -135,3 +145,68 @@ def test_sites_that_were_enrolled_together_renew_apart():
 
     days = Counter(map(day_of, hashes))
     assert sorted(days) == [5, 6, 7, 8] and max(days.values()) < 1.1 * len(hashes) / 4
+
+
+def test_a_changed_lifetime_runs_from_the_change_for_what_works_then_and_revives_nothing(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path, token_lifetime="100d")
+    admin, model = programme.admin, programme.model
+    tokens = admin.add_sites(model, ["active", "off"])
+
+    def renewed(day, shown=""):
+        programme.go_to(day)
+        return programme.me(tokens["active"] + shown).headers[RENEWAL_HEADER]
+
+    def end_with(renewal):
+        answer = programme.me(tokens["active"] + renewal).json
+        return answer.get("code") or round((answer["expires_at"] - programme.began) / DAY)
+
+    long = renewed(30)
+    until(lambda: end_with(long) and programme.ends() == {"active": 130, "off": 100}, "the renewal")
+    admin.set_policy(model, token_lifetime="10d")
+    assert programme.ends() == {"active": 40, "off": 40} and end_with(long) == 40
+    short = renewed(35, long)
+    admin.add_site(model, "new")
+    until(lambda: end_with(short) and programme.ends() == {"active": 45, "new": 45, "off": 40}, "the renewal")
+    programme.go_to(42)
+    admin.set_policy(model, token_lifetime="200d")
+    assert programme.ends() == {"active": 242, "new": 242, "off": 40}
+    assert list(map(end_with, ("", long, short))) == ["unauthorized", "unauthorized", 242]
+    heir = Federation(programme.cluster, tmp_path, width=16, token_lifetime="20d").model
+    admin.take_over_sites(heir, model)
+    assert programme.ends(heir) == {"active": 62, "new": 62, "off": 40}
+    assert list(map(end_with, ("", long, short))) == ["unauthorized", "unauthorized", 62]
+
+
+@pytest.mark.parametrize("wrong_day", [1015, 0, 2000])
+def test_one_wrong_clock_of_three_dates_expires_and_revives_no_token(start_cluster, tmp_path, wrong_day):
+    programme = Programme(start_cluster, tmp_path, nodes=3)
+    model, url = programme.model, programme.urls[2]
+    programme.admin = admin = Admin(url, programme.cluster.admin_token)
+    tokens = admin.add_sites(model, ["closed", "rotated"])
+
+    def are_right():
+        return {name: request(url, "GET", "/v1/me", token).status for name, token in tokens.items()} == wanted
+
+    programme.go_to(1000)
+    programme.set_clock(2, wrong_day)
+    admin.set_policy(model, token_lifetime="30d")
+    assert programme.ends() == {"closed": 1030, "rotated": 1030}
+    programme.go_to(1040)
+    wanted = {"closed": 401, "rotated": 401}
+    until(are_right, "the tokens to expire", 20)
+    tokens |= {"new": admin.add_site(model, "new"), "rotated": admin.rotate_token(model, "rotated")}
+    wanted = {"closed": 401, "new": 200, "rotated": 200}
+    assert are_right() and programme.ends() == {"closed": 1030, "new": 1070, "rotated": 1070}
+    assert [site.expired for site in admin.sites(model)] == [True, False, False]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restore needs the key that checks renewals, and that also seals them"
+)
+def test_a_backup_lets_nobody_renew_an_expired_token(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    token = programme.admin.add_site(programme.model, "a")
+    [model] = request(programme.cluster.url, "GET", "/v1/backup", programme.cluster.admin_token).json["models"]
+    programme.go_to(40)
+    key, now = json.loads(model["expiry"]["terms"])["key"], int(programme.began) + 40 * DAY
+    assert programme.me(f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}").status == 401

@@ -51,6 +51,8 @@ def test_admins_at_work_on_all_nodes_at_once_each_sign_their_own_lines_in_one_ch
 def test_the_metrics_token_gets_the_figures_of_models(cluster, federation):
     token = federation.admin.add_admin("prometheus", "metrics")
     assert federation.model.encode() in request(cluster.url, "GET", "/metrics", token).body
+    rotated = Admin(cluster.url, token).rotate_admin("prometheus")
+    assert federation.model.encode() in request(cluster.url, "GET", "/metrics", rotated).body
 
 
 def test_a_restore_brings_the_admins_back_without_their_tokens(federation, start_cluster):

@@ -1,10 +1,15 @@
 """A new model takes over another's sites and tokens."""
 
+import json
+
 import pytest
 
-from exactmerge import Refused, Site
+from exactmerge import Admin, Refused, Site
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.formats.names import token_hash
 from tests.client.federation import Federation
 from tests.ops.test_expiry import Programme
+from tests.ops.tools import request
 
 
 def test_sites_follow_with_their_tokens_and_folders_through_a_deletion_and_back_again(cluster, tmp_path):
@@ -64,7 +69,7 @@ def test_no_token_is_revived_by_a_takeover_or_by_a_restore_of_the_old_model(star
         old.go_to(day)
         site = Site(old.urls, old.tokens["active"], tmp_path / "active")
         assert site.latest() and site.model == new.model
-    assert [old.me(old.tokens[name]).json["code"] for name in ("off", "leaked")] == ["unauthorized", "locked"]
+    assert [old.me(old.tokens[name]).json["code"] for name in ("off", "leaked")] == ["unauthorized", "unauthorized"]
 
 
 def test_a_lifetime_that_begins_for_the_new_models_own_sites_revives_no_token_that_comes_later(start_cluster, tmp_path):
@@ -88,3 +93,72 @@ def test_sites_whose_uploads_are_sealed_move_only_to_a_model_that_seals_them(clu
         old.admin.take_over_sites(new.model, old.model)
     old.admin.set_policy(new.model, seal_uploads=True)
     assert old.admin.take_over_sites(new.model, old.model).moved == 1
+
+
+def delete(federation):
+    federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
+
+
+def test_a_revocation_at_a_model_that_the_site_has_left_names_its_model_and_no_namesakes(cluster, tmp_path):
+    first, second, third, other, others_heir = (Federation(cluster, tmp_path, width=16) for _ in range(5))
+    admin = first.admin
+    first.site("a"), other.site("a")
+    for source, target in ((first, second), (second, third), (other, others_heir)):
+        admin.take_over_sites(target.model, source.model)
+    admin.rotate_token(third.model, "a")
+    for step in (lambda: None, lambda: delete(second)):
+        step()
+        with pytest.raises(Refused, match=f"{third.model} has taken over"):
+            admin.revoke_token(first.model, "a")
+    admin.erase_site(third.model, "a")
+    admin.add_site(third.model, "a")
+    admin.erase_site(first.model, "a")
+    assert other.site("a").whoami().model == others_heir.model
+
+
+def test_a_token_that_two_models_list_ends_at_both_and_for_good(start_cluster, tmp_path, command):
+    cluster, empty, backup = start_cluster(nodes=1), start_cluster(nodes=1), tmp_path / "backup"
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin = old.admin
+    token = admin.add_sites(old.model, ["leaver", "stayer"])["leaver"]
+    before = back_up(admin, backup).snapshot
+    admin.take_over_sites(new.model, old.model)
+    delete(old)
+    restore(admin, backup, snapshot=before)
+    admin.confirm_sites(old.model)
+    admin.revoke_token(new.model, "leaver")
+    assert request(cluster.url, "GET", "/v1/me", token).status == 401 and admin.model_status(old.model).sites == 1
+    path = f"/v1/models/{old.model}/sites/leaver/token?revision={admin.whoami().revision}"
+    again = request(cluster.url, "POST", path, cluster.admin_token, json.dumps({"token_hash": token_hash(token)}))
+    assert again.json["code"] == "conflict"
+
+    back_up(admin, backup)
+    restore(Admin(empty.url, empty.admin_token), backup, snapshot=before)
+    listed = [line.split()[:2] for line in command(empty, "site", "list", old.model).splitlines()]
+    assert ["leaver", "revoked"] in listed and ["stayer", "unconfirmed"] in listed
+
+
+@pytest.mark.parametrize("first_attempt", ["landed", "is late", "states no revision"])
+@pytest.mark.parametrize("since", ["undone", "source made anew"])
+def test_a_late_or_repeated_takeover_moves_nothing(cluster, tmp_path, first_attempt, since):
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin = old.admin
+    admin.add_sites(old.model, names := sorted(map(str, range(30))))
+    query = "" if first_attempt == "states no revision" else f"?revision={admin.whoami().revision}"
+
+    def send():
+        path, body = f"/v1/models/{new.model}/takeover{query}", json.dumps({"source": old.model})
+        return request(cluster.url, "POST", path, cluster.admin_token, body, {"Idempotency-Key": "k"}).json
+
+    first = send() if first_attempt == "landed" else admin.take_over_sites(new.model, old.model)
+    if since == "undone":
+        admin.take_over_sites(old.model, new.model)
+    else:
+        delete(old)
+        admin.create_model(old.model, base=old.base)
+        admin.add_sites(old.model, names := ["later"])
+    if first_attempt == "landed":
+        assert send() == first == {"moved": 30, "stayed": []}
+    else:
+        assert send().get("outcome") == "refused"
+    assert [site.name for site in admin.sites(old.model) if not site.revoked] == names

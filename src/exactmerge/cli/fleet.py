@@ -64,6 +64,7 @@ def _list(args: argparse.Namespace) -> None:
         upload = (moment(site.expires_at), site.max_examples or "-", *last, moment(site.accepted_at))
         presence = (site.state, moment(site.last_seen), f"{site.counted} of {site.recent_rounds}")
         token = "revoked" if site.revoked else "expired" if site.expired else "valid"
+        token = "unconfirmed" if token == "valid" and site.unconfirmed else token
         token = f"moved to {site.moved_to}" if site.moved_to else token
         error = f"{moment(site.last_error_at)}: {site.last_error}" if site.last_error else "-"
         rows.append((site.name, token, *upload, *presence, _settings_text(site.settings) or "-", error))

@@ -154,7 +154,7 @@ class SiteStatus(Struct, frozen=True):
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
     drawn: bool = True  # False if the round under way asks only other sites to train
     expires_at: float | None = None  # its token, with the last renewal that the site was seen to have
-    expired: bool = False  # by the node's clock
+    expired: bool = False  # by the nodes' clocks
     moved_to: str | None = None  # the model that has taken its token over
     settings: Settings = {}  # that it gets in place of the model's
     state: str = "unseen"  # as it last said, or "silent" after five minutes without a request; see presence.py
@@ -163,6 +163,7 @@ class SiteStatus(Struct, frozen=True):
     last_error_at: float | None = None
     counted: int = 0  # in how many of the `recent_rounds`
     recent_rounds: int = 0  # the last 20 that were published, or those since its enrolment
+    unconfirmed: bool = False  # its token is locked, since the cluster cannot know whether that was revoked
 
 
 class Latest(Struct, frozen=True):
@@ -327,6 +328,7 @@ class Usage(Struct, frozen=True):
     ended_at: dict[
         str, float
     ] = {}  # when it last took in a `byte` of an upload, and ended an `upload`, `sum` or `result`
+    time: float | None = None  # by its clock; 0.7.0 does not say
 
 
 class NodeStatus(Struct, frozen=True):

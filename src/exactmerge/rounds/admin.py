@@ -195,6 +195,7 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
         return None
     first_round = model.round.number + (not model.round.open)
     given = {"first_round": first_round, "expires_at": expiry.end_of_new(model, now)}
+    given["lifetimes"] = len(expiry.lifetimes(view, name))
     # Its line in the log fails the write if another has given out a number meanwhile.
     numbers = enumerate(fresh, participation.next_number(model.sites))
     enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], number=n, **given))) for n, site in numbers)
@@ -210,11 +211,19 @@ def enrolment_of(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def _check_not_moved(view: View, site: str, enrolment: Enrolment) -> None:
+def _check_not_moved(view: View, model: Model, site: str) -> None:
     """An admin who names the wrong model must not believe that the token has ended."""
-    for name, model in view.models.items() if enrolment.moved_to else ():
-        if site in model.sites and model.sites[site].moved and model.sites[site].token_hash:
-            raise Refused(f"model {name} has taken over the token of {quote(site)}; end it there first", "conflict")
+    if name := tokens.working_elsewhere(view, model, site):
+        raise Refused(f"model {name} has taken over the token of {quote(site)}; end it there first", "conflict")
+
+
+def _revoked_elsewhere(view: View, name: str, site: str, token_hash: str) -> list[Put]:
+    """A model that was restored from before a take-over lists the same token."""
+    return [
+        Put(f"site/{other}/{site}", encode(replace(model.sites[site], token_hash=None, moved=None)))
+        for other, model in view.models.items()
+        if other != name and site in model.sites and model.sites[site].token_hash == token_hash
+    ]
 
 
 def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
@@ -224,19 +233,20 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
             f"site {quote(site)} is being erased; finish that with `site erase`, and enrol it anew", "conflict"
         )
     model_id, deletions = view.generation(view.model(name))
-    _check_not_moved(view, site, old)
+    _check_not_moved(view, view.model(name), site)
     new = replace(old, token_hash=token_hash, moved_to=None)
     if token_hash != old.token_hash:
-        new = replace(new, expires_at=expiry.end_of_new(view.model(name), now), moved=None)
+        end, lifetimes = expiry.end_of_new(view.model(name), now), len(expiry.lifetimes(view, name))
+        new = replace(new, expires_at=end, lifetimes=lifetimes, moved=None)
     facts = [Put(key, encode(new))]
-    seen = expiry.seen_key(name, old.token_hash or "")
-    forgotten = [Delete(seen)] if seen in view.raw and old.token_hash != token_hash else []
+    forgotten = map(Delete, expiry.seen_keys(view, name, old.token_hash or "") if old.token_hash != token_hash else ())
     if old.token_hash and old.token_hash != token_hash:
-        facts.append(tokens.ended(model_id, old.token_hash))
+        facts += [tokens.ended(model_id, old.token_hash), *_revoked_elsewhere(view, name, site, old.token_hash)]
     if deletions:
-        facts.append(tokens.ended(model_id, tokens.all_before(site, deletions)))
+        facts += [tokens.ended(model_id, tokens.all_before(site, deletions)), tokens.deletion(model_id, deletions)]
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
-    transaction = Transaction((view.unchanged(key),), (*writes, *forgotten)) if writes else None
+    guards = tuple(view.unchanged(fact.key) for fact in facts if fact.key.startswith("site/"))
+    transaction = Transaction(guards, (*writes, *forgotten)) if writes else None
     return logged(transaction, now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}")
 
 

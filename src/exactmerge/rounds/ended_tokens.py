@@ -6,35 +6,40 @@ from functools import partial
 from exactmerge.rounds import admin, tokens
 from exactmerge.rounds.intents import Decide
 from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 
 
 def marks(view: View) -> set[str]:
-    return {key for key in view.raw if key.startswith("token/") and "/ended/" in key}
+    stored = {key for key in view.raw if key.startswith("token/") and "/ended/" in key}
+    marked = {key.split("/")[1] for key in stored}  # 0.7.0 noted no deletion among them.
+    return stored | {tokens.deletion(each, number).key for each, number in view.deletions.items() if each in marked}
 
 
 def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
     """The steps towards a ledger that has these marks, and has revoked each site whose token is among them."""
-    lacking = marks - view.raw.keys()
-    keys, steps = sorted(lacking), list[Decide]()
-    for name, model in view.models.items() if lacking else ():
-        for site in (site for site in model.sites if _has_ended(view, name, site, lacking)):
-            steps += [partial(_revoke, name=name, site=site, marks=lacking, now=now)] * 2
+    keys, steps = sorted(marks - view.raw.keys()), list[Decide]()
+    digests = {key.rpartition("/")[2] for key in keys}
+    for name, model in view.models.items() if keys else ():
+        unseen = _unseen_deletions(view, model, marks)
+        for site, enrolment in model.sites.items():
+            hashed = enrolment.token_hash
+            if hashed and tokens.any_in(digests, [hashed, *(tokens.all_before(site, number) for number in unseen)]):
+                steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
 
 
-def _has_ended(view: View, name: str, site: str, marks: Set[str]) -> bool:
-    model = view.models.get(name)
-    if model is None or model.version < 0 or site not in model.sites:
-        return False
-    return tokens.ended(model.round.model_id, model.sites[site].token_hash or "").key in marks
+def _unseen_deletions(view: View, model: Model, marks: Set[str]) -> range:
+    prefix = tokens.ended(model.round.model_id, tokens.DELETION).key
+    last = max((int(key.removeprefix(prefix)) for key in marks if key.startswith(prefix)), default=0)
+    return range(view.generation(model).deletions + 1, last + 1)
 
 
-def _revoke(view: View, name: str, site: str, marks: Set[str], now: float) -> Transaction | None:
+def _revoke(view: View, name: str, site: str, token_hash: str, now: float) -> Transaction | None:
     """Takes two steps: the site may have used its token in the other history, so it counts for the default minimum."""
-    if not _has_ended(view, name, site, marks):
+    model = view.models.get(name)
+    if model is None or model.version < 0 or site not in model.sites or model.sites[site].token_hash != token_hash:
         return None
     return admin.join(view, name, site) or admin.set_token(view, name, site, None, now)
 

@@ -2,6 +2,9 @@
 
 `expiry/MODEL/terms` has the key that seals renewals. A seal is all that makes one valid, so renewing ends no token and
 waits for no write. `expiry/MODEL/DIGEST` is only for the admin's list: the end of the last renewal seen with a token.
+
+A change of the lifetime is one write, so every stored end is read through the changes since. The key of a seen end has
+the number of those before it, as `DIGEST.NUMBER`.
 """
 
 import secrets
@@ -18,27 +21,37 @@ from exactmerge.formats.api import Policy, SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Guard, Put, Transaction
+from exactmerge.rounds.facts import Enrolment, Lifetime
+from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
 from exactmerge.rounds.view import Model, View
 
 # Of a lifetime. A token is renewed at an age between these that follows from its hash, so the sites spread out.
 EARLIEST, LATEST = 1 / 8, 1 / 4
+UNHEARD_S = 120.0  # A renewal that is dated so long after a change may be from a node that had not heard of it.
 
 
 class Terms(Struct, frozen=True):
     key: str
     grace_until: float = 0.0  # No token expires before, so those that were in use without a lifetime can be renewed.
     graces: int = 0  # how often one was given
+    lifetimes: tuple[Lifetime, ...] = ()
+
+
+class Moving(Struct, frozen=True):
+    """Of a token that is being taken over."""
+
+    lifetimes: tuple[Lifetime, ...]  # that it has met, the new model's too
+    expires_at: float  # without a renewal
+    seen_until: int
 
 
 def _terms_key(name: str) -> str:
     return f"expiry/{name}/terms"
 
 
-def seen_key(name: str, token_hash: str) -> str:
-    return f"expiry/{name}/{token_hash[:DIGITS]}"
+def _seen_key(name: str, token_hash: str, lifetimes: int) -> str:
+    return f"expiry/{name}/{token_hash[:DIGITS]}" + (f".{lifetimes}" if lifetimes else "")
 
 
 def terms_of(view: View, name: str) -> Terms | None:
@@ -46,9 +59,47 @@ def terms_of(view: View, name: str) -> Terms | None:
     return msgspec.json.decode(fact.value, type=Terms) if fact and fact.value else None
 
 
+def lifetimes(view: View, name: str) -> tuple[Lifetime, ...]:
+    return terms.lifetimes if (terms := terms_of(view, name)) else ()
+
+
+def lifetimes_met(view: View, model: Model, site: str) -> tuple[Lifetime, ...]:
+    """By the site's token, at whichever models."""
+    enrolment = model.sites[site]
+    return (
+        *(enrolment.moved.lifetimes if enrolment.moved else ()),
+        *lifetimes(view, model.name)[enrolment.lifetimes :],
+    )
+
+
+def _after(end: float, changes: Iterable[Lifetime]) -> float:
+    for change in changes:
+        if end > change.at:
+            end = change.at + change.seconds
+    return end
+
+
+def on_moving(view: View, old: Model, new: Model, site: str, now: float) -> Moving:
+    before, after = old.policy.token_lifetime_s, new.policy.token_lifetime_s
+    change = (Lifetime(now, after),) if after and after != before else ()
+    end = _after(end_of(view, old, site) or end_of_new(new, now), change)
+    seen = _after(seen_until(view, old.name, old.sites[site].token_hash or ""), change)
+    return Moving((*lifetimes_met(view, old, site), *change), end, int(seen))
+
+
+def seen_keys(view: View, name: str, token_hash: str) -> dict[str, int]:
+    """Those that exist, each with the number of the lifetime's changes before it."""
+    keys = {_seen_key(name, token_hash, count): count for count in range(len(lifetimes(view, name)) + 1)}
+    return {key: count for key, count in keys.items() if key in view.raw}
+
+
 def seen_until(view: View, name: str, token_hash: str) -> int:
-    fact = view.raw.get(seen_key(name, token_hash))
-    return int(fact.value) if fact and fact.value else 0
+    ends = ((int(view.raw[key].value or 0), count) for key, count in seen_keys(view, name, token_hash).items())
+    return max((int(_after(end, lifetimes(view, name)[count:])) for end, count in ends), default=0)
+
+
+def seen_now(view: View, name: str, token_hash: str, end: int) -> Put:
+    return Put(_seen_key(name, token_hash, len(lifetimes(view, name))), encode(end))
 
 
 def first_terms(view: View, model: Model) -> list[Put]:
@@ -63,9 +114,12 @@ def new_terms(view: View, model: Model, policy: Policy, now: float) -> list[Put]
     if after is None or after == before:
         return []
     old = terms_of(view, model.name) or Terms(secrets.token_hex(32))
+    terms = replace(old, lifetimes=(*old.lifetimes, Lifetime(now, after)))
     if before is None and model.sites:
-        return [Put(_terms_key(model.name), encode(Terms(old.key, now + after, old.graces + 1)))]
-    return [Put(_terms_key(model.name), encode(replace(old, grace_until=min(old.grace_until, now + after))))]
+        terms = replace(terms, grace_until=now + after, graces=old.graces + 1)
+    else:
+        terms = replace(terms, grace_until=_after(old.grace_until, terms.lifetimes[-1:]))
+    return [Put(_terms_key(model.name), encode(terms))]
 
 
 def end_of_new(model: Model, now: float) -> float:
@@ -83,9 +137,13 @@ def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) 
     if not (model.policy.token_lifetime_s and enrolment.token_hash and (terms := terms_of(view, model.name))):
         return None
     key = _key(terms, enrolment)
-    renewed_until = renewal.expires_at if renewal and renewal.is_sealed(key, enrolment.token_hash) else 0
+    renewed_until = 0.0
+    if renewal and renewal.is_sealed(key, enrolment.token_hash):
+        since = (each for each in lifetimes_met(view, model, site) if each.at > renewal.issued_at - UNHEARD_S)
+        renewed_until = _after(renewal.expires_at, since)
     came_later = enrolment.moved is not None and enrolment.moved.graces == terms.graces
-    return max(enrolment.expires_at, 0.0 if came_later else terms.grace_until, renewed_until)
+    own_end = _after(enrolment.expires_at, terms.lifetimes[enrolment.lifetimes :])
+    return max(own_end, 0.0 if came_later else terms.grace_until, renewed_until)
 
 
 def known_end(view: View, model: Model, site: str) -> float | None:
@@ -119,20 +177,25 @@ def renewal_due(view: View, model: Model, site: str, end: float, now: float) -> 
     return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(now), int(now + lifetime_s))
 
 
-def note_seen(view: View, seen: Mapping[SiteName, tuple[str, int]]) -> Transaction | None:
-    """`seen` has the hash of each site's token, and the end of the renewal that came with it."""
-    guards, writes = list[Guard](), list[Put]()
-    for (name, site), (hashed, end) in seen.items():
-        enrolment = view.models[name].sites.get(site) if name in view.models else None
-        if enrolment and enrolment.token_hash == hashed and seen_until(view, name, hashed) < end:
+def note_seen(view: View, seen: Mapping[SiteName, Renewal]) -> Transaction | None:
+    guards, writes = list[Guard](), list[Write]()
+    for (name, site), renewal in seen.items():
+        model = view.models.get(name)
+        if not (model and site in model.sites and (hashed := model.sites[site].token_hash)):
+            continue
+        if (end := int(end_of(view, model, site, renewal) or 0)) > (known_end(view, model, site) or 0):
+            guards.append(view.unchanged(_terms_key(name)))
             guards.append(view.unchanged(f"site/{name}/{site}"))
-            writes.append(Put(seen_key(name, hashed), encode(end)))
-    return Transaction(tuple(guards), tuple(writes)) if writes else None
+            noting = seen_now(view, name, hashed, end)
+            writes += [noting, *(Delete(key) for key in seen_keys(view, name, hashed) if key != noting.key)]
+    return Transaction(tuple(dict.fromkeys(guards)), tuple(writes)) if writes else None
 
 
 def saved(view: View, model: Model) -> dict[str, str]:
     """For a backup, by the last part of each key."""
-    keys = (_terms_key(model.name), *(seen_key(model.name, each.token_hash or "") for each in model.sites.values()))
+    changes = range(len(lifetimes(view, model.name)) + 1)
+    seen = (_seen_key(model.name, each.token_hash or "", count) for each in model.sites.values() for count in changes)
+    keys = (_terms_key(model.name), *seen)
     return {key.rpartition("/")[2]: (view.raw[key].value or b"").decode() for key in keys if key in view.raw}
 
 

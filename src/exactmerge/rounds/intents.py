@@ -6,7 +6,7 @@ no other request about the same subject has been decided since, even one that ha
 A request that states none may be of any age. It is made only where there is nothing that it could undo.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from exactmerge.errors import Refused
@@ -20,6 +20,7 @@ from exactmerge.rounds.view import View
 Decide = Callable[[View], Transaction | None]
 REVISION_REQUIRED = "revision_required"
 SITES = "site/"
+BEGUN = "-begun"  # ends the name of an outcome that stands for the first steps of a request
 LEDGER_REVISIONS = 10**13  # more than any ledger takes
 
 
@@ -64,9 +65,9 @@ def revision_required() -> Refused:
     )
 
 
-def check_undoes_nothing(view: View, prefixes: tuple[str, ...]) -> None:
+def check_undoes_nothing(view: View, prefixes: tuple[str, ...], request: str) -> None:
     """For a request of unknown age: no other that has an outcome under these prefixes may ever have been granted."""
-    granted = (name for name, outcome in view.outcomes.items() if not outcome.refusal)
+    granted = (name for name, outcome in view.outcomes.items() if not outcome.refusal and request not in name)
     if len(view.outcomes) >= OUTCOMES or any(name.startswith(prefixes) for name in granted):
         raise revision_required()
 
@@ -84,13 +85,14 @@ def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
 def is_overtaken(view: View, intent: Intent) -> bool:
     """Whether a request about its subject may have been decided since."""
     later = [name for name in view.outcomes if view.revision_of(f"outcome/{name}") > intent.revision]
-    return intent.revision > view.revision or len(later) >= OUTCOMES or any(n.startswith(intent.prefix) for n in later)
+    has_rival = any(name.startswith(intent.prefix) and name != intent.name + BEGUN for name in later)
+    return intent.revision > view.revision or len(later) >= OUTCOMES or has_rival
 
 
 def _nothing_since(view: View, intent: Intent) -> Guard:
     if is_overtaken(view, intent):
         raise Refused("another change came first since this one was decided on; look again, and repeat it", "stale")
-    return NotWritten(f"outcome/{intent.prefix}", intent.revision)
+    return NotWritten(f"outcome/{intent.prefix}", view.revision)
 
 
 def in_time(view: View, intent: Intent, decide: Decide) -> Transaction | None:
@@ -116,3 +118,11 @@ def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
         return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
 
     return in_time(view, intent, with_outcome)
+
+
+def step(view: View, intents: Sequence[Intent], decide: Decide, last: Outcome | None) -> Transaction:
+    """One write of a request that is about several subjects. From its first, it overtakes older ones about any."""
+    guards = [guard for each in intents for guard in (*_same_model(view, each), _nothing_since(view, each))]
+    outcomes = (Put(f"outcome/{each.name}{'' if last else BEGUN}", encode(last or Outcome())) for each in intents)
+    transaction = decide(view) or Transaction((), ())
+    return Transaction((*transaction.guards, *guards), (*transaction.writes, *outcomes))

@@ -16,7 +16,7 @@ from exactmerge.rounds.facts import Enrolment, Moved
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
-AT_ONCE = 24  # sites in one transaction, to stay within etcd's limit
+AT_ONCE = 20  # sites in one transaction, to stay within etcd's limit
 
 
 def holder(view: View, claimed: SiteName, token: str) -> SiteName:
@@ -76,8 +76,8 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
         writes.append(Put(f"site/{source}/{site}", encode(replace(was, token_hash=None, moved=None, moved_to=name))))
         if (known := charges.taken_over(old, new, site)) != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
-        if seen_until := expiry.seen_until(view, source, was.token_hash or ""):
-            writes.append(Put(expiry.seen_key(name, was.token_hash or ""), encode(seen_until)))
+        if seen_until := expiry.on_moving(view, old, new, site, now).seen_until:
+            writes.append(expiry.seen_now(view, name, was.token_hash or "", seen_until))
     relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     mark = tokens.taken_over(old.round.model_id, new.round.model_id)
     transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, mark))
@@ -88,14 +88,18 @@ def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: fl
     was, terms = old.sites[site], expiry.terms_of(view, old.name)
     earlier = was.moved or Moved(old.name, 0, None)
     key, new_terms = earlier.renewal_key or (terms.key if terms else None), expiry.terms_of(view, new.name)
-    there = new.sites.get(site) or Enrolment(None, unused=True, number=number)
+    moving = expiry.on_moving(view, old, new, site, now)
+    there = new.sites.get(site) or Enrolment(
+        None, unused=True, first_round=new.round.number + (not new.round.open), number=number
+    )
     return replace(
         was,
         unused=there.unused,
         number=there.number,
         numbered_in=there.numbered_in,
-        first_round=new.round.number + (not new.round.open),
-        expires_at=expiry.end_of(view, old, site) or expiry.end_of_new(new, now),
-        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0),
+        first_round=there.first_round,
+        expires_at=moving.expires_at,
+        lifetimes=len(expiry.lifetimes(view, new.name)),
+        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0, moving.lifetimes),
         paid_before=charges.paid_on_last_records(old, site),
     )

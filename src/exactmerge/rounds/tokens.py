@@ -3,17 +3,23 @@
 `token/MODELID/ended/DIGEST` is a set that only grows. It outlives its model, so it holds only digests. A snapshot
 carries it, and a restore takes the union. Where that may still lack a revocation, `locked/MODELID` shuts every site out
 until the admin has confirmed the list.
+
+A token can move between models, so one that is in any model's set has ended for all of them.
 """
 
 from collections.abc import Collection, Iterable
 
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.ledger import Put
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 DIGITS = 32  # of a digest
-TAKEN_OVER = "to-"
+TAKEN_OVER, DELETION = "to-", "deletion-"
 
 
 def ended(model_id: str, token_hash: str) -> Put:
@@ -26,6 +32,11 @@ def all_before(site: str, deletions: int) -> str:
     A restore of an older snapshot takes a site's newest token away, and a revocation after that must end it too.
     """
     return digest(encode([site, deletions]))
+
+
+def deletion(model_id: str, number: int) -> Put:
+    """Tells a history that has not seen this deletion of the model to look for its `all_before`."""
+    return ended(model_id, f"{DELETION}{number}")
 
 
 def taken_over(model_id: str, by_id: str) -> Put:
@@ -45,6 +56,50 @@ def all_ended(view: View, model_id: str) -> frozenset[str]:
 
 def any_in(digests: Collection[str], hashes: Iterable[str]) -> bool:
     return any(each[:DIGITS] in digests for each in hashes)
+
+
+def has_ended(view: View, token_hash: str) -> bool:
+    return token_hash[:DIGITS] in view.ended
+
+
+def in_force(view: View, model: Model, site: str) -> str | None:
+    """The hash of the site's token. A model may still list one that another's snapshot has brought as ended."""
+    hashed = model.sites[site].token_hash if site in model.sites else None
+    return None if hashed is None or has_ended(view, hashed) else hashed
+
+
+def check_new(view: View, token_hash: str) -> None:
+    if has_ended(view, token_hash):
+        raise Refused("that token was revoked or replaced, and can never work again; make a new one", "conflict")
+
+
+def as_listed(view: View, model: Model, site: SiteStatus) -> SiteStatus:
+    revoked = in_force(view, model, site.name) is None
+    return replace(site, revoked=revoked, unconfirmed=not revoked and model.round.model_id in view.locked)
+
+
+def _heirs(view: View, model_id: str) -> set[str]:
+    """The ids of the models that its sites may have come to, also by way of models that are deleted."""
+    takers = {each.round.model_id for each in view.models.values()}.union(view.deletions)
+    found = [model_id]
+    for source in found:
+        found += [each for each in takers if each not in found and taken_over(source, each).key in view.raw]
+    return set(found)
+
+
+def working_elsewhere(view: View, model: Model, site: str) -> str | None:
+    """The model at which a site that has left this one now has a token, even a rotated one."""
+    if not (moved_to := model.sites[site].moved_to):
+        return None
+    heirs = _heirs(view, model.round.model_id)
+    others = {name: each for name, each in view.models.items() if each is not model and each.round.model_id in heirs}
+    while (last := others.pop(moved_to, None)) and site in last.sites and (further := last.sites[site].moved_to):
+        moved_to = further
+    for other in [last] if last else others.values():  # A deleted model has taken the next step with it.
+        is_namesake = ended(other.round.model_id, erased(site)).key in view.raw
+        if in_force(view, other, site) and (other.sites[site].moved or not is_namesake):
+            return other.name
+    return None
 
 
 def lock(model_id: str) -> Put:

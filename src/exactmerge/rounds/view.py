@@ -336,6 +336,7 @@ class View:
     deletions: dict[str, int] = field(default_factory=dict)  # by model id
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
     locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
+    ended: set[str] = field(default_factory=set)  # the digests of all models' ended tokens; see tokens.py
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
     rows: dict[str, bytes] = field(default_factory=dict)  # of all books, the log too, by their whole keys
@@ -474,6 +475,8 @@ class View:
             _update(self.saved, rest, value, int)
         elif table == "locked":
             _mark(self.locked, rest, value)
+        elif table == "token" and value and "/ended/" in rest:
+            self.ended.add(rest.rpartition("/")[2])
         elif table == "outcome":
             _update(self.outcomes, rest, value, Outcome)
         elif table == "log":

@@ -4,7 +4,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
 from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
 from exactmerge.formats.people import ROOT
-from exactmerge.rounds import admin, obstacles, takeover
+from exactmerge.rounds import admin, obstacles, takeover, tokens
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server.gateway.call import Access, Call, Route
@@ -22,8 +22,7 @@ def _unknown() -> Refused:
 
 def is_site_token(view: View, claimed: SiteName, token: str) -> bool:
     model = view.models.get(claimed.model)
-    enrolment = model and model.sites.get(claimed.site)
-    return token_matches(token, (enrolment and enrolment.token_hash) or _NO_TOKEN)
+    return token_matches(token, (model and tokens.in_force(view, model, claimed.site)) or _NO_TOKEN)
 
 
 def check_site_token(view: View, claimed: SiteName, token: str) -> None:
@@ -49,7 +48,7 @@ async def _note_use(call: Call, claimed: SiteName) -> None:
 
     if obstacles.is_to_join(call.services.view.model(claimed.model, unfinished=True), claimed.site):
         await call.services.mirror.transact(decide)
-        check_site_token(call.services.view, claimed, call.token)
+    check_site_token(call.services.view, claimed, call.token)
 
 
 def require(call: Call, access: Access) -> None:
@@ -118,7 +117,6 @@ async def admit(call: Call, route: Route) -> None:
         nonlocal claimed
         call.caller = claimed = takeover.holder(view, named, call.token)
         check_site_token(view, claimed, call.token)
-        check_expiry(call, claimed)
         is_elsewhere = claimed.model != call.request.match_info.get("model", claimed.model)
         if Access.SITE not in route.access:
             return
@@ -130,6 +128,7 @@ async def admit(call: Call, route: Route) -> None:
     await services.mirror.check(check)
     if Access.SITE not in route.access:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
+    await check_expiry(call, claimed)
     await _note_use(call, claimed)
 
     def check_again() -> None:

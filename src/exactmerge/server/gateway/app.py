@@ -41,6 +41,7 @@ from exactmerge.server.gateway import (
     recovering,
     refusing,
     reviewing,
+    taking_over,
     uploads,
     watching,
 )
@@ -58,7 +59,7 @@ ROUTES: list[Route] = [
     for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, internal)
     for route in part.routes
 ]
-ROUTES += [*reviewing.routes, *recovering.routes]
+ROUTES += [*reviewing.routes, *recovering.routes, *taking_over.routes]
 ROUTES += [*people.routes, *leaving.routes, *reading_log.routes]
 ROUTES += score_routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]

@@ -24,6 +24,7 @@ from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
+from exactmerge.server.gateway.clock import Reading
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store import intake
 from exactmerge.server.store.meter import Meter
@@ -54,6 +55,7 @@ class Access(Flag):
     DECIDERS = APPROVER | OWNER
     EXPORTERS = DECIDERS | AUDITOR
     ADMINS = EXPORTERS | VIEWER
+    ROLES = ADMINS | METRICS
     MODEL = SITE | ADMINS
 
     def __str__(self) -> str:
@@ -81,6 +83,7 @@ class Call:
         self.answer_headers: dict[str, str] = {}
         self.caller = named_in(self.token)  # the site that the token names, which proves nothing
         self.began = host.wall()
+        self.time: Reading | None = None  # by the nodes' clocks, if its token can expire
         self.site: str | None = None  # once its token is checked; None for the admin
         self.admin: str | None = None  # its name, once its token is checked
         self.role: Role | None = None  # likewise

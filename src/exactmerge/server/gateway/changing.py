@@ -37,7 +37,7 @@ def _would_write(view: View, decide: Decide) -> bool:
         return False
 
 
-def _request_name(call: Call, content: object = None) -> str:
+def request_name(call: Call, content: object = None) -> str:
     """Requests with the same key, route and content are one request, whichever nodes they reach."""
     key = call.request.headers.get(REQUEST_HEADER) or secrets.token_hex(16)
     return digest(encode([ascii(key), call.request.method, ascii(call.request.path), content]))[:32]
@@ -55,7 +55,30 @@ def token_seed(call: Call, *context: object) -> bytes | None:
 
 def has_outcome(call: Call, subject: str, mark: str) -> bool:
     """Of an earlier attempt at this change to a model."""
-    return Intent(call.model.name, subject, 0, mark + _request_name(call)).name in call.services.view.outcomes
+    return Intent(call.model.name, subject, 0, mark + request_name(call)).name in call.services.view.outcomes
+
+
+def deletions_of(subject: str) -> str:
+    """The prefix of their outcomes, for the subject of a model's name."""
+    return f"/{subject}{DELETING}"
+
+
+async def attempt(call: Call, intent: Intent, rule: Decide, step: str = "") -> None:
+    """Follows a rule of rounds/intents.py, for as long as the caller waits and is admitted."""
+
+    def while_wanted(view: View) -> Transaction | None:
+        if call.request.transport is None:
+            raise Unavailable("the caller has gone")
+        if call.check_access and intent.name not in view.outcomes:
+            call.check_access()  # A revocation moves the log on, and so fails a write.
+        return rule(view)
+
+    try:
+        await call.services.mirror.transact(while_wanted, step)
+    except Refused as refusal:
+        if refusal.code == "stale" and stated_revision(call) is None:  # A repeat has a later one, and so may succeed.
+            raise Unavailable(str(refusal), "busy") from None
+        raise
 
 
 async def change(
@@ -64,30 +87,19 @@ async def change(
     request, stated = call.request, stated_revision(call)
     is_of_name = subject.startswith(NAMES)
     mark = DELETING if is_of_name and request.method == "DELETE" else mark
-    name = mark + _request_name(call, content)
+    name = mark + request_name(call, content)
     model = None if is_of_name else request.match_info.get("model")  # A name outlives its models.
     intent = Intent(model, subject, call.revision if stated is None else stated, name)
     # Any late change could reach a later model of the name. One to a round, or of new sites, can undo nothing else.
-    deletions = f"/{about(NAMES, model) if model else subject}{DELETING}"
+    deletions = deletions_of(about(NAMES, model) if model else subject)
     at_stake = (deletions,) if is_of_name or subject in (ROUND, SITES) else (deletions, intent.prefix)
 
-    def while_wanted(view: View) -> Transaction | None:
-        if request.transport is None:
-            raise Unavailable("the caller has gone")
-        if (
-            call.check_access and intent.name not in view.outcomes
-        ):  # A revocation moves the log on, and so fails a write.
-            call.check_access()
+    def rule(view: View) -> Transaction | None:
         if stated is None and intent.name not in view.outcomes and _would_write(view, decide):
-            intents.check_undoes_nothing(view, at_stake)
+            intents.check_undoes_nothing(view, at_stake, name)
         return (intents.once if once else intents.in_time)(view, intent, decide)
 
-    try:
-        await call.services.mirror.transact(while_wanted, step)
-    except Refused as refusal:
-        if refusal.code == "stale" and stated is None:  # A repeat has a later revision, and so may succeed.
-            raise Unavailable(str(refusal), "busy") from None
-        raise
+    await attempt(call, intent, rule, step)
     outcome = call.services.view.outcomes.get(intent.name)
     if outcome and outcome.refusal:
         raise Refused(outcome.refusal, outcome.code)

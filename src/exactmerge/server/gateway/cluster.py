@@ -43,7 +43,7 @@ async def ready(call: Call) -> str:
     return "ready"
 
 
-@routes.add("GET", "/v1/me", Access.SITE | Access.ADMINS, answer=Identity)
+@routes.add("GET", "/v1/me", Access.SITE | Access.ROLES, answer=Identity)
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     if call.site and (name := call.caller):

@@ -9,7 +9,7 @@ from msgspec import Struct
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import SettingChanges, Settings
-from exactmerge.rounds import admin, books, expiry, fleet, participation, settings
+from exactmerge.rounds import admin, books, expiry, fleet, participation, settings, tokens
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.sightings import News
 from exactmerge.rounds.view import Model, View
@@ -47,10 +47,12 @@ async def _read(call: Call, summarize: Callable[[list[SiteStatus]], T]) -> T:
     await services.presence.gather(services.view.live)
     title, first = books.Title(model.name, participation.BOOK), max(0, model.round.number - fleet.RECENT_ROUNDS)
     recent = [part async for part in binding.rows(services.store, title, participation.Part, f"{first:012}")]
-    seen, steady_now, now = services.presence.sightings.known.copy(), host.now(), host.wall()
+    now = await services.clock.best_guess()
+    seen, steady_now = services.presence.sightings.known.copy(), host.now()
 
     def work(view: View, still: Model) -> T:
-        return summarize(expiry.with_ends(view, still, fleet.site_statuses(still, recent, seen, steady_now), now))
+        sites = (tokens.as_listed(view, still, site) for site in fleet.site_statuses(still, recent, seen, steady_now))
+        return summarize(expiry.with_ends(view, still, sites, now))
 
     return await services.reporter.read_model(model, work)
 

@@ -10,13 +10,14 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, status, takeover
+from exactmerge.rounds import admin, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change, token_seed
+from exactmerge.server.gateway.renewing import dating
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
@@ -69,7 +70,8 @@ async def set_policy(call: Call) -> api.Policy:
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
-    await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, host.wall()), changes)
+    now = await dating(call, checked.token_lifetime_s)
+    await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, now), changes)
     return call.model.policy_in_force
 
 
@@ -93,7 +95,9 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         enrolled.append(api.Enrolled(site, token))
 
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
-        return admin.add_sites(view, call.model.name, batch, host.wall())
+        for site in admin.new_sites(call.model, batch):
+            tokens.check_new(view, batch[site].token_hash or "")
+        return admin.add_sites(view, call.model.name, batch, now)
 
     def landed() -> str | None:
         """By this attempt or by another."""
@@ -102,7 +106,7 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
         found = sum(site in known and known[site].token_hash == new.token_hash for site, new in sites.items())
         return f"{max(done, found):,} of the {len(sites):,} sites were enrolled" if done or found else None
 
-    done = 0
+    done, now = 0, await dating(call, call.model.policy.token_lifetime_s)
     with unless_landed(landed):
         fresh = admin.new_sites(call.model, sites)
         for start in range(0, len(fresh), SITES_AT_ONCE):
@@ -112,25 +116,6 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
     return enrolled
 
 
-@routes.add("POST", MODEL + "/takeover", Access.OWNER, query=ChangeQuery, body=api.TakeOver, answer=api.TakenOver)
-async def take_over_sites(call: Call) -> api.TakenOver:
-    """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short."""
-    name, source = call.model.name, (await call.json(api.TakeOver)).source
-    old = call.services.view.model(source)
-    takeover.check(old, call.model)
-    sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
-
-    def move(batch: list[str], view: View) -> Transaction | None:
-        return takeover.move(view, source, name, batch, host.wall())
-
-    with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
-        for done in range(0, len(sites), takeover.AT_ONCE):
-            await change(call, SITES, partial(move, sites[done : done + takeover.AT_ONCE]), once=False)
-    left = call.services.view.model(source).sites
-    stayed = sorted(site for site, enrolment in left.items() if enrolment.token_hash)
-    return api.TakenOver(sum(enrolment.moved_to == name for enrolment in left.values()), stayed)
-
-
 @routes.add(
     "POST", MODEL + "/sites/{site}/token", Access.OWNER, query=ChangeQuery, body=api.NewToken, answer=api.Enrolled
 )
@@ -138,7 +123,13 @@ async def rotate_token(call: Call) -> api.Enrolled:
     """Replace a site's token. This also lets a revoked site back in."""
     name, site = call.model.name, check_site_name(call.path("site"))
     token, hashed = _token(call, site, (await call.json(api.NewToken)).token_hash)
-    await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, hashed, host.wall()), hashed)
+    now = await dating(call, call.model.policy.token_lifetime_s)
+
+    def decide(view: View) -> Transaction | None:
+        tokens.check_new(view, hashed)
+        return admin.set_token(view, name, site, hashed, now)
+
+    await change(call, about(SITES, site), decide, hashed)
     return api.Enrolled(site, token)
 
 

@@ -47,7 +47,7 @@ async def add_admin(call: Call) -> Enrolled:
     return Enrolled(new.name, token)
 
 
-@routes.add("POST", ADMINS + "/{admin}/token", Access.ADMINS, query=ChangeQuery, body=NewToken, answer=Enrolled)
+@routes.add("POST", ADMINS + "/{admin}/token", Access.ROLES, query=ChangeQuery, body=NewToken, answer=Enrolled)
 async def rotate_admin(call: Call) -> Enrolled:
     """Replace one's own token. An owner may replace anyone's, which also lets a revoked admin back in."""
     if (name := call.path("admin")) != call.admin:

@@ -146,7 +146,7 @@ async def own_answer(call: Call) -> tuple[int, str]:
     return response.status, response.text or ""
 
 
-@routes.add("GET", "/v1/pending/{node}/{ticket:[0-9a-f]+}", Access.ADMINS, query=WaitQuery, answer=Any, current=False)
+@routes.add("GET", "/v1/pending/{node}/{ticket:[0-9a-f]+}", Access.ROLES, query=WaitQuery, answer=Any, current=False)
 async def pending_answer(call: Call) -> web.Response:
     """The answer to a request that had `Prefer: respond-async` and got 202, or 202 again after `wait` seconds."""
     node, ticket, wait_s = (

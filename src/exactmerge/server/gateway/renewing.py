@@ -5,10 +5,11 @@ from itertools import islice
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import RENEWAL_HEADER
 from exactmerge.rounds import expiry
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.gateway.services import Services
 
-NOTED_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
+NOTED_AT_ONCE = 60  # in one transaction, to stay within etcd's limit
 NOTE_EVERY_S = 1.0
 
 
@@ -18,10 +19,23 @@ def end_of_token(call: Call, named: SiteName) -> float | None:
     return expiry.end_of(view, model, named.site, call.renewal) if named.site in model.sites else None
 
 
-def check_expiry(call: Call, named: SiteName) -> None:
-    """As the request began, so a long transfer is not cut."""
-    if (end := end_of_token(call, named)) is not None:
-        expiry.check(named, end, call.began)
+async def dating(call: Call, lifetime_s: float | None) -> float:
+    """The time for an admin's change from which this lifetime of tokens will run."""
+    return (await call.services.clock.read()).agreed() if lifetime_s else host.wall()
+
+
+async def check_expiry(call: Call, named: SiteName) -> None:
+    """As the request begins, so a long transfer is not cut."""
+    if end_of_token(call, named) is None:
+        return
+    call.time = time = await call.services.clock.read()
+
+    def check(_: object) -> None:
+        if (end := end_of_token(call, named)) is not None and end <= time.latest:
+            expiry.check(named, end, time.earliest)
+            time.agreed()
+
+    await call.services.mirror.check(check)
 
 
 def renew(call: Call) -> float | None:
@@ -30,9 +44,9 @@ def renew(call: Call) -> float | None:
     if not (call.site and named and (end := end_of_token(call, named))):
         return None
     model = view.models[named.model]
-    if end > (expiry.known_end(view, model, named.site) or end):
-        call.services.renewals_seen[named] = model.sites[named.site].token_hash or "", int(end)
-    if renewal := expiry.renewal_due(view, model, named.site, end, call.began):
+    if call.renewal and int(end) > (expiry.known_end(view, model, named.site) or end):
+        call.services.renewals_seen[named] = call.renewal
+    if call.time and (renewal := expiry.renewal_due(view, model, named.site, end, call.time.earliest)):
         call.answer_headers[RENEWAL_HEADER] = str(renewal)
     return end
 

@@ -14,11 +14,13 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import NODES_TRIED
 from exactmerge.formats.api import Usage
 from exactmerge.formats.names import SiteName
+from exactmerge.formats.renewals import Renewal
 from exactmerge.rounds import placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.clerk import Clerk
+from exactmerge.server.gateway.clock import Clock
 from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.presence import Presence
 from exactmerge.server.gateway.reporter import Reporter
@@ -57,12 +59,16 @@ class Services:
     held_back: str | None = None  # why the node does not join the cluster yet
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
-    renewals_seen: dict[SiteName, tuple[str, int]] = field(default_factory=dict)  # not yet noted; see renewing.py
+    renewals_seen: dict[SiteName, Renewal] = field(default_factory=dict)  # not yet noted; see renewing.py
     timings: Timings = field(default_factory=Timings)
 
     @cached_property
     def clerk(self) -> Clerk:
         return Clerk(self.store)
+
+    @cached_property
+    def clock(self) -> Clock:
+        return Clock(self.store)
 
     @cached_property
     def staging(self) -> Staging:
@@ -145,4 +151,5 @@ class Services:
             idle_s=times.idle + times.iowait,
             stolen_s=times.steal,
             ended_at=dict(meters.ended_at),
+            time=host.wall(),
         )

@@ -102,9 +102,11 @@ def _warn_of_erased(restored: SavedModel) -> None:
 
 
 def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
-    """Those that any snapshot knows of."""
+    """Those that any snapshot knows of, also at a model that has taken them over."""
     others = (other.ended for each in every if (other := each.backup.model(model.id)))
-    return replace(model, ended=model.ended.union(*others))
+    own = {enrolment.token_hash[: tokens.DIGITS] for enrolment in model.sites.values() if enrolment.token_hash}
+    elsewhere = (other.ended & own for each in every for other in each.backup.every_model)
+    return replace(model, ended=model.ended.union(*others, *elsewhere))
 
 
 def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:

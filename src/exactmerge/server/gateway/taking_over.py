@@ -1,0 +1,58 @@
+"""The route by which a model takes over another's sites. It is a change to the sites of both."""
+
+from functools import partial
+
+from exactmerge.errors import unless_landed
+from exactmerge.formats.api import TakenOver, TakeOver
+from exactmerge.rounds import intents, takeover
+from exactmerge.rounds.facts import Outcome
+from exactmerge.rounds.intents import SITES, Intent, about
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import View
+from exactmerge.server.gateway import changing
+from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.renewing import dating
+
+TAKING_OVER = "takeover-"  # marks the outcomes of these requests
+
+routes = Routes()
+
+
+@routes.add("POST", MODEL + "/takeover", Access.OWNER, query=changing.ChangeQuery, body=TakeOver, answer=TakenOver)
+async def take_over_sites(call: Call) -> TakenOver:
+    """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short."""
+    name, source, stated = call.model.name, (await call.json(TakeOver)).source, changing.stated_revision(call)
+    request = TAKING_OVER + changing.request_name(call, source)
+    both = [Intent(each, SITES, call.revision if stated is None else stated, request) for each in (name, source)]
+    if both[0].name not in call.services.view.outcomes:
+        await _move_all(call, source, both)
+    view = call.services.view
+    old = view.models.get(source)
+    with_tokens = (site for site, enrolment in old.sites.items() if enrolment.token_hash) if old else ()
+    stayed = sorted(site for site in with_tokens if old and not takeover.can_move(old, call.model, site))
+    return TakenOver(view.outcomes[both[0].name].moved or 0, stayed)
+
+
+async def _move_all(call: Call, source: str, both: list[Intent]) -> None:
+    name, old = call.model.name, call.services.view.model(source)
+    takeover.check(old, call.model)
+    sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
+    now = await dating(call, call.model.policy.token_lifetime_s)
+    deletions = (changing.deletions_of(about(changing.NAMES, each)) for each in (name, source))
+    at_stake = (*deletions, *(intent.prefix + TAKING_OVER for intent in both))
+
+    def move(first: int, view: View) -> Transaction | None:
+        if both[0].name in view.outcomes:
+            return None
+        old, end = view.model(source), first + takeover.AT_ONCE
+        batch = [site for site in sites[first:end] if takeover.can_move(old, call.model, site)]
+        if batch and changing.stated_revision(call) is None:
+            intents.check_undoes_nothing(view, at_stake, both[0].request)
+        last = None
+        if end >= len(sites):
+            last = Outcome(moved=len(batch) + sum(enrolment.moved_to == name for enrolment in old.sites.values()))
+        return intents.step(view, both, lambda view: takeover.move(view, source, name, batch, now), last)
+
+    with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
+        for done in range(0, len(sites) or 1, takeover.AT_ONCE):
+            await changing.attempt(call, both[0], partial(move, done))
