@@ -95,3 +95,15 @@ def test_a_backups_lines_join_another_log_once_and_both_heads_still_hold(lines):
         assert chain.verify(lines_of(toy), own)
     assert chain.verify(lines_of(toy), lines[-1].hash)
     assert len([line for line in lines_of(toy) if line.action != "restore_log"]) == 6
+
+
+@pytest.mark.parametrize("joined_by", ["pin", chain.RESTORED])
+def test_a_line_before_the_head_that_only_a_later_one_follows_does_not_pass_as_vouched_for(lines, joined_by):
+    extra = chain.linked(Action(5.5, "export", "m: version 0", "bo"), (lines[2].hash,), str)
+    last = chain.linked(Action(7.0, joined_by, "", "bo"), (lines[3].hash, extra.hash), str)
+    forged = [replace(line, number=n) for n, line in enumerate([*lines[:3], extra, lines[3], last], 1)]
+    if joined_by == chain.RESTORED:
+        assert chain.verify(forged, lines[3].hash).restored == (4,)
+    else:
+        with pytest.raises(ExactMergeError, match="line 4 was put in"):
+            chain.verify(forged, lines[3].hash)

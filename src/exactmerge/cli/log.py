@@ -39,7 +39,14 @@ def _verify(args: argparse.Namespace) -> None:
     if args.after or args.follow or args.jsonl:
         raise Refused("a check reads the whole log and prints no lines; leave out --after, --follow and --jsonl")
     found = chain.verify(_in_file(args.file), args.head) if args.file else open_admin(args).verify_log(args.head)
-    show(args, found, f"All {found.lines:,} lines hold. Keep this elsewhere for the next check: --head {found.head}")
+    verdict = f"All {found.lines:,} lines hold."
+    if added := found.restored:
+        verdict = (
+            f"The hashes of all {found.lines:,} lines hold, but your head does not vouch for {len(added):,} lines "
+            f"before it, from line {added[0]} to {added[-1]}. The log says that it was restored into a cluster that "
+            "had them. If there was no such restore, they are forged."
+        )
+    show(args, found, f"{verdict} Keep this elsewhere for the next check: --head {found.head}")
 
 
 def _log(args: argparse.Namespace) -> None:

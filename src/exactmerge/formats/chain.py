@@ -8,7 +8,7 @@ A line follows the one before it. The line after a restore also follows the last
 
 import hashlib
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*
 class Verified(Struct, frozen=True):
     lines: int
     head: str  # the last line's hash, which vouches for all that it follows
+    restored: tuple[int, ...] = ()  # lines before the given head that it does not vouch for; a restore has joined them
 
 
 def _sha256(*fields: object) -> str:
@@ -77,10 +78,25 @@ def _broken(cause: str) -> ExactMergeError:
     return ExactMergeError(f"the log is not whole: {cause}", "broken_log")
 
 
+def _beside(head: str, order: Sequence[str], previous: Mapping[str, tuple[str, ...]]) -> tuple[int, ...]:
+    """The places of the lines before this one that it does not follow, even by way of others, or that are repeats."""
+    followed, ahead, others = set[str](), [head], []
+    while ahead:
+        if (each := ahead.pop()) not in followed:
+            followed.add(each)
+            ahead += previous[each]
+    for place, each in enumerate(order[: order.index(head)], 1):
+        if each not in followed:
+            others.append(place)
+        followed.discard(each)
+    return tuple(others)
+
+
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
-    seen, tips, found = set[str](), dict[str, int](), Verified(0, "")
-    first_lost = last_lost = last_restored = 0
+    seen, tips, found = dict[str, tuple[str, ...]](), dict[str, int](), Verified(0, "")
+    order = list[str]()
+    first_lost = last_lost = last_restored = last_false_join = 0
     owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
         if line == lost(place):
@@ -91,9 +107,12 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         if line.number != place:
             raise _broken(f"a line is missing or out of place before line {place}")
         owed |= {each: place for each in line.previous if each not in seen}
-        seen.add(line.hash)
+        seen[line.hash] = line.previous
+        order.append(line.hash)
         if line.action == RESTORED:
             owed, last_restored = {each: at for each, at in owed.items() if each not in seen}, place
+        elif len(line.previous) > 1:
+            last_false_join = place
         tips = {tip: at for tip, at in tips.items() if tip not in line.previous} | {line.hash: place}
         found = Verified(place, line.hash)
     if last_lost and (owed or last_lost > last_restored):
@@ -104,6 +123,10 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"a line is missing or out of place before line {min(owed.values())}")
     if len(tips) > 1:
         raise _broken(f"no line follows line {min(tips.values())}")
-    if head is not None and head not in seen:
+    if head is None:
+        return found
+    if head not in seen:
         raise _broken(f"it has no line with the hash {head}, so it was cut or rewritten since")
-    return found
+    if (others := _beside(head, order, seen)) and last_false_join > order.index(head) + 1:
+        raise _broken(f"line {others[0]} was put in before the line with the hash {head}")
+    return replace(found, restored=others)

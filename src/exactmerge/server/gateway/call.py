@@ -12,7 +12,7 @@ from aiohttp import web
 from msgspec import Meta
 
 from exactmerge import limits
-from exactmerge.errors import ExactMergeError, Refused, quote
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats.api import Request, Role
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
@@ -37,6 +37,7 @@ Wait = Annotated[float, Meta(ge=0)]
 
 WRITE_BYTES = limits.MIB // 2
 SHORT_BYTES = 64 << 10  # Copying them costs less than a further write.
+KEPT_BYTES = 8 * limits.MIB  # of an answer that is measured before it is sent; a longer one is made twice
 RECHECK_S = 1.0
 FORWARDED_CHARACTERS = 100
 
@@ -195,6 +196,29 @@ class Call:
         await response.prepare(self.request)
         if self.request.method == "HEAD":
             raise HeadersSent
+        return response
+
+    async def stream(self, parts: Callable[[], AsyncIterator[bytes]], media_type: str) -> web.StreamResponse:
+        """Text that does not show its own end. Under HTTP/1.0, as from a default nginx, only a length shows a cut."""
+        size, sent, gathered = None, 0, bytearray()
+        if self.request.version < (1, 1):
+            size = 0
+            async for part in parts():
+                size += len(part)
+                gathered += part if size <= KEPT_BYTES else b""
+        if size != len(gathered):
+            gathered = bytearray()
+            async for part in parts():
+                if len(gathered) >= WRITE_BYTES and (size is None or sent + len(gathered) < size):
+                    if self.response is None:
+                        await self.start(size, Content_Type=media_type)
+                    await self.write(gathered)
+                    sent, gathered = sent + len(gathered), bytearray()
+                gathered += part
+        if size not in (None, sent + len(gathered)):
+            raise Unavailable("the answer changed while it was being sent")
+        response = await self.start(size, Content_Type=media_type) if self.response is None else self.response
+        await self.write(gathered)
         return response
 
     async def write(self, data: Buffer) -> None:

@@ -1,5 +1,6 @@
 """The routes by which sites score versions, and the admin asks for scores and reads them."""
 
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 from aiohttp import web
@@ -99,14 +100,16 @@ async def list_scores(call: Call) -> ScorePage:
 @routes.add("GET", MODEL + "/scores.csv", Access.ADMINS, query=RangeQuery, answer="text/csv")
 async def scores_as_csv(call: Call) -> web.StreamResponse:
     """The same scores in one file, with a line for each value."""
-    page = await _page(call, call.query(RangeQuery).first)
-    response = await call.start(None, Content_Type="text/csv; charset=utf-8")
-    await call.write(CSV_HEADINGS.encode())
-    while True:
-        await call.write((await call.services.threads.run(scores_csv, page.scores)).encode())
-        if page.next is None:
-            return response
-        page = await _page(call, page.next)
+
+    async def parts() -> AsyncIterator[bytes]:
+        yield CSV_HEADINGS.encode()
+        first: int | None = call.query(RangeQuery).first
+        while first is not None:
+            page = await _page(call, first)
+            yield (await call.services.threads.run(scores_csv, page.scores)).encode()
+            first = page.next
+
+    return await call.stream(parts, "text/csv; charset=utf-8")
 
 
 @routes.add("GET", MODEL + "/scores/report", Access.ADMINS, query=ReportQuery, answer=ScoreReport)
