@@ -31,4 +31,4 @@ budget has paid, and whether the site's last work was private. Otherwise a new f
 ## Restoring the old model
 
 Its snapshot may have tokens that the new model has since revoked. One mark among the old model's ended tokens, and not one for each site, makes such a restore lock its
-sites. While the new model has a token, the count of moves keeps it there.
+sites. A token that a live model has stays there, whichever of the two is restored. The count of moves decides only where 0.7.0 has left it at both.

@@ -7,10 +7,11 @@ import pytest
 import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
-from exactmerge import ExactMergeError
+from exactmerge import Admin, ExactMergeError
 from exactmerge.client.admin.backup import back_up
 from exactmerge.client.admin.backup.archive import Archive
 from tests.client.federation import Federation
+from tests.ops.test_expiry import Programme
 from tests.ops.tools import ROOT, request, until
 
 FILE = ROOT / "deploy-examples/alerts.yml"
@@ -134,3 +135,30 @@ def test_a_real_node_gives_every_metric_of_the_rules_and_counts_only_a_finished_
         request(cluster.url, "POST", "/v1/backup/done", cluster.admin_token, '{"time": 5}', ca=cluster.ca).status < 300
     )
     assert backed_up_at() == pytest.approx(taken.time, abs=1e-3)
+
+
+def gauges(cluster, name, **labels):
+    """Of each node."""
+    texts = (request(node.url, "GET", "/metrics", cluster.admin_token).body.decode() for node in cluster.nodes)
+    samples = (each for text in texts for family in text_string_to_metric_families(text) for each in family.samples)
+    return [each.value for each in samples if each.name == f"exactmerge_{name}" and each.labels == labels]
+
+
+@pytest.mark.parametrize("wrong_day", [0, 400])
+def test_one_wrong_clock_hides_no_late_round_and_no_old_backup(start_cluster, tmp_path, wrong_day):
+    programme = Programme(start_cluster, tmp_path, nodes=3, min_sites=3, round_every="20m")
+    cluster, model = programme.cluster, programme.model
+    programme.set_clock(2, wrong_day)
+    programme.go_to(1)
+    back_up(Admin(programme.urls[2 if wrong_day else 0], cluster.admin_token), tmp_path / "backup")
+    assert gauges(cluster, "model_round_stalled", model=model) == [1] * 3
+    assert gauges(cluster, "model_round_overdue_seconds", model=model) == pytest.approx([DAY_S] * 3, rel=0.1)
+    assert max(gauges(cluster, "backup_timestamp_seconds")) - programme.began == pytest.approx(DAY_S, rel=0.1)
+
+
+def test_a_flagged_upload_is_still_reported_once_its_round_is_published(federation):
+    for site in map(federation.site, "abcde"):
+        site.push(federation.train(site.pull(rank=4), 3e-3 if site.name == "e" else 1e-4), examples=1)
+    federation.close()
+    until(lambda: gauges(federation.cluster, "model_version", model=federation.model) == [1] * 3, "the version")
+    until(lambda: gauges(federation.cluster, "model_sites_flagged", model=federation.model) == [1] * 3, "the flag", 20)

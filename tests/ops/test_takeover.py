@@ -127,7 +127,7 @@ def test_a_token_that_two_models_list_ends_at_both_and_for_good(start_cluster, t
     restore(admin, backup, snapshot=before)
     admin.confirm_sites(old.model)
     admin.revoke_token(new.model, "leaver")
-    assert request(cluster.url, "GET", "/v1/me", token).status == 401 and admin.model_status(old.model).sites == 1
+    assert request(cluster.url, "GET", "/v1/me", token).status == 401 and admin.sites(old.model)[0].revoked
     path = f"/v1/models/{old.model}/sites/leaver/token?revision={admin.whoami().revision}"
     again = request(cluster.url, "POST", path, cluster.admin_token, json.dumps({"token_hash": token_hash(token)}))
     assert again.json["code"] == "conflict"
@@ -162,3 +162,25 @@ def test_a_late_or_repeated_takeover_moves_nothing(cluster, tmp_path, first_atte
     else:
         assert send().get("outcome") == "refused"
     assert [site.name for site in admin.sites(old.model) if not site.revoked] == names
+
+
+def test_a_restore_takes_no_token_from_a_live_model_and_revives_none_that_ended_there(start_cluster, tmp_path, command):
+    cluster, backup = start_cluster(nodes=1), tmp_path / "backup"
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin = old.admin
+    tokens = admin.add_sites(old.model, ["leaver", "stayer"])
+    before = back_up(admin, backup).snapshot
+    admin.take_over_sites(new.model, old.model)
+    back_up(admin, backup)
+    delete(old), delete(new)
+    command(cluster, "restore", "--from", backup, "--snapshot", before, "--model", old.model)
+    admin.confirm_sites(old.model)
+    admin.revoke_token(old.model, "leaver")
+
+    def models():
+        return [request(cluster.url, "GET", "/v1/me", token).json.get("model") for token in tokens.values()]
+
+    said = command(cluster, "restore", "--from", backup, "--model", new.model)
+    assert models() == [None, old.model] and f"take-over {new.model} --from {old.model}" in said
+    admin.take_over_sites(new.model, old.model)
+    assert models() == [None, new.model]

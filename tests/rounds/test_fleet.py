@@ -88,3 +88,14 @@ def test_no_race_gives_a_site_more_settings_than_its_client_takes(order):
     assert not toy.commit(late)
     with pytest.raises(Refused, match="33 settings"):
         second()
+
+
+def test_a_sites_last_trouble_is_not_chosen_by_the_time_of_day():
+    fast, right = Sightings(), Sightings()
+    fast.see(X, Doing("blocked", "diverged", "run", 1), 501, 86400)
+    right.see(X, Doing("blocked", "out_of_memory", "run", 2), 2, 2)
+    fast.see(X, Doing("training", None, "run", 3), 503, 86403)
+    news = fast.news(None, 504)
+    fast.hear(right.news(None, 4), 504, 504)
+    right.hear(news, 4, 4)
+    assert fast.known[X].trouble == right.known[X].trouble == "out_of_memory"

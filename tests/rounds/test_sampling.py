@@ -228,3 +228,12 @@ def test_running_totals_agree_with_a_view_that_is_read_afresh():
         step()
         view.apply([change for change in toy.keys.values() if change.revision > view.revision])
         assert status.model_status(view, view.model("m"), None, 0) == status.model_status(view, toy.model(), None, 0)
+
+
+def test_a_round_that_a_slow_clock_opens_anew_draws_more_on_time_and_an_ended_one_never():
+    toy = sampled(min_sites=2)
+    for paused in (True, False):
+        assert toy.commit(admin.set_policy(toy.view(), "m", {"paused": paused}, -3600))
+    assert sampling.widens_in_s(toy.model(), 1) == 99
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"ended": True}, 0))
+    assert sampling.widens_in_s(toy.model(), 1000) is None

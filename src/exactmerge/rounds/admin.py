@@ -218,7 +218,7 @@ def _check_not_moved(view: View, model: Model, site: str) -> None:
 
 
 def _revoked_elsewhere(view: View, name: str, site: str, token_hash: str) -> list[Put]:
-    """A model that was restored from before a take-over lists the same token."""
+    """A model that 0.7.0 has restored from before a take-over lists the same token."""
     return [
         Put(f"site/{other}/{site}", encode(replace(model.sites[site], token_hash=None, moved=None)))
         for other, model in view.models.items()

@@ -232,9 +232,9 @@ def last_stored(view: View) -> float:
     return float(view.raw[STORED].value or 0) if STORED in view.raw else 0.0
 
 
-def note_stored(view: View, taken_at: float) -> Transaction | None:
+def note_stored(view: View, taken_at: float, now: float) -> Transaction | None:
     """No snapshot carries this, so a cluster that is restored on empty disks asks for a backup of its own."""
-    if taken_at <= last_stored(view):
+    if taken_at <= last_stored(view) <= now:  # A time that is yet to come is from a wrong clock.
         return None
     return Transaction((view.unchanged(STORED),), (Put(STORED, encode(taken_at)),))
 
@@ -329,7 +329,7 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     """The ended tokens of both, and the sites less those. Only a ledger that descends from the snapshot knows all."""
     ended, life = saved.ended | tokens.all_ended(view, saved.id), saved.lives[-1] if saved.lives else None
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
-    lives_since = range(life.deletions + 1, view.deletions.get(saved.id, 0)) if life and knows_all else ()
+    lives_since = range(life.deletions + 1, view.deletions.get(saved.id, 0) + 1) if life and knows_all else ()
     have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
     facts = [tokens.lock(saved.id)] if saved.locked or have_left or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
@@ -337,8 +337,11 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
         hashed, earlier = enrolment.token_hash or "", (tokens.all_before(site, n) for n in lives_since)
         if tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
             enrolment = replace(enrolment, token_hash=None)
+        elif keeper := tokens.keeper(view, site, hashed):
+            enrolment = replace(enrolment, token_hash=None, moved=None, moved_to=keeper.name)
+            facts.append(tokens.taken_over(saved.id, keeper.round.model_id))
         facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))
-    return facts
+    return list(dict.fromkeys(facts))
 
 
 def _book_facts(saved: SavedModel) -> Iterator[Put]:

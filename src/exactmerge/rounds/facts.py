@@ -148,6 +148,7 @@ class Draw(Struct, frozen=True):
     place: int = 0  # in that lap's order, of the last turn that was taken
     owed: tuple[int, ...] = ()  # the sites that go first in the next draw
     widened_at: float = 0.0  # the round's `opened_at`, plus its age when it last drew more
+    opened_at: float | None = None  # the round's at that time. Once the round has been opened anew, that age is void.
 
 
 class Round(Struct, frozen=True):

@@ -37,7 +37,8 @@ def _last_error(model: Model, site: str, seen: Sighting | None) -> tuple[str | N
         return (refusal.message, refusal.time) if refusal else (None, None)
     if refusal:
         stands = entry is None or entry.round < (refusal.round or 0)
-        if refusal.time > seen.trouble_time or (stands and seen.trouble == TROUBLES.get(refusal.code, "refused")):
+        is_later = refusal.time > seen.trouble_time and not seen.doing.trouble  # A trouble that lasts is the last.
+        if is_later or (stands and seen.trouble == TROUBLES.get(refusal.code, "refused")):
             return refusal.message, refusal.time
     return TROUBLE_TEXTS[seen.trouble], seen.trouble_time
 

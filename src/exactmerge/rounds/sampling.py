@@ -118,7 +118,8 @@ def next_draw(model: Model) -> Draw | None:
     return _filled(model, replace(last, sites=kept, widened_at=0.0), size)
 
 
-def _record(view: View, model: Model, draw: Draw | None) -> Transaction:
+def _record(view: View, model: Model, draw: Draw, open_for_s: float) -> Transaction:
+    draw = replace(draw, widened_at=model.round.opened_at + open_for_s, opened_at=model.round.opened_at)
     key = f"model/{model.name}"
     guards = (view.unchanged(key), view.unchanged(f"policy/{model.name}"))
     return Transaction(guards, (Put(key, encode(replace(model.round, draw=draw))),))
@@ -128,22 +129,22 @@ def first_draw(view: View, model: Model, open_for_s: float) -> Transaction | Non
     """A model's first round opens before it has sites. So it draws when the first of them uses its token."""
     if model.joined or model.drawn or not (model.policy.sample and model.round.open):
         return None
-    return _record(
-        view, model, _filled(model, Draw(widened_at=model.round.opened_at + open_for_s), model.policy.sample)
-    )
+    return _record(view, model, _filled(model, Draw(), model.policy.sample), open_for_s)
 
 
 def widens_in_s(model: Model, open_for_s: float) -> float | None:
     """Until the round asks more sites, unless those that it has asked bring enough. None if it will not."""
     current = model.round
-    if not (current.open and current.draw and model.drawn and model.round_s):
+    if not (current.open and current.draw and model.drawn and model.round_s) or model.has_ended:
         return None
     if not any(found.code in ("too_few_sites", "exposed_update") for found in obstacles.of(model)):
         return None
     if not awaited(model):
         return 0.0
-    # A restore opens the round anew, and so gives its sites their whole time again.
-    return max(0.0, max(0.0, current.draw.widened_at - current.opened_at) + model.round_s - open_for_s)
+    # A restore or the end of a pause opens the round anew, and so gives its sites their whole time again.
+    is_same_opening = current.draw.opened_at in (None, current.opened_at)
+    drawn_after_s = max(0.0, current.draw.widened_at - current.opened_at) if is_same_opening else 0.0
+    return max(0.0, drawn_after_s + model.round_s - open_for_s)
 
 
 def widen(view: View, name: str, open_for_s: float) -> Transaction | None:
@@ -152,5 +153,4 @@ def widen(view: View, name: str, open_for_s: float) -> Transaction | None:
     draw = model.round.draw
     if not (draw and draw.sites) or widens_in_s(model, open_for_s) != 0:
         return None
-    wider = _filled(model, replace(draw, widened_at=model.round.opened_at + open_for_s), 2 * len(draw.sites))
-    return _record(view, model, wider)
+    return _record(view, model, _filled(model, draw, 2 * len(draw.sites)), open_for_s)

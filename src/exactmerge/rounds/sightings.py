@@ -21,9 +21,10 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
     doing: Doing
     trouble: Trouble | None = None  # the last that it has told of, even if that is over
     trouble_time: float = 0.0
+    trouble_before_s: float = 0.0  # how long before `at` it told of that
 
     def shifted(self, by_s: float) -> "Sighting":
-        return Sighting(self.at + by_s, self.time, self.doing, self.trouble, self.trouble_time)
+        return Sighting(self.at + by_s, self.time, self.doing, self.trouble, self.trouble_time, self.trouble_before_s)
 
     def merged(self, other: "Sighting") -> "Sighting":
         first, last = (self, other) if other.at >= self.at else (other, self)
@@ -31,8 +32,10 @@ class Sighting(Struct, frozen=True, array_like=True, gc=False):
         if is_running and not last.doing.run:  # Another command beside `train` must not hide that it is blocked.
             last = first
         newest = first if first.doing.run == last.doing.run and first.doing.number > last.doing.number else last
-        troubled = other if other.trouble_time > self.trouble_time else self
-        return Sighting(last.at, last.time, newest.doing, troubled.trouble, troubled.trouble_time)
+        troubled = max(self, other, key=lambda each: (bool(each.trouble), each.at - each.trouble_before_s))
+        troubled = newest if newest.doing.trouble else troubled
+        before_s = last.at - troubled.at + troubled.trouble_before_s if troubled.trouble else 0.0
+        return Sighting(last.at, last.time, newest.doing, troubled.trouble, troubled.trouble_time, before_s)
 
 
 class News(NamedTuple):

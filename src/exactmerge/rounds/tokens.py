@@ -68,6 +68,12 @@ def in_force(view: View, model: Model, site: str) -> str | None:
     return None if hashed is None or has_ended(view, hashed) else hashed
 
 
+def keeper(view: View, site: str, token_hash: str) -> Model | None:
+    """The finished model that has this token. A restore must not take it from there."""
+    models = (model for model in view.models.values() if model.version >= 0)
+    return next((model for model in models if in_force(view, model, site) == token_hash), None)
+
+
 def check_new(view: View, token_hash: str) -> None:
     if has_ended(view, token_hash):
         raise Refused("that token was revoked or replaced, and can never work again; make a new one", "conflict")

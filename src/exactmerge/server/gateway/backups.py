@@ -84,8 +84,9 @@ class StoredSnapshot(Struct):
 @routes.add("POST", "/v1/backup/done", Access.AUDITOR | Access.OWNER, body=StoredSnapshot)
 async def note_backup(call: Call) -> None:
     """Say that the snapshot of this time is stored with all its versions, for the metric of the backup's age."""
-    taken_at = min((await call.json(StoredSnapshot)).time, host.wall())
-    await call.services.mirror.transact(partial(backup.note_stored, taken_at=taken_at))
+    now = await call.services.clock.best_guess()
+    taken_at = min((await call.json(StoredSnapshot)).time, now)
+    await call.services.mirror.transact(partial(backup.note_stored, taken_at=taken_at, now=now))
 
 
 async def _facts(call: Call, kind: type[T]) -> T:

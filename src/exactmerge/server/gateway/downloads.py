@@ -13,7 +13,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.pack import Buffer, digest
 from exactmerge.rounds import erasure, exposure, placement, rules, sampling, settings, status
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.view import Model
@@ -84,7 +84,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
             "if the admin has restored it from a backup, pull into a new folder",
             "behind",
         )
-    waiting_for, stalled = status.told_to_sites(model, host.wall())
+    waiting_for, stalled = status.told_to_sites(model, model.round.opened_at + mirror.seen_open_s(model.name))
     if placement.lack_of_quorum(services.view, placement.serving(services.view)):
         waiting_for = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up and can take uploads"
         stalled = True
@@ -175,11 +175,11 @@ async def _send_pieces(
     await send(gathered)
 
 
-async def _send(call: Call, tag: str, file: PieceFile | memoryview) -> web.StreamResponse:
+async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False) -> web.StreamResponse:
     """A file that is either one document or pieces end to end."""
     headers, etag = call.request.headers, f'"{tag}"'
     size = len(file) if isinstance(file, memoryview) else file.offsets[-1]
-    lasting = call.number("version") in call.model.versions  # A held version may be merged again.
+    lasting = call.number("version") in call.model.versions and not may_change  # A held one may be merged again.
     fixed = {"ETag": etag, "Cache-Control": IMMUTABLE if lasting else "no-store", "Accept-Ranges": "bytes"}
     if not {etag, "*"} & _tags(headers.get("If-Match", "*")):
         raise Refused("the file has another ETag than If-Match names", "changed")
@@ -262,6 +262,7 @@ async def version_file(call: Call) -> web.StreamResponse:
         pieces, _ = await catalog.document(model.version_blob(number), MANIFEST, Manifest)
     elif file == "receipts":
         pieces, _ = await catalog.document(model.version_blob(number), RECEIPTS, Receipts)
+        return await _send(call, digest(pieces), pieces, may_change=True)  # An erasure rewrites them.
     elif file == "fixed" and number == 0:
         pieces = await catalog.file(model, 0, None)
     elif file in KINDS:

@@ -1,8 +1,9 @@
-"""Prometheus metrics. Each node reports its own, from memory, so a scrape works without a quorum."""
+"""Prometheus metrics. Each node reports its own, so a scrape works without a quorum."""
 
+import asyncio
 import logging
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -12,16 +13,18 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import ClusterStatus, LedgerMember
+from exactmerge.formats.review import RoundReport
 from exactmerge.rounds import backup, report, status
 from exactmerge.rounds.view import Model, View
-from exactmerge.server import host
 from exactmerge.server.gateway import access
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.dashboard import round_figures
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.peers import ASK_S
 
+FLAGGED_S = 1800.0  # for which the newest version's flags still count; its round may have ended between two scrapes
 MODEL_GAUGES = {
     "figures_failed": "1 if the model's other gauges could not be worked out; the node's log says why.",
     "version": "The newest version.",
@@ -29,7 +32,7 @@ MODEL_GAUGES = {
     "round_state_seconds": "How long the round has been open, or closed.",
     "round_overdue_seconds": "How long ago the round under way closed or ran out of time; 0 if it has done neither.",
     "round_stalled": "1 while the round is past its time, held or out of sites, and waits for more or for the admin.",
-    "sites_flagged": "Sites whose upload in the round under way stands apart or is a copy, and is not excluded.",
+    "sites_flagged": "Uploads that count, and stand apart or are copies, in this round and in a version just made.",
     "sites": "Sites with a valid token.",
     "uploads_accepted": "Uploads accepted in the round under way.",
     "uploads_lost": "Of those, uploads with no reachable copy.",
@@ -94,6 +97,24 @@ def _of_ledger(members: list[LedgerMember]) -> Metric:
     return _labelled("ledger_member_up", help, "member", ((each.name, each.state == "voting") for each in members))
 
 
+def _suspects(found: RoundReport) -> int:
+    return sum(row.suspect and not row.excluded for row in found.sites)
+
+
+async def _just_merged_suspects(services: Services, model: Model) -> int:
+    """Each version's receipts are read once."""
+    number, manifest = model.version, model.versions[model.version].manifest
+    if number and services.suspects.get(model.name, ("", 0))[0] != manifest:
+        with suppress(ExactMergeError, TimeoutError):
+            receipts = await asyncio.wait_for(services.catalog.receipts(model, number), ASK_S)
+            found = await services.reporter.read_model(
+                model, lambda _, still: report.published(still, number, receipts)
+            )
+            services.suspects[model.name] = manifest, _suspects(found)
+    known, count = services.suspects.get(model.name, ("", 0))
+    return count if known == manifest else 0
+
+
 def _of_model(view: View, model: Model, now: float) -> dict[str, float]:
     current, figures = model.round, round_figures(view, model.name)
     time_ends_at = current.opened_at + model.round_s if model.round_s and not model.has_ended else now
@@ -103,7 +124,7 @@ def _of_model(view: View, model: Model, now: float) -> dict[str, float]:
         "round_state_seconds": now - (current.opened_at if current.open else current.closed_at),
         "round_overdue_seconds": max(0, now - min(time_ends_at, now if current.open else current.closed_at)),
         "round_stalled": status.told_to_sites(model, now)[1] or bool(status.waits_in_vain(model)),
-        "sites_flagged": sum(row.suspect and not row.excluded for row in report.under_way(model).sites),
+        "sites_flagged": _suspects(report.under_way(model)),
         "sites": model.valid_tokens,
         "uploads_accepted": len(model.accepted),
         "uploads_lost": len(status.lost_uploads(view, model)),
@@ -134,13 +155,30 @@ def _means(view: View) -> Metric:
     return family
 
 
-def _of_models(view: View, now: float) -> list[Metric]:
-    models = {name: gauges_of(view, model, now) for name, model in view.models.items() if model.version >= 0}
+def _of_models(view: View, now: float, open_for_s: Mapping[str, float], merged: Mapping[str, int]) -> list[Metric]:
+    """The node that opened a round may have had a fast clock, so its steady age counts too."""
+    models = {}
+    for name, model in view.models.items():
+        if model.version >= 0:
+            least = model.round.opened_at + open_for_s.get(name, 0.0) if model.round.open else now
+            gauges = models[name] = gauges_of(view, model, max(now, least))
+            gauges["sites_flagged"] = gauges.get("sites_flagged", 0) + merged.get(name, 0)
     found = []
     for gauge, help in MODEL_GAUGES.items():
         values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
         found.append(_labelled(f"model_{gauge}", help, "model", values))
     return [*found, _means(view)]
+
+
+async def _with_names(services: Services) -> list[Metric]:
+    def ages() -> dict[str, float]:
+        models = services.view.models.values() if services.store.holdings.incarnation else ()
+        return {model.name: services.mirror.seen_open_s(model.name) for model in models if model.version >= 0}
+
+    fresh = {name: services.view.models[name] for name, age_s in ages().items() if age_s < FLAGGED_S}
+    counts = await asyncio.gather(*(_just_merged_suspects(services, model) for model in fresh.values()))
+    now, merged = await services.clock.best_guess(), dict(zip(fresh, counts, strict=True))
+    return await services.reporter.read(partial(_of_models, now=now, open_for_s=ages(), merged=merged))
 
 
 @routes.add("GET", "/metrics", Access.ANYONE, answer="text/plain")
@@ -155,6 +193,6 @@ async def metrics(call: Call) -> web.Response:
     if "Authorization" in call.request.headers:
         with suppress(Unavailable):  # A node that cannot check the token still gives what it gives to anyone.
             await access.admit(call, replace(routes[0], access=Access.METRICS | Access.ADMINS, current=False))
-            found += await services.reporter.read(partial(_of_models, now=host.wall()))
+            found += await _with_names(services)
     headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8", "Cache-Control": "no-store"}
     return web.Response(body=generate_latest(_Taken(found)), headers=headers)

@@ -60,6 +60,7 @@ class Services:
     under_way: Counter[tuple[str, str, str]] = field(default_factory=Counter)  # by model, site and route
     pending: dict[str, asyncio.Task[web.StreamResponse]] = field(default_factory=dict)  # slow requests, by ticket
     renewals_seen: dict[SiteName, Renewal] = field(default_factory=dict)  # not yet noted; see renewing.py
+    suspects: dict[str, tuple[str, int]] = field(default_factory=dict)  # by model, with a manifest; see metrics.py
     timings: Timings = field(default_factory=Timings)
 
     @cached_property

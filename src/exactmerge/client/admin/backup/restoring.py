@@ -84,7 +84,16 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
             model.round.number,
         )
     valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
-    if ended := [site.name for site in admin.sites(model.name) if site.revoked and site.name in valid]:
+    without_token = [site for site in admin.sites(model.name) if site.revoked and site.name in valid]
+    for keeper in sorted({site.moved_to for site in without_token if site.moved_to}):
+        log.warning(
+            "model %s has the tokens of %s, and keeps them; `exactmerge site take-over %s --from %s` moves its sites",
+            keeper,
+            listed([site.name for site in without_token if site.moved_to == keeper], 100),
+            model.name,
+            keeper,
+        )
+    if ended := [site.name for site in without_token if not site.moved_to]:
         log.warning(
             "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
             listed(ended, 100),
