@@ -17,6 +17,7 @@ CARRIED_VERSIONS = 4  # Work is dropped once it began more versions ago. See jou
 
 MODEL_BYTES = 1 << 39
 UPLOAD_BYTES = 8192 * MIB
+SITE_JSON_BYTES = 16 * 1024  # of a score or a charge, which every site may send at once
 JSON_BYTES = 8 * MIB
 LAYOUT_BYTES = 64 * MIB
 ADAPTER_CONFIG_BYTES = 1 * MIB

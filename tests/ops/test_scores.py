@@ -2,7 +2,12 @@
 
 import csv
 import json
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -237,3 +242,86 @@ def test_the_end_of_a_paused_programme_says_what_its_last_round_needs(federation
     assert "`round close`" in command(federation.cluster, "model", "end", federation.model)
     federation.close()
     assert federation.admin.model_status(federation.model).ended
+
+
+def test_a_score_without_a_manifest_is_refused_once_another_merge_was_fetched(federation):
+    admin, model, site = federation.admin, federation.model, federation.site("a")
+    admin.set_policy(model, hold=True)
+    for excluded in (["c"], []):
+        push(federation, *"abc")
+        federation.close()
+        admin.request_scores(model, "held", ["a"])
+        site.pull(0, version="held"), site.pull(0, version=0)
+        if excluded:
+            admin.exclude(model, excluded, accept_exposure=True)
+        admin.approve(model)
+    elsewhere = federation.site("a", folder="elsewhere")
+    elsewhere.report(2, {"f1": 0.9}, 5)
+    with pytest.raises(Refused, match="another merge"):
+        elsewhere.report(1, {"f1": 0.2}, 5)
+
+
+def test_a_newer_version_that_nobody_has_scored_is_named_beside_the_best(federation, command, caplog):
+    admin, model, site = federation.admin, federation.model, federation.site()
+    admin.set_policy(model, best="loss")
+    site.report(0, {"loss": 1}, 1)
+    federation.advance()
+    until(lambda: admin.latest(model).best == 0, "the ranking")
+    federation.export(version="best")
+    for text in (caplog.text, command(federation.cluster, "status", model)):
+        assert "version 1 may be better than version 0" in text
+    site.report(1, {"loss": 2}, 1)
+    until(lambda: not admin.model_status(model).uncompared, "the comparison")
+
+
+def test_the_last_score_counts_whatever_the_clocks_say(federation):
+    site, path = federation.site(), f"/v1/models/{federation.model}/versions/0/score"
+    for value, measured_at in enumerate((4e9, 1e9, 2.0)):
+        body = json.dumps({"metrics": {"f1": value}, "examples": 1, "measured_at": measured_at})
+        assert (
+            request(federation.urls[value % len(federation.urls)], "PUT", path, federation.tokens["a"], body).status
+            < 300
+        )
+        assert rows(federation) == [("a", 0, {"f1": value})]
+    turn = site.latest().score_turn
+    site.report(0, {"f1": 3}, 1), site.report(0, {"f1": 4}, 1)
+    site.run(send_score(site.transport, site.model, 0, new_score({"f1": 3}, 1, None, False), turn))  # a late twin
+    assert rows(federation) == [("a", 0, {"f1": 4})]
+
+
+def test_a_score_that_was_left_at_a_paused_node_replaces_no_later_one(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=3), tmp_path, max_rank=16)
+    federation.site(), federation.site("b")
+    (paused, other, _), path = cluster.nodes, f"/v1/models/{federation.model}/versions/0/score"
+
+    def body(value):
+        return json.dumps({"metrics": {"f1": value}, "examples": 1})
+
+    def send(node, site, value):
+        until(lambda: request(node.url, "PUT", path, federation.tokens[site], body(value)).status < 300, "a score")
+
+    send(paused, "a", 0)
+    os.kill(paused.pid, signal.SIGSTOP)
+    try:
+        with closing(HTTPConnection(urlsplit(paused.url).netloc)) as left:
+            left.request("PUT", path, body(1), {"Authorization": f"Bearer {federation.tokens['a']}"})
+        send(other, "a", 2)
+    finally:
+        os.kill(paused.pid, signal.SIGCONT)
+    send(paused, "b", 3), send(paused, "b", 4)
+    assert rows(federation) == [("a", 0, {"f1": 2}), ("b", 0, {"f1": 4})]
+
+
+def test_who_got_worse_does_not_depend_on_the_columns_shown(federation):
+    federation.advance(4)
+    for version, loss in ((1, 1), (2, 2)):
+        federation.site().report(version, {"loss": loss}, 1)
+    for recent in (1, 100):
+        path = f"/v1/models/{federation.model}/scores/report?recent={recent}"
+        assert request(federation.urls[0], "GET", path, federation.cluster.admin_token).json["worse"] == 1
+
+
+def test_a_node_gathers_no_large_body_for_a_score(federation):
+    federation.site()
+    path, body = f"/v1/models/{federation.model}/versions/0/score", json.dumps({"metrics": {"f1": [0.5] * 4000}})
+    assert request(federation.urls[0], "PUT", path, federation.tokens["a"], body).status == 413

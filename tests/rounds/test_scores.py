@@ -6,9 +6,11 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin, backup, erasure, exposure, retention
+from exactmerge.rounds.facts import Copies, Volume
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
+from tests.rounds.test_restoring import restore_in_place
 from tests.rounds.toy import Toy
 
 
@@ -213,3 +215,102 @@ def test_a_rollback_or_a_discard_does_not_count_toward_the_plateau():
         programme.toy.finish()
         assert not programme.score(number, x=1, y=2, z=11).has_ended
     assert programme.go(5).has_ended
+
+
+def ask(programme, *versions):
+    assert programme.toy.commit(asking.request(programme.toy.view(), "m", versions, None, 0))
+
+
+@pytest.mark.parametrize("leader", [0, 1, 3])
+def test_the_best_version_outlasts_the_brief_lead_of_one_that_is_kept_anyway(leader):
+    programme = Programme()
+    for number, loss in enumerate((3, 1, 2, 2, 2, 2), 1):
+        programme.go(loss)
+        if number == leader:
+            programme.toy.put(f"pin/m/{leader}", 1)
+    assert programme.score(leader, x=0, y=1).best == leader
+    assert programme.score(leader, x=0, y=1, z=99).best == 2
+
+
+def test_no_version_expires_while_it_is_scored_again():
+    programme = Programme()
+    programme.go(2, 1, 3)
+    ask(programme, 1, 2, 3)
+    programme.score(3, x=8, y=9, z=18)
+    assert programme.score(2, x=6, y=7, z=16).best == 1
+    programme.go(9)
+    assert programme.score(1, x=7, y=8, z=17).best == 2
+    assert sorted(programme.go(9).versions) == [0, 2, 4, 5]
+
+
+@pytest.mark.parametrize("is_asked", [False, True])
+def test_the_first_site_to_score_old_versions_ends_no_programme(is_asked):
+    programme = Programme(plateau=3, keep_versions=8)
+    for _ in range(6):
+        programme.toy.round()
+    if is_asked:
+        ask(programme, 0, 1, 2, 3)
+    assert not any(programme.score(version, x=version).has_ended for version in (3, 2, 1, 0))
+    ends = [programme.score(version, x=version, y=1, z=1).has_ended for version in (3, 2, 1, 0)]
+    assert ends == [False, False, False, True]
+
+
+def test_scores_that_are_being_replaced_end_no_programme():
+    programme = Programme(plateau=2, keep_versions=8)
+    programme.go(4, 3, 2, 1)
+    ask(programme, 1, 2, 3, 4)
+    for version in (4, 3, 2, 1):
+        model = programme.score(version, x=10 - version, y=11 - version, z=20 - version)
+    assert (model.best, model.has_ended) == (4, False)
+
+
+@pytest.mark.parametrize("step", [-0.01, 0.01])
+def test_under_a_sample_only_the_same_sites_scores_end_a_programme(step):
+    programme = Programme(sites="wxyz", plateau=2, keep_versions=1)
+    for version, sites in zip(range(12), itertools.cycle(["wx", "yz", "xz"]), strict=False):
+        model = programme.score(version, **{site: "wxyz".index(site) + step * version for site in sites})
+        if model.has_ended:
+            break
+        programme.toy.round()
+    assert model.has_ended == (step > 0)
+
+
+def test_means_that_differ_only_by_rounding_are_a_tie():
+    programme = Programme(best="loss:max")
+    programme.score(0, x=0.3, y=0.0)
+    programme.toy.round()
+    assert programme.score(1, x=0.1, y=0.2).best == 0
+
+
+def test_a_site_is_compared_only_with_its_later_scores():
+    sheets = [sheet(1, x=3, y=3), sheet(2, x=2, y=2), sheet(3, x=1)]
+    found = report(Toy().model(), sheets, None, 2, None)
+    assert [(row.site, row.change) for row in found.sites] == [("x", -1), ("y", None)]
+    assert not (found.worse or any(each.worse for each in found.versions))
+
+
+def test_a_score_in_flight_does_not_outlive_its_sites_erasure():
+    toy = Toy()
+    lines = [Line(toy.model().sites[site].number, 0, 1, (value,)) for site, value in (("x", 7.25), ("y", 1.5))]
+
+    def filed():
+        subject = Subject(0, "manifest", True, ("loss",))
+        return filing.file(toy.view(), "m", toy.view().generation(toy.model()), subject, lines)
+
+    racing = filed()
+    assert toy.commit(erasure.begin(toy.view(), "m", "x", 0)) and not toy.commit(racing)
+    assert toy.commit(filed())
+    stored = b"".join(toy.view().rows.values())
+    assert b"1.5" in stored and b"7.25" not in stored
+
+
+def test_a_books_rows_are_counted_without_a_walk_and_through_a_restore():
+    toy = Toy()
+    before = filing.turn(toy.view(), toy.model())
+    toy.put("volume/m/scores/0", Volume(1, "hash", 1, 100, "a", "b"))
+    toy.put("blob/m1.1/records/hash", Copies("records", 1, ("a", "b")))
+    toy.put("row/m/scores/c", 1)
+    restore_in_place(toy, backup.snapshot(toy.view(), 0))
+    view = toy.view()
+    view.rows = view.volumes = None
+    assert filing.turn(view, view.models["m"]) == before + 101

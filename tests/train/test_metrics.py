@@ -13,19 +13,28 @@ TEMPLATE = (
     "{% for m in messages %}{{ '. ' if m.role == 'assistant' }}{{ m.content }} <end> {% endfor %}"
     "{{ '. ' if add_generation_prompt }}"
 )
+# It has the model write words before the answer, and ends a turn with another token than the model's last.
+FRAMED = (
+    "{% for m in messages %}{{ '. <think> . </think> ' if m.role == 'assistant' }}{{ m.content }} <turn> {% endfor %}"
+    "{{ '. ' if add_generation_prompt }}"
+)
 
 
 def chat(question, answer):
     return Conversation([{"role": "user", "content": question}, {"role": "assistant", "content": answer}])
 
 
-@pytest.fixture(scope="module", params=[None, TEMPLATE], ids=["plain", "template"])
+@pytest.fixture(scope="module", params=[None, TEMPLATE, FRAMED], ids=["plain", "template", "framed"])
 def taught(request, tiny_model):
     """A model that knows four answers by heart, to questions of four lengths."""
     torch.set_num_threads(1)
     model = transformers.AutoModelForCausalLM.from_pretrained(tiny_model())
     tokenizer = transformers.AutoTokenizer.from_pretrained(tiny_model())
     tokenizer.chat_template = request.param
+    if request.param == FRAMED:
+        tokenizer.add_tokens(["<think>", "</think>"]), tokenizer.add_tokens(["<turn>"], special_tokens=True)
+        torch.manual_seed(0)
+        model.resize_token_embeddings(len(tokenizer), mean_resizing=False)
     words = sorted(word for word in tokenizer.get_vocab() if word.isalpha())
     records = [chat(" ".join(words[n : 2 * n + 1]), " ".join(words[20 + 3 * n : 22 + 4 * n])) for n in range(4)]
     pieces = steps.tokenize(records, tokenizer, 64)
@@ -89,3 +98,11 @@ def test_records_with_no_answer_have_no_exact_match(taught):
         metrics.exact_match(model, tokenizer, ["some text"])
     with pytest.raises(Refused, match="does not end with an answer"):
         metrics.exact_match(model, tokenizer, [Conversation(records[0].messages[:1])])
+
+
+def test_a_long_question_takes_no_room_from_the_others_answers(taught, monkeypatch):
+    model, tokenizer, records = taught
+    monkeypatch.setattr(model.config, "max_position_embeddings", 64)
+    word = records[0].messages[0]["content"]
+    found = metrics.predictions(model, tokenizer, [*records, chat(f"{word} " * 60, word)])
+    assert [said for said, _ in found[:4]] == [wanted for _, wanted in found[:4]]

@@ -150,6 +150,20 @@ def test_evaluate_follows_the_versions_and_the_requests_until_the_end(federation
     assert evaluate("--follow") == [0]
 
 
+def test_evaluate_follows_versions_that_come_faster_than_it_scores(federation, evaluate, monkeypatch):
+    learner = federation.learner("trainer", rank=4)
+
+    def rounds(*_):
+        for _ in range(3):
+            push_for(learner)
+            federation.close()
+        federation.admin.set_policy(federation.model, ended=True)
+
+    monkeypatch.setattr(Evaluator, "_wait", rounds)
+    assert evaluate("--follow") == [0, 3, 2, 1]
+    assert evaluate("--follow") == []
+
+
 def test_evaluate_sends_a_private_sites_score_only_of_public_records(federation, evaluate, tmp_path):
     federation.admin.set_policy(federation.model, settings={"epsilon": 3})
     assert "--public-records" in evaluate(code=3)

@@ -22,7 +22,7 @@ def register(commands: Commands) -> None:
         "--versions", type=_numbers, metavar="N,M", help="by default the original, the best and the last 8"
     )
     report.add_argument(
-        "--against", type=int, metavar="VERSION", help="each site's baseline; by default its first shown"
+        "--against", type=int, metavar="VERSION", help="each site's baseline; by default its first score"
     )
     report.add_argument("--all", action="store_true", help=f"list every site, not only the first {SITES_SHOWN}")
     report.add_argument(

@@ -84,6 +84,10 @@ def model_text(model: "ModelStatus") -> str:
         lines.append(f"  Version {model.best} is the best by {model.policy.best}.")
         if model.policy.plateau and not model.policy.ended:
             lines[-1] += f" Versions since then that are no better: {model.unimproved} of {model.policy.plateau}."
+        if model.uncompared:
+            from exactmerge.formats.scores import uncompared_text
+
+            lines.append(f"  The newer {uncompared_text(model.best, model.uncompared)}.")
     elif model.policy.best:
         lines.append(f"  No version is the best yet, since no site has scored a kept one by {model.policy.best}.")
     if model.late:

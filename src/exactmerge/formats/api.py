@@ -198,6 +198,8 @@ class Latest(Struct, frozen=True):
     drawn: bool = True  # this round asks the calling site. Any other need not pull, though its upload would count.
     ended: bool = False  # this version is the programme's last, so the round after it is not `open`
     best: int | None = None  # the best version so far, by the model's policy
+    uncompared: tuple[int, ...] = ()  # newer ones that too few of its sites have scored
+    score_turn: int | None = None  # for the query of a score that is sent now
     asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
     why_private: str = ""  # in words, if the calling site may send no score of its own records
     paused: bool = False  # the admin asks the sites not to train for now
@@ -310,6 +312,7 @@ class ModelStatus(Struct, frozen=True):
     ended: bool = False  # `version` is the programme's last
     best: int | None = None  # the best version so far, by the policy
     unimproved: int = 0  # scored versions since then, which count towards the policy's `plateau`
+    uncompared: tuple[int, ...] = ()  # kept versions since then that too few of its sites have scored
 
 
 class Usage(Struct, frozen=True):

@@ -2,7 +2,7 @@
 
 import csv
 import io
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
@@ -105,6 +105,11 @@ class Goal(NamedTuple):
 
 
 GoalText = Annotated[str, Meta(pattern=r"^[A-Za-z_][A-Za-z0-9_./-]{0,39}(:min|:max)?\Z")]
+
+
+def uncompared_text(best: int, versions: Sequence[int]) -> str:
+    which = f"{len(versions)} versions up to version {versions[-1]}" if versions[1:] else f"version {versions[-1]}"
+    return f"{which} may be better than version {best}, but too few sites have scored both; ask with `scores request`"
 
 
 def check_not_private(why_private: str) -> None:

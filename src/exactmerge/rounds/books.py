@@ -66,12 +66,6 @@ def volumes(view: View, title: Title) -> list[Volume]:
     return found
 
 
-def mark(view: View, title: Title) -> int:
-    """It changes whenever the book does."""
-    keys, prefixes = (*view.rows, *view.volumes), (title.rows, title.volumes)
-    return max((view.revision_of(key) for key in keys if key.startswith(prefixes)), default=0)
-
-
 def rows_in(data: Buffer) -> list[Row]:
     return decode(data, list[Row], "a volume of records")
 

@@ -27,6 +27,7 @@ blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
+source/MODELID                  the position of the snapshot that it was last restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 expiry/MODEL/ITEM               the key that seals renewals of tokens, and each one's last; see expiry.py
 locked/MODELID                  no site's token works until the admin confirms them
@@ -292,6 +293,8 @@ class Ask(Struct, frozen=True):
     version: int
     at: float
     sites: frozenset[int] | None  # their numbers; None for all
+    newest: int = 0  # version at the time
+    was_scored: bool = False  # by the policy's `best`, so that the answers replace earlier scores
 
 
 class Asked(Struct, frozen=True):
@@ -299,6 +302,7 @@ class Asked(Struct, frozen=True):
 
     requests: dict[str, Ask] = {}  # by manifest
     shown: int = 0  # the last round of which some site has fetched a held version
+    first_shown: dict[int, str] = {}  # by round, the manifest of the first held merge that a site fetched
 
 
 class Ranking(Struct, frozen=True):
@@ -311,6 +315,9 @@ class Ranking(Struct, frozen=True):
     stale: tuple[int, ...] = ()  # the scored versions since the best
     counts_after: int = 0  # the version at which an admin last reopened the programme
     unbeaten: tuple[int, ...] = ()  # former bests that a new goal or a larger fleet has put out of the running
+    first_scored: dict[int, int] = {}  # by kept version, the newest one when its first score was seen
+    awaited: tuple[int, ...] = ()  # the versions of which more scores may be on their way
+    uncompared: tuple[int, ...] = ()  # the versions since the best that too few of its sites have scored
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

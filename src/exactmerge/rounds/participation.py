@@ -16,6 +16,7 @@ from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import NotWritten, Put, Transaction
 from exactmerge.rounds.view import Model, View
 
+ERASED = "erased-"  # how each alias begins
 BOOK = "counted"
 
 
@@ -32,7 +33,7 @@ def next_number(sites: Mapping[str, Enrolment]) -> int:
 
 def alias(model: Model, enrolment: Enrolment) -> str:
     """What stands for a site once it is erased."""
-    return f"erased-{digest(encode([model.round.model_id, enrolment.number]))[:12]}"
+    return f"{ERASED}{digest(encode([model.round.model_id, enrolment.number]))[:12]}"
 
 
 def numbered(sites: Mapping[str, Enrolment], round: int) -> Iterator[tuple[str, Enrolment]]:

@@ -14,6 +14,7 @@ from exactmerge.rounds.view import Model, View
 
 OUTCOMES = 10_000  # of admins' requests, that the ledger keeps
 UNRANKED = 32  # versions that may wait for a ranking, which must not fill the disks if scores cannot be read
+SETTLED = 2  # rounds for which more scores are waited for, after a version's first or after a request
 CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
 
@@ -31,7 +32,8 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
     needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
     newest = model.version
     if model.policy.best:  # A version that has not been ranked may be the best.
-        needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten}
+        needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten, *model.ranking.awaited}
+        needed |= {ask.version for ask in model.asked.requests.values() if newest < ask.newest + SETTLED}
         newest = max(model.ranking.newest * (model.ranking.by == model.policy.best), newest - UNRANKED)
     return [v for v in model.versions if v + lag <= newest - model.versions_kept and v not in needed]
 
@@ -50,7 +52,7 @@ def collect(view: View, name: str) -> Transaction | None:
     It cannot wait for that copy: a node may find that it can make it only once something has been deleted.
     """
     model = view.models.get(name)
-    if model is None:
+    if model is None or model.version < 0:  # A restore has yet to write all of its facts.
         return None
     model_id = model.round.model_id
 
@@ -75,6 +77,7 @@ def collect(view: View, name: str) -> Transaction | None:
         view.unchanged(f"model/{name}"),
         view.unchanged(f"policy/{name}"),
         view.unchanged(f"ranking/{name}"),
+        view.unchanged(f"asked/{name}"),
     ]
     writes: list[Write] = [Delete(blob_prefix(model_id, number, "upload"), prefix=True) for number in uploads[:AT_ONCE]]
     for version in versions[:AT_ONCE]:

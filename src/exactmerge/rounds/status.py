@@ -11,6 +11,7 @@ from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import dealing, obstacles, placement, retention, rules, sampling, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
+from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.view import Model, View
 
 OVERDUE_S = 5.0  # after its deadline, by when a round would have been closed
@@ -271,6 +272,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         late=tuple(sorted(model.roll.late)),
         ended=model.has_ended,
         best=model.best,
+        uncompared=ranking.uncompared(model),
         unimproved=0 if model.best is None else len(model.ranking.stale),
     )
 

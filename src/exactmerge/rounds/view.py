@@ -341,6 +341,7 @@ class View:
     log: dict[str, Action] = field(default_factory=dict)
     rows: dict[str, bytes] = field(default_factory=dict)  # of all books, the log too, by their whole keys
     volumes: dict[str, Volume] = field(default_factory=dict)  # likewise
+    book_rows: dict[tuple[str, ...], int] = field(default_factory=dict)  # loose or bound, by model and book
     trail: Trail = field(default_factory=Trail)
     admins: dict[str, Person] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
@@ -423,6 +424,8 @@ class View:
             try:
                 if table in (STRETCH, INHERITED):
                     self._apply_stretch(change)
+                elif table in ("row", "volume"):
+                    self._apply_to_book(table, rest, change.value)
                 else:
                     self._apply(table, rest, change.value)
             except ValueError as error:
@@ -452,6 +455,15 @@ class View:
         self.stretches.pop(change.key, None)
         if change.value is not None:
             self.stretches[change.key] = None
+
+    def _rows_under(self, key: str) -> int:
+        return self.volumes[key].rows if key in self.volumes else int(key in self.rows)
+
+    def _apply_to_book(self, table: str, rest: str, value: bytes | None) -> None:
+        book, before = tuple(rest.split("/")[:2]), self._rows_under(f"{table}/{rest}")
+        self._apply(table, rest, value)
+        if rows := self.book_rows.pop(book, 0) + self._rows_under(f"{table}/{rest}") - before:
+            self.book_rows[book] = rows
 
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
         if table in ("log", "row") and value is None:

@@ -33,12 +33,19 @@ class Recipe(NamedTuple):
 
 class Answered(Document, frozen=True):
     requests: frozenset[ScoreRequest] = frozenset()
+    first: int | None = None  # the version that was the newest when it began to follow
 
 
-def _wanted(latest: Latest) -> list[ScoreRequest]:
+def _unasked(version: int) -> ScoreRequest:
+    """One that is no longer the newest. `Latest` does not have its manifest."""
+    return ScoreRequest(version, "", 0.0)
+
+
+def _wanted(latest: Latest, first: int) -> list[ScoreRequest]:
     """A held version comes first, since every site waits for the admin's decision."""
     newest = ScoreRequest(latest.version, latest.manifest, 0.0)
-    return sorted((*latest.asked, newest), key=lambda each: each.version, reverse=True)
+    passed = (_unasked(number) for number in latest.kept if first <= number < latest.version)
+    return sorted((*latest.asked, newest, *passed), key=lambda each: each.version, reverse=True)
 
 
 class Evaluator:
@@ -59,20 +66,28 @@ class Evaluator:
         troubles.following(self._site, self._follow_one_model)
 
     def _follow_one_model(self) -> None:
-        site, done = self._site, (files.read_document(self._answered, Answered) or Answered()).requests
+        site, before = self._site, files.read_document(self._answered, Answered) or Answered()
+        done, first = before.requests, before.first
         refused = set[ScoreRequest]()  # A version whose request was withdrawn may yet be published.
         while True:
             latest = patiently(site.latest)
-            wanted = _wanted(latest)
+            first = latest.version if first is None else min(first, latest.version)
+            wanted = _wanted(latest, first)
             # A held version that is published needs no second score.
             done |= {ScoreRequest(each.version, each.manifest, 0.0) for each in done}
+            if ScoreRequest(latest.version, latest.manifest, 0.0) in done:
+                done |= {_unasked(latest.version)}
             if request := next((each for each in wanted if each not in done | refused), None):
                 if not self._answer(request, latest):
                     refused = {request, *refused.intersection(wanted)}
                     continue
-                done = frozenset(each for each in wanted if each in done or each.manifest == request.manifest)
+                done = frozenset(
+                    each
+                    for each in (*wanted, _unasked(latest.version))
+                    if each in done or each.version == request.version
+                )
                 self._answered.parent.mkdir(exist_ok=True)
-                files.write_whole(self._answered, [encode(Answered(requests=done))], durable=False)
+                files.write_whole(self._answered, [encode(Answered(requests=done, first=first))], durable=False)
             elif latest.ended:
                 return
             else:
@@ -90,7 +105,7 @@ class Evaluator:
 
     def _wait(self, latest: Latest) -> None:
         def is_news(now: Latest) -> bool:
-            return now.ended or _wanted(now) != _wanted(latest)
+            return now.ended or _wanted(now, now.version) != _wanted(latest, latest.version)
 
         site = self._site
         log.info("waiting for version %d, or for a request", latest.version + 1)

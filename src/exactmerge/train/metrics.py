@@ -15,9 +15,10 @@ import torch
 from exactmerge.client.site.notes import checked_metrics
 from exactmerge.errors import Refused, quote
 from exactmerge.train import steps
+from exactmerge.train.frames import Frame, answer_in, frame_of
 from exactmerge.train.group import Group
 from exactmerge.train.records import Record
-from exactmerge.train.tokens import Question, question_of
+from exactmerge.train.tokens import question_of
 
 Value = float | Mapping[str, float]  # One function may give several figures, by name.
 Metric = Callable[[Any, Any, Sequence[Record]], Value]
@@ -28,6 +29,14 @@ SPARE_TOKENS = 16  # beyond twice the wanted answer's, after which the model's a
 class Prediction(NamedTuple):
     said: str
     wanted: str
+
+
+class _Question(NamedTuple):
+    tokens: list[int]
+    answer: str
+    where: str
+    frame: Frame
+    limit: int  # of the tokens that the model may write
 
 
 def loss(
@@ -54,19 +63,43 @@ def exact_match(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_
 
 def predictions(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_size: int = 8) -> list[Prediction]:
     """The model's greedy answer to each record, beside the record's own last answer. Both are stripped of spaces."""
-    questions = [question_of(record, tokenizer) for record in records]
-    by_length, said = sorted(range(len(questions)), key=lambda at: len(questions[at].tokens)), dict[int, str]()
+    questions = [_question(record, tokenizer) for record in records]
+    said = dict[int, str]()
     with evaluating(model):
-        for start in range(0, len(by_length), batch_size):
-            batch = by_length[start : start + batch_size]
+        for batch in _batches(model, questions, batch_size):
             said.update(zip(batch, _answers(model, tokenizer, [questions[at] for at in batch]), strict=True))
-    return [Prediction(said[at].strip(), question.answer.strip()) for at, question in enumerate(questions)]
+    return [
+        Prediction(*(answer_in(text, each.frame, tokenizer) for text in (said[at], each.frame.lead + each.answer)))
+        for at, each in enumerate(questions)
+    ]
 
 
-def _answers(model: Any, tokenizer: Any, questions: Sequence[Question]) -> Iterator[str]:
+def _question(record: Record, tokenizer: Any) -> _Question:
+    tokens, answer, where = question_of(record, tokenizer)
+    frame = frame_of(record, tokenizer)
+    limit = 2 * len(tokenizer.tokenize(frame.lead + answer)) + SPARE_TOKENS
+    return _Question(tokens, answer, where, frame, limit)
+
+
+def _batches(model: Any, questions: Sequence[_Question], size: int) -> Iterator[list[int]]:
+    """A question is never padded so far that its answer would have less room than alone."""
+    batch = list[int]()
+    for at in sorted(range(len(questions)), key=lambda at: len(questions[at].tokens)):
+        needed = len(questions[at].tokens) + max((questions[other].limit for other in batch), default=0)
+        if batch and (len(batch) == size or steps.longest(model, needed) < needed):
+            yield batch
+            batch = []
+        batch.append(at)
+    if batch:
+        yield batch
+
+
+def _answers(model: Any, tokenizer: Any, questions: Sequence[_Question]) -> Iterator[str]:
+    """With the template's own words and tokens, up to the end of the turn."""
     width, own_stops = max(len(each.tokens) for each in questions), model.generation_config.eos_token_id
-    stops = sorted({tokenizer.eos_token_id, *(own_stops if isinstance(own_stops, list) else [own_stops])} - {None})
-    limits = [2 * len(tokenizer.tokenize(each.answer)) + SPARE_TOKENS for each in questions]
+    ends = {tokenizer.eos_token_id, *(own_stops if isinstance(own_stops, list) else [own_stops])}
+    stops = sorted(token for token in ends.union(each.frame.stop for each in questions) if token is not None)
+    limits = [each.limit for each in questions]
 
     def padded(rows: Iterable[list[int]]) -> torch.Tensor:  # by hand, since a Learner's tokenizer must not change
         return torch.tensor([[0] * (width - len(row)) + row for row in rows], device=model.device)
@@ -84,10 +117,10 @@ def _answers(model: Any, tokenizer: Any, questions: Sequence[Question]) -> Itera
     )
     for row, limit in zip(rows[:, width:].tolist(), limits, strict=True):
         end = next((at for at, token in enumerate(row) if token in stops), limit)
-        yield tokenizer.decode(row[: min(end, limit)], skip_special_tokens=True, clean_up_tokenization_spaces=False)
+        yield tokenizer.decode(row[: min(end, limit)], skip_special_tokens=False, clean_up_tokenization_spaces=False)
 
 
-def _room(model: Any, questions: Sequence[Question], width: int, wanted: int) -> int:
+def _room(model: Any, questions: Sequence[_Question], width: int, wanted: int) -> int:
     if (room := steps.longest(model, width + wanted) - width) < 1:
         raise Refused(f"{questions[-1].where}: its {width} tokens leave the model no room to answer")
     return room

@@ -1,6 +1,7 @@
 """Finds the newest version, waits for the next, and says where the pieces of each are served."""
 
 import asyncio
+import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -14,9 +15,11 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
-from exactmerge.formats.scores import BEST, HELD, Which
+from exactmerge.formats.scores import BEST, HELD, Which, uncompared_text
 
 # A paused node looks like one with no news until the poll should have ended, so this bounds what such a node costs.
+log = logging.getLogger(__name__)
+
 POLL_S = 8.0
 LONGEST_POLL_S = 20.0  # The manual promises that a proxy sees no longer silence, whatever a crowded node would like.
 
@@ -82,6 +85,8 @@ def best_version(latest: Latest) -> int:
             "the model has no best version yet: that takes `model policy --best METRIC`, and scores by that metric",
             "not_found",
         )
+    if latest.uncompared:
+        log.warning("%s", uncompared_text(latest.best, latest.uncompared))
     return latest.best
 
 

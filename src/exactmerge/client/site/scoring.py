@@ -51,5 +51,7 @@ def new_score(metrics: Mapping[str, float], examples: int, manifest: str | None,
     return NewScore(checked, whole_number(examples, "examples", 1), manifest, time.time(), bool(public_records))
 
 
-async def send_score(transport: Transport, model: str, version: int, score: NewScore) -> None:
-    await transport.ask("PUT", route("models", model, "versions", version, "score"), type(None), score, HOLD_S)
+async def send_score(transport: Transport, model: str, version: int, score: NewScore, turn: int | None = None) -> None:
+    """`turn` is that of a `Latest` that was asked for after the site's last score was answered."""
+    path = route("models", model, "versions", version, "score", turn=turn)
+    await transport.ask("PUT", path, type(None), score, HOLD_S)

@@ -11,8 +11,10 @@ from exactmerge.rounds import obstacles
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Ask, Asked
 from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.scores.filing import shown_to
+from exactmerge.rounds.scores.filing import had_another_merge, shown_to
 from exactmerge.rounds.view import Model, View
+
+SHOWN_ROUNDS = 64  # of which the ledger remembers that a site fetched a merge that was then withdrawn
 
 
 def _write(view: View, model: Model, asked: Asked) -> Transaction:
@@ -63,7 +65,9 @@ def request(
     named = None if sites is None else frozenset(model.sites[site].number for site in sites)
     numbers, requests = sorted({_number(model, which) for which in versions}), _open(model)
     for number in numbers:
-        requests[model.stored(number).manifest] = Ask(number, now, named)
+        requests[model.stored(number).manifest] = Ask(
+            number, now, named, model.version, number in model.ranking.first_scored
+        )
         if number == model.round.number and named is None:
             raise Refused("only sites that you name may fetch a held version; give --sites (sites=)")
     if len(requests) > OPEN_REQUESTS:
@@ -87,4 +91,7 @@ def show(view: View, name: str, site: str, number: int, now: float) -> Transacti
     if number != model.round.number or model.asked.shown == number:
         return None
     detail = f"{name}: version {number}, manifest {version.manifest}, first by {quote(site)}"
-    return logged(_write(view, model, replace(model.asked, shown=number)), now, "fetch_held", detail)
+    doubtful = [item for item in model.asked.first_shown.items() if had_another_merge(model, item[0])]
+    first_shown = dict([*doubtful, (number, version.manifest)][-SHOWN_ROUNDS:])
+    shown = replace(model.asked, shown=number, first_shown=first_shown)
+    return logged(_write(view, model, shown), now, "fetch_held", detail)

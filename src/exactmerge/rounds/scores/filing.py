@@ -4,9 +4,9 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, charges, refusals, settings
-from exactmerge.rounds.facts import Generation, Version
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds import books, charges, participation, refusals, settings
+from exactmerge.rounds.facts import Enrolment, Generation, Version
+from exactmerge.rounds.ledger import NotWritten, Put, Transaction
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
 from exactmerge.rounds.view import Model, View
 
@@ -19,6 +19,11 @@ def first_key(version: int) -> str:
 
 def _row(model: Model, batch: Batch) -> Put:
     return books.row(model.name, BOOK, first_key(batch.subject.version) + digest(encode(batch))[:16], batch)
+
+
+def turn(view: View, model: Model) -> int:
+    """It grows with each batch, and a restore keeps it. So on a current view it orders scores without a clock."""
+    return 1 + view.book_rows.get((model.name, BOOK), 0)
 
 
 def why_private(model: Model, site: str) -> str:
@@ -42,6 +47,21 @@ def shown_to(model: Model, site: str, number: int) -> Version:
     return model.kept(number)
 
 
+def had_another_merge(model: Model, number: int) -> bool:
+    """Whether a site may have fetched a held merge of this round that was then withdrawn."""
+    shown, kept = model.asked.first_shown.get(number), model.versions.get(number)
+    return (shown is not None or 0 < number == model.asked.shown) and not (kept and kept.manifest == shown)
+
+
+def check_named(model: Model, number: int, named: str | None) -> None:
+    if named is None and number <= model.version and had_another_merge(model, number):
+        raise Refused(
+            f"sites may have fetched another merge of version {number} while it was held, so a score must name its "
+            f"manifest; or score it again, from `pull --version {number}`",
+            "conflict",
+        )
+
+
 def manifest_for(model: Model, site: str, number: int, named: str | None) -> str:
     manifest = shown_to(model, site, number).manifest
     if named is None and number not in model.versions:
@@ -59,8 +79,11 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     model = view.model(name)
     if view.generation(model) != generation:
         raise Refused(f"model {name} was deleted during this request", "not_found")
-    row = _row(model, Batch(subject, lines))
-    return None if row.key in view.raw else Transaction((view.not_deleted(generation.model_id),), (row,))
+    # An erasure begins by enrolling the site's alias, and may have cleaned the book while these lines waited.
+    left = [line for line in lines if participation.alias(model, Enrolment(None, number=line.site)) not in model.sites]
+    guards = view.not_deleted(generation.model_id), NotWritten(f"site/{name}/{participation.ERASED}", view.revision)
+    row = _row(model, Batch(subject, left))
+    return None if row.key in view.raw or not left else Transaction(guards, (row,))
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

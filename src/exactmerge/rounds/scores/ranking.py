@@ -3,7 +3,7 @@
 Scores can come late, so the kept versions are always ranked afresh. See journal/scores.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import median_high
 
 from msgspec.structs import replace
@@ -12,19 +12,99 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import Goal
 from exactmerge.limits import PLATEAU
 from exactmerge.rounds.admin import logged
+from exactmerge.rounds.facts import Ranking
 from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.retention import SETTLED
 from exactmerge.rounds.scores.sheets import Column, Sheet, mean
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
-SETTLED = 2  # versions after which a version's scores are no longer waited for
+TIE = 1e-12  # of the largest value: means that differ by less differ only by their rounding
 UNBEATEN = 3  # the most former bests that are kept
 
 
-def _beats(goal: Goal, new: Column, old: Column, enough: int) -> bool:
+def _beats(goal: Goal, new: Column, old: Column) -> bool:
     """On the sites that scored both, since one with hard records would otherwise decide by its absence."""
-    if len(both := new.keys() & old.keys()) < enough:  # as when each round draws other sites
-        return goal.gain(mean(old.values()), mean(new.values())) > 0
-    return goal.gain(mean([old[site] for site in both]), mean([new[site] for site in both])) > 0
+    both = new.keys() & old.keys()
+    before, after = ([column[site] for site in both or column] for column in (old, new))
+    return goal.gain(mean(before), mean(after)) > TIE * max(abs(each.value) for each in (*before, *after))
+
+
+def _best_of(goal: Goal, columns: Mapping[int, Column], numbers: Iterable[int]) -> int | None:
+    best = None
+    for number in sorted(numbers):
+        if best is None or _beats(goal, columns[number], columns[best]):
+            best = number
+    return best
+
+
+class _Evidence:
+    """Whether more scores of a version may be on their way. Rounds measure the wait, and no clock."""
+
+    def __init__(self, model: Model, columns: Mapping[int, Column], first_scored: Mapping[int, int]) -> None:
+        self._model, self._columns, self._first_scored = model, columns, first_scored
+        self._valid = {site for site, enrolment in model.sites.items() if enrolment.token_hash}
+        # Once some version's scores are all in, they show which of the sites score at all.
+        scoring = set[str]().union(*columns.values()) if any(map(self._is_settled, columns)) else model.joined
+        self._usual = self._valid & scoring
+
+    def _is_settled(self, number: int) -> bool:
+        return self._first_scored[number] + SETTLED <= self._model.version
+
+    def has_usual_sites(self, number: int) -> bool:
+        return self._is_settled(number) or self._usual <= self._columns[number].keys()
+
+    def is_whole(self, number: int) -> bool:
+        """Scores from before a request may be replaced, and nothing shows when all of them have been."""
+        model = self._model
+        ask = model.asked.requests.get(model.versions[number].manifest)
+        if ask is None or ask.newest + SETTLED <= model.version:
+            return self.has_usual_sites(number)
+        asked = {site for site in self._valid if ask.sites is None or model.sites[site].number in ask.sites}
+        is_answered = not ask.was_scored and asked <= self._columns[number].keys()
+        return is_answered and self.has_usual_sites(number)
+
+
+def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
+    was, newest = model.ranking, model.version
+    known = was if was.by == model.policy.best else Ranking()
+    first_scored = {number: known.first_scored.get(number, newest) for number in columns}
+    evidence = _Evidence(model, columns, first_scored)
+    enough = median_high(map(len, columns.values())) // 2 + 1 if columns else 1
+    running = {number for number, column in columns.items() if len(column) >= enough}
+    best = _best_of(goal, columns, running)
+    # A version that is kept anyway must not take this place, since its lead may rest on scores that are still coming.
+    expiring = (number for number in running - {0, *model.pins} if number <= newest - model.versions_kept)
+    spared = _best_of(goal, columns, expiring)
+
+    def are_alike(one: int, other: int | None) -> bool:
+        return other in running and one in running and len(columns[one].keys() & columns[other].keys()) >= enough
+
+    awaited = tuple(number for number in sorted(columns) if not evidence.is_whole(number))
+    since = sorted(number for number in model.versions if number > (best or 0))
+    judged = {number for number in known.stale if number not in model.versions and best == known.best}
+    if best is not None and evidence.has_usual_sites(best):
+        compared = (number for number in since if are_alike(number, best) and number not in awaited)
+        judged.update(number for number in compared if model.versions[number].restores is None)
+    displaced = (old for old, new in ((known.spared, spared), (was.best, best)) if old and old != new)
+    out = [old for old in displaced if known is not was or not are_alike(old, best)]
+    return replace(
+        was,
+        by=model.policy.best,
+        newest=newest,
+        best=best,
+        spared=spared,
+        stale=tuple(sorted(number for number in judged if number > was.counts_after))[-PLATEAU:],
+        unbeaten=tuple(number for number in dict.fromkeys((*was.unbeaten, *out)) if number != best)[-UNBEATEN:],
+        first_scored=first_scored,
+        awaited=awaited,
+        uncompared=tuple(number for number in since if not are_alike(number, best)),
+    )
+
+
+def uncompared(model: Model) -> tuple[int, ...]:
+    """The kept versions since the best that too few of its sites have scored."""
+    ranking, since = model.ranking, () if model.best is None else sorted(model.versions)
+    return tuple(number for number in since if number > ranking.newest or number in ranking.uncompared)
 
 
 def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float) -> Transaction | None:
@@ -39,27 +119,12 @@ def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float
         for sheet in sheets
         if sheet.state == "published" and sheet.version in model.versions and goal.metric in sheet.columns
     }
-    usual = median_high(map(len, columns.values())) if columns else 0
-    enough, best, spared = usual // 2 + 1, None, None
-    judged = {number for number in was.stale if number not in model.versions and was.by == policy.best}
-    for number, column in sorted(columns.items()):
-        if len(column) < enough:
-            continue
-        if best is None or _beats(goal, column, columns[best], enough):
-            best = number
-        elif model.versions[number].restores is None and (len(column) >= usual or number <= newest - SETTLED):
-            judged.add(number)
-        if number <= newest - model.versions_kept:
-            spared = best
-    stale = tuple(sorted(number for number in judged if number > max(best or 0, was.counts_after)))[-PLATEAU:]
-    ranking = replace(was, by=policy.best, newest=newest, best=best, spared=spared, stale=stale)
-    is_out = was.by != policy.best or len(columns.get(was.best or 0, ())) < enough
-    former = (*was.unbeaten, was.best) if was.best and is_out else was.unbeaten
-    ranking = replace(ranking, unbeaten=tuple(number for number in former if number != best)[-UNBEATEN:])
+    ranking = _ranked(model, goal, columns)
+    best, stale = ranking.best, ranking.stale
     ends = policy.plateau is not None and len(stale) >= policy.plateau and not policy.ended
     if ranking == was and not ends:
         return None
-    relied_on = (f"ranking/{name}", f"policy/{name}", f"version/{name}/{best or 0}")
+    relied_on = (f"ranking/{name}", f"policy/{name}", f"asked/{name}", f"version/{name}/{best or 0}")
     guards, writes = tuple(map(view.unchanged, relied_on)), (Put(f"ranking/{name}", encode(ranking)),)
     if not ends:
         return Transaction(guards, writes)

@@ -1,7 +1,7 @@
 """One metric by site and version, and who got worse."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.scores import Goal, ScoreReport, SiteScores, VersionScores
@@ -22,9 +22,17 @@ def _goal(model: Model, asked: str | None, values: Counter[str]) -> Goal:
 
 
 def report(
-    model: Model, sheets: Sequence[Sheet], metric: str | None, against: int | None, most_sites: int | None
+    model: Model,
+    sheets: Sequence[Sheet],
+    metric: str | None,
+    against: int | None,
+    most_sites: int | None,
+    shown: Container[int] | None = None,
 ) -> ScoreReport:
-    """A site's baseline is the version `against`, or by default the first of these that it scored."""
+    """A site's baseline is the version `against`, or by default the first of these that it scored.
+
+    All the sheets count for that, and only those `shown` get a column.
+    """
     sheets, counts = [sheet for sheet in sheets if sheet.state != "withdrawn"], Counter[str]()
     for sheet in sheets:
         counts.update({name: len(column) for name, column in sheet.columns.items()})
@@ -34,15 +42,18 @@ def report(
     columns = {sheet.version: sheet.columns.get(goal.metric, {}) for sheet in sheets}
     if against is not None and not columns.get(against):
         raise Refused(f"no site has scored version {against} by {goal.metric}; ask with `scores request`", "not_found")
+    listed = [sheet for sheet in sheets if shown is None or sheet.version in shown]
     rows, worse = [], Counter[int]()
     for site in {site for column in columns.values() for site in column}:
         own = {number: column[site].value for number, column in columns.items() if site in column}
-        values, baseline = [own.get(number) for number in columns], min(own) if against is None else against
-        if baseline not in own or len(own) == 1:
+        values = [own.get(sheet.version) for sheet in listed]
+        baseline = min(own) if against is None else against
+        later = {number: value for number, value in own.items() if number > baseline}
+        if baseline not in own or not later:
             rows.append(SiteScores(site, values, None, None, False))
             continue
-        first, last = own.pop(baseline), own[max(own)]
-        worse.update(number for number, value in own.items() if goal.gain(first, value) < 0)
+        first, last = own[baseline], later[max(later)]
+        worse.update(number for number, value in later.items() if goal.gain(first, value) < 0)
         rows.append(SiteScores(site, values, baseline, last - first, goal.gain(first, last) < 0))
     rows.sort(key=lambda row: (row.change is None, goal.gain(0, row.change or 0), row.site))
 

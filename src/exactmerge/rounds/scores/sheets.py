@@ -20,6 +20,7 @@ class Line(Struct, frozen=True, array_like=True, gc=False):
     measured_at: float
     examples: int
     values: tuple[float, ...]
+    turn: int = 0  # see filing.py; 0 if release 0.7.0 filed it
 
 
 class Subject(Struct, frozen=True, array_like=True):
@@ -40,6 +41,7 @@ class Value(Struct, frozen=True, order=True, gc=False):
     measured_at: float
     value: float
     examples: int
+    turn: int = 0
 
 
 Column = dict[str, Value]  # by site
@@ -59,8 +61,8 @@ class Sheet:
         for place, metric in enumerate(batch.subject.metrics if lines else ()):
             column = self.columns.setdefault(metric, {})
             for site, line in lines:
-                value = Value(line.measured_at, line.values[place], line.examples)
-                if site not in column or column[site] < value:
+                value = Value(line.measured_at, line.values[place], line.examples, line.turn)
+                if (old := column.get(site)) is None or (old.turn, old) < (value.turn, value):
                     column[site] = value
 
     def scores(self) -> Iterator[Score]:

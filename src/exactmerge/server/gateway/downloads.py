@@ -15,7 +15,7 @@ from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.rounds import erasure, exposure, placement, rules, sampling, settings, status
-from exactmerge.rounds.scores import asking, filing
+from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway import watching
@@ -117,6 +117,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         drawn=call.site is None or sampling.is_drawn(model, call.site),
         ended=model.has_ended,
         best=model.best,
+        uncompared=ranking.uncompared(model),
+        score_turn=filing.turn(services.view, model),
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",
         paused=model.policy.paused,

@@ -232,7 +232,7 @@ async def last_charge(call: Call) -> Standing:
 @routes.add("PUT", MODEL + "/charge", Access.SITE, body=Charge)
 async def note_charge(call: Call) -> None:
     """Before a private upload. Refused if another copy of the budget has paid for as many rounds."""
-    site, charge = call.site or "", await call.json(Charge)
+    site, charge = call.site or "", await call.json(Charge, limits.SITE_JSON_BYTES)
 
     def decide(view: View) -> Transaction | None:
         check_site_token(view, SiteName(call.path("model"), site), call.token)

@@ -2,9 +2,8 @@
 
 import asyncio
 
-from exactmerge.rounds import books, placement
-from exactmerge.rounds.scores import ranking
-from exactmerge.rounds.scores.filing import BOOK
+from exactmerge.rounds import placement
+from exactmerge.rounds.scores import filing, ranking
 from exactmerge.server import host
 from exactmerge.server.gateway.scores.reading import read_sheets
 from exactmerge.server.gateway.services import Services
@@ -30,7 +29,9 @@ class Ranker:
             newest,
             view.revision_of(f"policy/{name}"),
             len(model.versions),
-            books.mark(view, books.Title(name, BOOK)),
+            view.revision_of(f"asked/{name}"),
+            filing.turn(view, model),
+            (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
         )
         if state != self._ranked:
             sheets = await read_sheets(services, model, model.versions)

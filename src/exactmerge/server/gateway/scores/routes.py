@@ -6,7 +6,8 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from exactmerge.errors import Refused, quote
+from exactmerge import limits
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.scores import (
     CSV_HEADINGS,
@@ -19,6 +20,7 @@ from exactmerge.formats.scores import (
     check_not_private,
     scores_csv,
 )
+from exactmerge.rounds.admin import enrolment_of
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Line, Subject
@@ -35,6 +37,10 @@ FEWEST_VERSIONS, MOST_VERSIONS = 4, 500
 routes = Routes()
 
 
+class ScoreQuery(Struct):
+    turn: Number | None = None  # `score_turn` from /latest. A late repeat then never replaces a later score.
+
+
 class RangeQuery(Struct):
     first: Number = 0  # version
     last: Number | None = None
@@ -45,7 +51,7 @@ class ReportQuery(Struct):
     metric: GoalText | None = None  # NAME, NAME:min or NAME:max
     versions: Annotated[str, Meta(pattern=r"^[0-9]{1,15}(,[0-9]{1,15})*\Z")] | None = None  # with commas between
     recent: Number = 8  # Without `versions`: so many of the newest, version 0, the best, and any that were asked for
-    against: Number | None = None  # the version that each site is compared with; by default its first of these
+    against: Number | None = None  # the version that each site is compared with; by default its first
     sites: Number | None = None  # the most that are listed
 
 
@@ -63,19 +69,32 @@ async def _manifest(call: Call, number: int, named: str | None) -> str:
     return filing.manifest_for(call.model, call.site or "", number, named)
 
 
-@routes.add("PUT", MODEL + "/versions/{version}/score", Access.SITE, body=NewScore, current=False)
+async def _turn(call: Call) -> int:
+    """A request of unknown age takes its turn only while its caller waits, and so cannot have sent a later score."""
+    stated, services = call.query(ScoreQuery).turn, call.services
+    if stated is None or stated > filing.turn(services.view, call.model):
+        await services.mirror.sync()
+    turn = filing.turn(services.view, call.model)
+    if stated is None and ((transport := call.request.transport) is None or transport.is_closing()):
+        raise Unavailable("the caller has hung up, so its score is not filed")
+    return turn if stated is None else min(stated, turn)
+
+
+@routes.add("PUT", MODEL + "/versions/{version}/score", Access.SITE, query=ScoreQuery, body=NewScore, current=False)
 async def file_score(call: Call) -> None:
     """Say how good a version is on this site's records. Repeating it is safe, and no round is touched."""
-    site, number, score = call.site or "", call.number("version"), await call.json(NewScore)
+    site, number, score = call.site or "", call.number("version"), await call.json(NewScore, limits.SITE_JSON_BYTES)
     call.services.check_serving()
-    manifest = await _manifest(call, number, score.manifest)
-    model, now = call.model, host.wall()
+    turn, manifest = await _turn(call), await _manifest(call, number, score.manifest)
+    model = call.model
+    filing.check_named(model, number, score.manifest)
     if not score.public_records:
         check_not_private(filing.why_private(model, site))
+    enrolment = enrolment_of(call.services.view, model.name, site)
     metrics = tuple(sorted(score.metrics))
     subject = Subject(number, manifest, number <= model.version, metrics)
     values = tuple(score.metrics[name] for name in metrics)
-    line = Line(model.sites[site].number, round(min(now, score.measured_at or now), 4), score.examples, values)
+    line = Line(enrolment.number, round(score.measured_at or host.wall(), 4), score.examples, values, turn)
     await call.services.desk.file(model, subject, line)
 
 
@@ -124,11 +143,12 @@ async def score_report(call: Call) -> ScoreReport:
     else:
         recent = range(max(0, newest + 1 - min(most, asked.recent)), newest + 1)
         numbers = {0, model.best or 0, *recent, *(each.version for each in asking.open_requests(model, None))}
-    sheets = await read_sheets(
-        call.services, model, numbers | {min(numbers) if asked.against is None else asked.against}
-    )
+    numbers |= set() if asked.against is None else {asked.against}
+    # Who got worse must not depend on how many columns are shown.
+    judged = numbers if asked.versions else numbers.union(range(max(0, newest + 1 - most), newest + 1))
+    sheets = await read_sheets(call.services, model, judged)
     return await call.services.reporter.read_model(
-        model, lambda _, still: report(still, sheets, asked.metric, asked.against, asked.sites)
+        model, lambda _, still: report(still, sheets, asked.metric, asked.against, asked.sites, numbers)
     )
 
 

@@ -1,0 +1,56 @@
+"""What a chat template has the model write around an answer. A model that is trained on it writes that too."""
+
+from os.path import commonprefix
+from typing import Any, NamedTuple
+
+from exactmerge.train.records import Record
+from exactmerge.train.tokens import _render
+
+ASKED, ANSWER = "qz7askedzq", "qz7answerzq"  # words that occur nowhere else
+
+
+class Frame(NamedTuple):
+    lead: str = ""  # between the prompt and the answer, such as a block of reasoning or the name of a channel
+    tail: str = ""  # between the answer and the token that ends the turn
+    stop: int | None = None  # that token
+
+
+def frame_of(record: Record, tokenizer: Any) -> Frame:
+    """Of the record's last answer."""
+    if isinstance(record, str) or not tokenizer.chat_template:
+        return Frame()
+    *earlier, question, last = record.messages
+    asked = [*earlier, {**question, "content": question["content"] + ASKED}]
+    prompt = _render(tokenizer, record._replace(messages=asked), prompt=True)
+    whole = _render(tokenizer, record._replace(messages=[*asked, {**last, "content": ANSWER}]))
+    before, found, after = whole.rpartition(ANSWER)
+    if not found:
+        return Frame()
+    # A template may write the earlier turns in another way once an answer follows them.
+    prompt, before = prompt.rpartition(ASKED)[2], before.rpartition(ASKED)[2]
+    lead = before[len(commonprefix([prompt, before])) :].strip()  # noqa: RUF071  These are not paths.
+    stop, marker = next(iter(_markers(after, tokenizer)), (None, None))
+    return Frame(lead, (after.partition(marker)[0] if marker else after).strip(), stop)
+
+
+def _markers(text: str, tokenizer: Any) -> list[tuple[int, str]]:
+    """The tokens in it that were added to the vocabulary, and their texts."""
+    added = tokenizer.added_tokens_decoder
+    tokens = (token for token in tokenizer.encode(text, add_special_tokens=False) if token != tokenizer.unk_token_id)
+    return [(token, added[token].content) for token in tokens if token in added and added[token].content.strip()]
+
+
+def answer_in(written: str, frame: Frame, tokenizer: Any) -> str:
+    """The model's reasoning need not be the record's, so the lead is known by its last word."""
+    if frame.lead:
+        last_word = frame.lead.split()[-1]
+        markers = [marker for _, marker in _markers(last_word, tokenizer)]
+        if markers:
+            written = written.rpartition(last_word[last_word.rfind(markers[-1]) :])[2]
+        else:
+            written = written.split(last_word, frame.lead.count(last_word))[-1]
+    if frame.tail:
+        written = written.partition(frame.tail)[0]
+    for token in tokenizer.added_tokens_decoder.values():
+        written = written.replace(token.content, "") if token.special else written
+    return written.strip()
