@@ -24,7 +24,8 @@ PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 1]
 @pytest.fixture
 def command(federation, tmp_path, capsys):
     """Returns the exit code, each round's line, and what was said."""
-    (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
+    if not (tmp_path / "notes.txt").exists():
+        (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
 
     def train(*options, site="site", folder=None, of=federation):
         where = ["--dir", tmp_path / (folder or site), "--url", of.url, "--token", of.token(site)]
@@ -160,9 +161,11 @@ def test_late_work_on_a_record_that_was_removed_is_not_sent(
         if round.number == 1:
             push_for(other)
             federation.close()
+        push(round, *arguments)
+        if round.number == 1:
+            assert round.receipt is None
             (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[records]))
             monkeypatch.setattr(steps, "new_optimizer", lambda model, *_: torch.optim.SGD(model.parameters(), 1e-6))
-        push(round, *arguments)
         other.load_newest()
         moved.append(gap(round.model, other.model))
 
@@ -277,3 +280,16 @@ def test_a_push_must_state_an_epsilon_while_the_settings_name_one(federation):
     with pytest.raises(Refused, match="adds no noise"):
         round.push(5)
     assert round.push(5, {"epsilon": 1.5})
+
+
+def test_a_long_prompt_reaches_the_model_whole_and_alone_or_is_refused(command, tmp_path):
+    def train_on(words):
+        records = [{"prompt": "Age " * count, "completion": "5 mg"} for count in (words, 2, 3)]
+        (tmp_path / "notes.txt").write_text("\n".join(map(json.dumps, records)))
+        return command("--rounds", 1, "--completions-only", "--length", 16)
+
+    code, _, said = train_on(70)
+    assert (code, "line 1" in said, "the model takes 64" in said) == (3, True, True)
+    with mock.patch.object(steps, "mean_loss", wraps=steps.mean_loss) as passes:
+        assert train_on(40)[0] == 0
+    assert [43] in [[len(piece.tokens) for piece in call.args[1]] for call in passes.call_args_list]

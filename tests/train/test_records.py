@@ -310,3 +310,14 @@ def test_the_command_refuses_a_model_that_sees_the_tokens_it_predicts(cluster, t
     command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "1"]
     assert run([*command, "--url", cluster.url, "--token", federation.token("site")]) == 3
     assert "needs a Learner" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("length", [2, 5, 9, 14, 30])
+def test_no_cut_parts_a_prompt_from_its_answer(tiny_model, length):
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model())
+    chat = Conversation([{"role": "user", "content": "Age " * 7}, {"role": "assistant", "content": "5 mg " * 2}] * 3)
+    (whole,), tokens = tokenize([chat], tokenizer, 99, True), []
+    for piece in tokenize([chat], tokenizer, length, True):
+        last = max(at for at, label in enumerate(piece.labels) if label >= 0)  # What follows it has no effect.
+        tokens += piece.tokens[bool(tokens) : last + 1]
+    assert tokens == whole.tokens

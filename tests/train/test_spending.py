@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import ExactMergeError, Refused, Site
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import route
 from exactmerge.train import Round, payments, privacy, steps
@@ -261,3 +262,37 @@ def test_a_budget_that_cannot_be_looked_at_is_not_taken_for_none(command, tmp_pa
     path.symlink_to(path)
     for options in (PRIVATE, ["--steps", 1]):
         assert "the privacy budget cannot use" in command(*options, "--until", 1)[2]
+
+
+def test_a_sites_own_marks_outrank_a_restored_cluster(federation, command, tmp_path, monkeypatch):
+    federation.token("site")
+    back_up(admin := federation.admin, tmp_path / "backup")
+    assert command(*PRIVATE, "--until", 1, "--budget", tmp_path / "shared.json")[0] == 0
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, tmp_path / "backup", [federation.model])
+    assert "has pushed before" in command(*PRIVATE, "--until", 1, folder="second")[2]
+    assert "trained privately" in command("--rounds", 1, folder="third")[2]
+    with pytest.raises(Refused, match="private"):
+        Site(federation.url, federation.token("site"), tmp_path / "third").report(0, {"loss": 1}, 5, manifest="0" * 64)
+    with monkeypatch.context() as patched:
+        patched.setenv("XDG_STATE_HOME", str(tmp_path / "other machine"))
+        shutil.rmtree(tmp_path / "site/.exactmerge")
+        assert "trains-privately shows" in command("--rounds", 1)[2]
+    assert admin.round_report(federation.model).sites == []
+    for vouched in (["--new-records"], []):
+        assert command("--rounds", 1, "--steps", 1, *vouched)[0] == 0
+        federation.close()
+
+
+def test_a_private_run_that_was_refused_at_its_start_does_not_bar_a_plain_one(federation, command):
+    assert command("--rounds", 1, "--steps", 1)[0] == 0
+    federation.close()
+    assert "has pushed before" in command(*PRIVATE)[2]
+    assert command("--rounds", 1, "--steps", 1)[0] == 0
+
+
+def test_a_private_round_on_a_record_that_was_removed_is_not_charged(command, tmp_path, monkeypatch):
+    path = tmp_path / "notes.txt"
+    after_first_steps(monkeypatch, privacy, lambda: path.write_text(path.read_text().partition("\n")[2]))
+    code, lines, said = command(*PRIVATE, "--until", 1)
+    assert (code, len(lines), charged(tmp_path / "site"), said.count("training privately")) == (0, 1, 1, 2)

@@ -70,7 +70,7 @@ def test_a_setting_that_is_passed_over_is_reported(federation, command):
 
 
 def test_a_setting_that_the_records_do_not_suit_is_waited_out(federation, command, monkeypatch):
-    def without_answers(records, tokenizer, length, completions_only, real=steps.tokenize):
+    def without_answers(records, tokenizer, length, completions_only, most, real=steps.tokenize):
         if completions_only:
             raise Refused("the chat template hides the answers")
         return real(records, tokenizer, length)

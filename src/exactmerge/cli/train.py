@@ -78,6 +78,7 @@ def add_settings(add: Callable[..., object]) -> None:
 def run(args: argparse.Namespace) -> int | None:
     spare_blas_threads()
     from exactmerge.client.settings import Settings
+    from exactmerge.client.site.marks import FolderMark
     from exactmerge.train.options import Options
     from exactmerge.train.shifts import work_in_shifts
     from exactmerge.train.source import Source
@@ -98,8 +99,8 @@ def run(args: argparse.Namespace) -> int | None:
         text = f"round {result['round']}: {', '.join([*parts, 'accepted' if result['accepted'] else 'not counted'])}"
         print(json.dumps(result) if args.json else text, flush=True)  # A line for each round, as it ends.
 
-    if options.epsilon:
-        _mark_as_private(args.dir.expanduser())
+    if options.epsilon:  # Before anything slow, since an `evaluate` that starts beside this must send no score.
+        FolderMark(args.dir.expanduser()).note_intent()
     work = functools.partial(_train, args, source, held_out)
     with telling_progress(), contextlib.suppress(Terminated):
         # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
@@ -111,16 +112,6 @@ def run(args: argparse.Namespace) -> int | None:
             work_in_shifts(site, options.hours, options, work, report)
         return None
     return 143
-
-
-def _mark_as_private(folder: Path) -> None:
-    """Before anything slow, since an `evaluate` that starts beside this must send no score."""
-    from exactmerge.client.files import disk_errors
-    from exactmerge.client.site.workspace import PRIVACY_MARK
-
-    with disk_errors(folder, "this site"):
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / PRIVACY_MARK).touch()
 
 
 def _train(

@@ -73,8 +73,8 @@ def _chosen(plan: Plan) -> dict[str, metrics.Metric]:
 
 
 def _players(plan: Plan, stage: Stage, records: Sequence[Record], labels: Sequence[Hashable]) -> list[Player]:
-    pieces, length = defaultdict[int, list[Piece]](list), steps.longest(stage.body, plan.length)
-    for piece in steps.tokenize(records, stage.tokenizer, length, plan.completions_only):
+    pieces = defaultdict[int, list[Piece]](list)
+    for piece in steps.pieces_for(stage.body, records, stage.tokenizer, plan.length, plan.completions_only):
         pieces[piece.record].append(piece)
     if len(usable := list(pieces)) < len(records):
         log.warning("%d of the records have no token to predict, and are left out", len(records) - len(usable))

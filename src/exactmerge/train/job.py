@@ -15,9 +15,10 @@ import torch
 
 from exactmerge.client import files
 from exactmerge.client.settings import Settings
+from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
-from exactmerge.client.site.workspace import BUDGET_FILE, PRIVACY_MARK
+from exactmerge.client.site.workspace import BUDGET_FILE
 from exactmerge.client.units import time_text
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
@@ -36,7 +37,7 @@ from exactmerge.train.options import Options, Report, check_privacy, follow
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import Record
 from exactmerge.train.round import Round
-from exactmerge.train.source import Source
+from exactmerge.train.source import Source, Withdrawn
 from exactmerge.train.stopping import Stop, Terminated
 from exactmerge.train.tokens import Piece
 from exactmerge.train.troubles import Limits, Mendable, PaidRefusal, mendable
@@ -127,9 +128,12 @@ class Job:
         latest, standing = self._latest(), self._standing()
         self._admins, self._limits = latest.settings, Limits.of(latest, standing)
         self._payments = payments.Payments(latest, standing, options.new_records)
-        self._rounds_charged = self._payments.rounds(latest, standing)
+        self._folder_mark = FolderMark(site.workspace.folder)
+        self._machine_mark = MachineMark(latest.model_id, site.name)
+        paid_here = self._group.lead("marks", self._read_marks)
+        self._rounds_charged = max(paid_here, self._payments.rounds(latest, standing))
         self._group.lead("privacy", self._check_privacy)  # before the slow part
-        has_pushed = self._payments.has_pushed(latest, standing)
+        has_pushed = paid_here or self._payments.has_pushed(latest, standing)
         if options.epsilon and has_pushed and not self._group.lead("budget", self._has_budget):
             raise Refused(
                 f"this site has pushed before, and there is no {self._budget_path}; name its budget with --budget. "
@@ -183,7 +187,7 @@ class Job:
                         with self._stop.deferred():
                             self._train(round)
                     rounds += [] if round.is_put_off else [round]
-        except Mendable:
+        except (Mendable, Withdrawn):
             if round:
                 round.end()
             if rounds and _was_refused(rounds[-1]):  # beside the round after it
@@ -204,10 +208,14 @@ class Job:
             raise Mendable(f"the GPU has run out of memory; {advice}", trouble="out_of_memory") from None
 
     def _outlast(self, action: Callable[[], None]) -> None:
-        """Repeat it after each refusal that the admin can mend."""
+        """Repeat it after each refusal that the admin can mend, and at once if records were removed."""
         while True:
             try:
                 return action()
+            except Withdrawn as withdrawal:
+                log.warning("%s; training again", withdrawal)
+                self._learner.carrier.forget()
+                continue
             except Mendable as error:  # A copy, since the traceback holds a step's tensors.
                 refusal = Mendable(str(error), error.code, error.trouble)
             self._learner.carrier.forget()
@@ -251,6 +259,19 @@ class Job:
     def _standing(self) -> Standing:
         return self._group.lead("standing", lambda: payments.standing(self._site, self._options.epsilon is not None))
 
+    def _read_marks(self) -> int:
+        """The rounds that this machine has seen the site pay for, on these records."""
+        if self._options.new_records:
+            self._machine_mark.note(0)
+            if self._options.epsilon is None:
+                self._folder_mark.path.unlink(missing_ok=True)
+        return self._machine_mark.rounds()
+
+    def _mark(self, budget: "Budget") -> "Budget":
+        self._folder_mark.note_budget()
+        self._machine_mark.note(len(budget.rounds))
+        return budget
+
     def _has_budget(self) -> bool:
         with files.disk_errors(self._budget_path.parent, "the privacy budget"):
             return exists(self._budget_path)
@@ -285,10 +306,10 @@ class Job:
 
     def _tokenize(self, cut: tuple[int, bool]) -> None:
         learner, self._cut_for = self._learner, None
-        self._pieces = steps.tokenize(self._source.records, learner.tokenizer, *cut)
+        self._pieces = steps.pieces_for(learner.live.model, self._source.records, learner.tokenizer, *cut)
         self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces))
         if self._held_out:
-            pieces = steps.tokenize(self._held_out.records, learner.tokenizer, *cut)
+            pieces = steps.pieces_for(learner.live.model, self._held_out.records, learner.tokenizer, *cut)
             learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
             self._score_on(self._held_out.records)
         self._cut_for = cut
@@ -365,8 +386,10 @@ class Job:
                 self._report(_result(round, told, False))
             return
         examples = self._claim(wanted)  # The admin may have changed the cap meanwhile.
+        self._group.lead("records", self._source.guard())
         with self._stop.deferred():
-            self._budget = paid = self._group.lead("charge", lambda: privacy.charge(self._budget_path, budget))
+            paid = self._group.lead("charge", lambda: self._mark(privacy.charge(self._budget_path, budget)))
+            self._budget = paid
             self._group.lead("charge", lambda: payments.tell(self._site, paid.id, len(paid.rounds), round.number))
             try:
                 self._push(round, examples, {EPSILON: epsilon, PRIVATE_ROUNDS: len(paid.rounds)}, told)
@@ -397,7 +420,7 @@ class Job:
 
         if not self._budget:
             round.before_upload = self._check_privacy
-        round.after_upload = report
+        round.before_attempt, round.after_upload = self._source.guard(), report
         round.push(examples, metrics)
 
     def _steps_that_fit(self, batch_size: int) -> float:
@@ -421,16 +444,21 @@ class Job:
             from exactmerge.train import privacy
 
             paid = self._payments.rounds(latest, standing, budget.id)
-            privacy.check_newest(path, budget, paid)
+            privacy.check_newest(path, budget, max(paid, self._machine_mark.rounds()))
         elif self._options.epsilon is None:
             if self._has_budget():
                 raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
-            if self._payments.rounds(latest, standing):
+            if self._payments.rounds(latest, standing) or self._machine_mark.rounds():
                 raise Refused(
                     f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
+            if self._folder_mark.shows_budget():
+                raise Refused(
+                    f"{self._folder_mark.path} shows that this site trains privately; give --epsilon, --delta and "
+                    f"--rounds. {UNLESS_NEW}"
+                )
             check_privacy(None, latest.settings)
-            (self._site.workspace.folder / PRIVACY_MARK).unlink(missing_ok=True)
+            self._folder_mark.path.unlink(missing_ok=True)
         return latest
 
     @contextlib.contextmanager
@@ -452,7 +480,7 @@ class Job:
                 with files.disk_errors(path.parent, "the privacy budget"):
                     return privacy.open_budget(path, goal, len(self._source.records), self._rounds_charged, most_steps)
 
-            self._budget = self._group.lead("budget", take)
+            self._budget = self._group.lead("budget", lambda: self._mark(take()))
             log.info("rounds left: %d, with noise of %.3g", self._budget.rounds_left, self._budget.plan.noise)
             yield
         if not self._budget.rounds_left:
@@ -462,7 +490,7 @@ class Job:
 def _was_refused(round: Round) -> bool:
     try:
         _ = round.receipt
-    except Mendable:
+    except (Mendable, Withdrawn):
         return True
     return False
 

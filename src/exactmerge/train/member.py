@@ -111,7 +111,7 @@ class Member(Generic[R]):
             self.scorer.examples = len(records)
             if self.layout.task_type != "CAUSAL_LM":
                 raise Refused("a held-out file serves causal language models only; give a function of the model")
-            pieces = steps.tokenize(records, self.tokenizer, steps.longest(self.live.model, HELD_OUT_LENGTH))
+            pieces = steps.pieces_for(self.live.model, records, self.tokenizer, HELD_OUT_LENGTH)
             self.held_out = functools.partial(steps.evaluate, pieces=pieces, batch_size=4, group=self.group)
 
     @property

@@ -50,7 +50,7 @@ def loss(
     group: Group | None = None,
 ) -> float:
     """The mean loss of a token."""
-    pieces = steps.tokenize(records, tokenizer, steps.longest(model, length), completions_only)
+    pieces = steps.pieces_for(model, records, tokenizer, length, completions_only)
     with evaluating(model):
         return steps.evaluate(model, pieces, batch_size, group)
 

@@ -20,6 +20,7 @@ from opacus.optimizers import DPOptimizer
 
 from exactmerge.client.files import disk_errors, locked, write_whole
 from exactmerge.client.http.renewals import state_folder
+from exactmerge.client.site.marks import SPARE_JOB
 from exactmerge.durable import exists
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
@@ -31,7 +32,6 @@ from exactmerge.train.tokens import Piece
 CLIP_NORM = 1.0
 COUNT_SHARE = 0.1  # of epsilon, were the count all that is released. Composed with training it costs about 1%.
 TRIAL_RECORDS = 4
-SPARE_JOB = "the privacy budget's second count (XDG_STATE_HOME)"
 BY_CHANCE = (
     ". If it is the newest, another budget from before 0.6.0 on this machine has the same noisy count of records; "
     'set this file\'s "id" to 32 hex digits of your own'
@@ -259,7 +259,7 @@ def train(
     for batch in itertools.islice(batches, budget.plan.steps):
         for _, grouped in itertools.groupby(batch, lambda piece: piece.record):
             record, loss = list(grouped), 0.0
-            for part in (record[start : start + size] for start in range(0, len(record), size)):
+            for part in steps.in_passes(record, size):
                 share = steps.mean_loss(model, part) * (len(part) / len(record))
                 share.backward()
                 loss += share.item()

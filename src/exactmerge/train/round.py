@@ -61,8 +61,10 @@ class Round:
         self.claim = Claim()  # of its push
         self.is_put_off = False
         self.is_lost = False  # A restore took its upload, so the site may take part in it again.
-        # For the first process, on the thread that sends: before any byte leaves, and once the cluster has answered.
+        # For the first process, on the thread that sends: before any byte leaves, before each try, and once the
+        # cluster has answered.
         self.before_upload: Callable[[], object] = lambda: None
+        self.before_attempt: Callable[[], object] = lambda: None
         self.after_upload: Callable[[Answer], None] = lambda _: None
         # Brings the next version, if another round may begin ahead of that.
         self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
@@ -365,7 +367,7 @@ class Round:
         def deliver() -> Answer:
             uploader = Uploader(learner.site, learner.live, learner.carrier, learner.uplink)
             try:
-                answer = uploader.deliver(upload, self.before_upload)
+                answer = uploader.deliver(upload, self.before_upload, self.before_attempt)
                 self.after_upload(answer)
             finally:  # Beside the upload, the score would open a second connection in the nodes' busiest seconds.
                 filing = learner.scorer.file(None if upload.is_second else self._score)

@@ -2,12 +2,17 @@
 
 import hashlib
 import logging
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
+from exactmerge.errors import Refused
 from exactmerge.train.records import FILE_BYTES, Record, read_records
 
 log = logging.getLogger(__name__)
+
+
+class Withdrawn(Refused):
+    """Work holds steps on a record that is no longer in the file."""
 
 
 class Source:
@@ -32,7 +37,17 @@ class Source:
         return records is not None
 
     def lacks_any(self, records: list[Record]) -> bool:
-        return records is not self.records and not set(map(_content, self.records)).issuperset(map(_content, records))
+        return records is not self.records and not _has_all(self.records, records)
+
+    def guard(self) -> Callable[[], None]:
+        """Raises Withdrawn once the file lacks any of the present `records`. Any thread may call it."""
+        records, digest = self.records, self._digest
+
+        def check() -> None:
+            if self._look() != digest and not _has_all(read_records(self.path, self._field, self._ignore), records):
+                raise Withdrawn(f"records were removed from {self.path}, so the work on them is not sent")
+
+        return check
 
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""
@@ -43,6 +58,10 @@ class Source:
                 return hashlib.file_digest(file, "sha256").digest()
         except OSError:
             return None
+
+
+def _has_all(records: list[Record], wanted: list[Record]) -> bool:
+    return set(map(_content, records)).issuperset(map(_content, wanted))
 
 
 def _content(record: Record) -> str:

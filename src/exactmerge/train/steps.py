@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
@@ -10,6 +11,7 @@ import torch
 
 from exactmerge.client.settings import Settings
 from exactmerge.train.group import Group
+from exactmerge.train.records import Record
 from exactmerge.train.tokens import IGNORED, Piece, tokenize
 from exactmerge.train.troubles import Mendable
 
@@ -19,6 +21,24 @@ __all__ = ["evaluate", "shuffled_batches", "tokenize", "train"]
 def longest(model: Any, length: int) -> int:
     """That many tokens, or as many as the model takes."""
     return min(length, getattr(model.config.get_text_config(), "max_position_embeddings", None) or length)
+
+
+def pieces_for(
+    model: Any, records: Sequence[Record], tokenizer: Any, length: int, completions_only: bool = False
+) -> list[Piece]:
+    return tokenize(records, tokenizer, longest(model, length), completions_only, longest(model, sys.maxsize))
+
+
+def passes(batches: Iterable[Sequence[Piece]]) -> Iterator[Sequence[Piece]]:
+    """The same pieces in the same order. A long one goes alone, since the others would be padded to its length."""
+    for batch in batches:
+        for is_long, run in itertools.groupby(batch, lambda piece: piece.is_long):
+            pieces = list(run)
+            yield from ([piece] for piece in pieces) if is_long else [pieces]
+
+
+def in_passes(pieces: Sequence[Piece], size: int) -> Iterator[Sequence[Piece]]:
+    return passes(pieces[start : start + size] for start in range(0, len(pieces), size))
 
 
 def shuffled_batches(pieces: Sequence[Piece], size: int, seed: str) -> Iterator[list[Piece]]:
@@ -91,7 +111,7 @@ def train(
     losses = []
     for batch in itertools.islice(batches, steps):
         loss, own = torch.zeros((), device=model.device), own_part(batch, group)
-        for part in (own[first::parts] for first in range(min(parts, len(own)))):
+        for part in passes(own[first::parts] for first in range(min(parts, len(own)))):
             share = mean_loss(model, part) * (_predicted(part) / _predicted(batch))
             share.backward()
             loss += share.detach()
@@ -111,8 +131,7 @@ def evaluate(model: Any, pieces: Sequence[Piece], batch_size: int = 16, group: G
     model.eval()
     total, own = torch.zeros((), dtype=torch.float64, device=model.device), own_part(pieces, group)
     with torch.no_grad():
-        for start in range(0, len(own), batch_size):
-            batch = own[start : start + batch_size]
+        for batch in in_passes(own, batch_size):
             total += mean_loss(model, batch) * _predicted(batch)
     if group:
         group.add_up([total])
@@ -123,7 +142,7 @@ def evaluate(model: Any, pieces: Sequence[Piece], batch_size: int = 16, group: G
 def summed_losses(model: Any, pieces: Sequence[Piece], batch_size: int) -> Iterator[float]:
     """Each piece's, over its tokens."""
     model.eval()
-    for batch in (pieces[start : start + batch_size] for start in range(0, len(pieces), batch_size)):
+    for batch in in_passes(pieces, batch_size):
         for piece, logits in zip(batch, _forward(model, batch, with_loss=False).logits, strict=True):
             wanted = torch.tensor(piece.labels[1:], device=logits.device)
             yield torch.nn.functional.cross_entropy(logits[: len(wanted)].float(), wanted, reduction="sum").item()

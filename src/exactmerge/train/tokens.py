@@ -4,7 +4,9 @@ import copy
 import functools
 import json
 import operator
-from collections.abc import Sequence
+import sys
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from jinja2 import TemplateError
@@ -20,6 +22,7 @@ class Piece(NamedTuple):
     tokens: list[int]
     labels: list[int]
     record: int  # its position among the records
+    is_long: bool = False  # It is over the length, since its prompt is. So it shares no pass through the model.
 
     @property
     def predicted(self) -> int:
@@ -48,22 +51,37 @@ def question_of(record: Record, tokenizer: Any) -> Question:
     return Question(tokens, last["content"].encode(errors="replace").decode(), record.where)
 
 
-def tokenize(records: Sequence[Record], tokenizer: Any, length: int, completions_only: bool = False) -> list[Piece]:
+def tokenize(
+    records: Sequence[Record], tokenizer: Any, length: int, completions_only: bool = False, most: int = sys.maxsize
+) -> list[Piece]:
     """A record of more than `length` tokens is cut into pieces that share one token, so every token is predicted.
 
     With `completions_only`, a conversation's loss covers only the assistant's turns. Plain text is covered whole.
     An answer that is marked as not to be trained on is never covered.
+    A prompt acts only through its answer, so it is never cut. It is refused if the model takes only `most` tokens.
     """
     pieces, render = [], functools.partial(_render, tokenizer)
     answers = Answers(render, lambda text: _tokens(text, tokenizer, True, True)[1], tokenizer.eos_token)
     for number, record in enumerate(records):
         tokens, labels = _encode(record, tokenizer, answers, completions_only)
-        for start in range(0, len(tokens) - 1, length - 1):
-            piece = Piece(tokens[start : start + length], labels[start : start + length], number)
-            pieces += [piece] if piece.predicted else []
+        for start, end in _cuts(labels, length, most, "" if isinstance(record, str) else record.where):
+            pieces.append(Piece(tokens[start:end], labels[start:end], number, end - start > length))
     if not pieces:
         raise Refused(f"no record has {'an answer' if completions_only else 'two tokens'}, so nothing can be predicted")
     return pieces
+
+
+def _cuts(labels: list[int], length: int, most: int, where: str) -> Iterator[tuple[int, int]]:
+    """Each piece begins at the last token that the one before predicted, since later ones had no effect there."""
+    predicted, start = [at for at, label in enumerate(labels) if label != IGNORED], 0
+    while predicted and start < predicted[-1]:
+        first, end = predicted[bisect_right(predicted, start)], start + length
+        if first - start >= most:
+            raise Refused(f"{where}: a prompt has {first - start:,} tokens, and the model takes {most:,}; shorten it")
+        if first >= end:
+            end = predicted[bisect_left(predicted, min(first + length, start + most)) - 1] + 1
+        yield start, end
+        start = predicted[bisect_left(predicted, end) - 1]
 
 
 def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: bool) -> tuple[list[int], list[int]]:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.site import Site
@@ -72,13 +73,15 @@ class Uploader:
     carrier: Carrier
     uplink: Uplink
 
-    def deliver(self, upload: Upload, allow: Callable[[], object]) -> Answer:
-        """No byte leaves if `allow` raises."""
+    def deliver(self, upload: Upload, allow: Callable[[], object], allow_attempt: Callable[[], object]) -> Answer:
+        """No byte leaves if `allow` raises, and no more once `allow_attempt` does."""
         number = upload.stamp.version + 1
         try:
-            allow()
             with mendable():
-                return Answer(self._send(upload), True)
+                records = self.live.records_of(upload.values)
+            self.carrier.note_push(upload.values, lambda: name_of(records), upload.claim)  # before any wait
+            allow()
+            return Answer(self._send(upload, records, allow_attempt), True)
         except ExactMergeError as error:
             if isinstance(error, Refused) and error.code != "round_closed":
                 self.carrier.forget()
@@ -91,22 +94,23 @@ class Uploader:
         finally:
             self.carrier.flush()
 
-    def _send(self, upload: Upload) -> Receipt:
-        records, tries = self.live.records_of(upload.values), 0
+    def _send(self, upload: Upload, records: list[Factors | None], allow_attempt: Callable[[], object]) -> Receipt:
+        tries = 0
         declare(records, upload.stamp, upload.verdict)
-        self.carrier.note_push(upload.values, lambda: name_of(records), upload.claim)
 
         def send() -> Receipt:
             nonlocal tries
             tries += 1
-            return self.site.push_factors(
-                records,
-                upload.claim.examples,
-                upload.stamp,
-                assume_start=upload.assume_start,
-                metrics=upload.metrics,
-                exact=upload.exact,
-            )
+            allow_attempt()
+            with mendable():
+                return self.site.push_factors(
+                    records,
+                    upload.claim.examples,
+                    upload.stamp,
+                    assume_start=upload.assume_start,
+                    metrics=upload.metrics,
+                    exact=upload.exact,
+                )
 
         began_at, size, expected_s = upload.timing
         try:

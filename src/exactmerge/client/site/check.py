@@ -31,7 +31,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
-from exactmerge.formats.upload import check_not_wrong, lack_of_proof, largest_upload
+from exactmerge.formats.upload import check_verdict, lack_of_proof, largest_upload
 from exactmerge.limits import MIB, RECENT_ADAPTERS
 
 SAMPLE_BYTES = 4 * MIB
@@ -181,7 +181,7 @@ def _adapter(
         read = read_saved(folder, space, pulled, start or pulled.stamp(0), assume_start=False)
         records, verified = read.records, read.verdict.state == "verified"
         check_saved_model(folder, space)
-        check_not_wrong(read.verdict)
+        check_verdict(read.verdict, site, vouched=False)
         check_records(records, pulled, verified, max_update)
         _check_new(read, space, site, pulled, now)
     ranks = sorted(

@@ -22,13 +22,13 @@ from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.codec.upload import Draft
-from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.proof import Verdict
 from exactmerge.formats.review import Metrics
-from exactmerge.formats.upload import Cover, adapter_name, check_not_wrong, lack_of_proof
+from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
 
 log = logging.getLogger(__name__)
 
@@ -229,14 +229,7 @@ class Sender:
 
     def _check_start(self, offer: _Offer, cover: Cover, records: Sequence[Factors | None], now: Latest) -> None:
         """The gateway asks for proof too, but only the site knows why there is none."""
-        check_not_wrong(offer.verdict)
-        if offer.verdict.site not in ("", cover.site) and not cover.vouched:
-            raise Refused(
-                f"this adapter was trained on a pull of site {quote(offer.verdict.site)}, which may push or carry it "
-                "too, and then it would count twice. Begin each site's training at its own pull, with an output_dir "
-                "of its own. Only if no other site will send it, push with --assume-start (assume_start=True)",
-                "duplicate",
-            )
+        check_verdict(offer.verdict, cover.site, cover.vouched)
         is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
         if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
             # The refusal offers --assume-start, so it must not hide a fault that this would let through.

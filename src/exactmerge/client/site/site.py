@@ -22,13 +22,14 @@ from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.fates import Fate, Work, decide
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
+from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
 from exactmerge.client.site.sending import Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
-from exactmerge.client.site.workspace import BUDGET_FILE, PRIVACY_MARK, PRIVATE, Workspace
+from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
@@ -325,8 +326,11 @@ class Site(Client):
 
     def check_may_score(self, latest: Latest) -> None:
         """Refuses if a figure about this site's records must not leave it without noise."""
-        with disk_errors(self.workspace.folder, "the privacy budget"):
-            sign = next(filter(exists, (self.workspace.folder / name for name in (BUDGET_FILE, PRIVACY_MARK))), None)
+        folder, machine = self.workspace.folder, MachineMark(latest.model_id, self.name)
+        with disk_errors(folder, "the privacy budget"):
+            sign = next(filter(exists, (folder / BUDGET_FILE, FolderMark(folder).path)), None)
+        if not (sign or latest.why_private) and machine.rounds():
+            sign = machine.path
         check_not_private(f"{sign} shows that this site trains privately" if sign else latest.why_private)
 
     def export_lora(

@@ -37,7 +37,6 @@ log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
 BUDGET_FILE = "privacy.json"
-PRIVACY_MARK = "trains-privately"  # A budget is written only once the model has loaded, and may be kept elsewhere.
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
 
