@@ -163,7 +163,7 @@ def main():
                     assert not round.time_is_up() and not round.is_ahead
                 step(round, optimizer, "second step")
                 with timed("a save"):
-                    learner.carrier.save(0.5, learner.check)
+                    learner.carrier.save(0.5, "", learner.check)
                 learner.carrier.flush()
                 with timed("push"):
                     round.push(1)

@@ -1,9 +1,16 @@
 """An upload holds steps only on records that the site still has, and claims just those that it holds."""
 
+import contextlib
+import json
+import math
+import random
+import signal
+from unittest import mock
+
 import pytest
 
 from exactmerge import Site, Unavailable
-from exactmerge.train import Round
+from exactmerge.train import Round, carrier
 from tests.ops.tools import until
 from tests.train.marked import COUNT, Marked
 from tests.train.test_command import command
@@ -45,3 +52,99 @@ def test_a_record_that_is_removed_during_an_outage_is_not_sent(federation, comma
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)][:rounds])
     until(lambda: federation.admin.latest(federation.model).version, "version 1")
     assert federation.seen_in(1) == set(range(1, COUNT))
+
+
+class Killed(SystemExit):
+    pass
+
+
+def live_through(federation, command, monkeypatch, lives):
+    """Each life of `train` has some steps, an end, and perhaps a close after it. Returns each receipt's records."""
+    time_is_up, push, found = Round.time_is_up, Site.push_factors, []
+    site = Site(federation.url, federation.token("site"), federation.folder / "onlooker")
+
+    def step(round):
+        nonlocal left
+        left -= 1
+        if not left and end == "sigterm":
+            signal.raise_signal(signal.SIGTERM)
+        is_up = time_is_up(round)
+        round._learner.carrier.flush()
+        if not left and end == "kill":
+            raise Killed
+        return is_up
+
+    def send(*arguments, **options):
+        if end == "kill in upload":
+            raise Killed
+        if end == "late":
+            federation.close()
+        return push(*arguments, **options)
+
+    monkeypatch.setattr(carrier, "SAVE_EVERY_S", 0)
+    monkeypatch.setattr(carrier, "SAVING_SHARE", math.inf)
+    monkeypatch.setattr(Round, "time_is_up", step)
+    monkeypatch.setattr(Round, "seconds_left", property(lambda _: math.inf if left > 0 else 0.0))
+    monkeypatch.setattr(Site, "push_factors", send)
+    for life in lives:
+        left, end, closes = life
+        with contextlib.suppress(Killed):
+            command("--rounds", 1, "--batch-size", 1)
+        latest = site.latest()
+        if (has_counted := latest.receipt and latest.receipt.round > latest.version) or closes:
+            federation.close()
+        if has_counted:
+            found.append(len(federation.seen_in(latest.receipt.round)))
+            assert latest.receipt.examples == found[-1], lives
+    return found
+
+
+@pytest.mark.parametrize(
+    ("lives", "records"),
+    [
+        ([(8, "sigterm", True), (99, "stop", False)], COUNT),
+        ([(8, "kill", True), (5, "stop", False)], 13),
+        ([(6, "kill in upload", False), (4, "stop", False)], 10),
+    ],
+)
+def test_a_restart_goes_on_with_the_records_that_are_left(federation, command, monkeypatch, lives, records):
+    assert live_through(federation, command, monkeypatch, lives) == [records]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_claim_is_the_records_in_its_upload_however_train_is_cut(federation, command, monkeypatch, seed):
+    draw, ends = random.Random(seed), ["sigterm", "kill", "kill in upload", "late", "stop"]
+    lives = [(draw.randint(1, 7), draw.choice(ends), draw.random() < 0.4) for _ in range(12)]
+    assert live_through(federation, command, monkeypatch, [*lives, (3, "stop", False)])
+
+
+def test_finished_steps_are_saved_before_any_wait_for_the_cluster(federation, command, monkeypatch):
+    def push(round, *arguments, real=Round.push):
+        round.before_upload = mock.Mock(side_effect=Killed)
+        return real(round, *arguments)
+
+    with mock.patch.object(Round, "push", push), pytest.raises(Killed):
+        command("--rounds", 1)
+    _, (line,), _ = command("--rounds", 1)
+    assert (line["steps"], line["examples"], line["accepted"]) == (0, COUNT, True)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_answer_that_is_marked_after_its_step_is_not_sent(federation, command, monkeypatch, restarts):
+    def write(weight):
+        answers = [{"role": "assistant", "content": f"patient{n} coughs", "weight": n or weight} for n in range(2)]
+        chats = ({"messages": [{"role": "user", "content": "coughs coughs"}, answer]} for answer in answers)
+        (federation.folder / "notes.txt").write_text("\n".join(map(json.dumps, chats)))
+
+    def send(*_, real=Site.push_factors, **__):
+        write(0)
+        monkeypatch.setattr(Site, "push_factors", real)
+        raise Killed if restarts else Unavailable("no answer")
+
+    write(1)
+    monkeypatch.setattr(Site, "push_factors", send)
+    for _ in range(1 + restarts):
+        with contextlib.suppress(Killed):
+            command("--rounds", 1)
+    federation.close()
+    assert federation.seen_in(1) == {1}

@@ -293,3 +293,9 @@ def test_a_long_prompt_reaches_the_model_whole_and_alone_or_is_refused(command, 
     with mock.patch.object(steps, "mean_loss", wraps=steps.mean_loss) as passes:
         assert train_on(40)[0] == 0
     assert [43] in [[len(piece.tokens) for piece in call.args[1]] for call in passes.call_args_list]
+
+
+def test_one_seed_repeats_a_run_with_dropout(command, cluster, tmp_path, tiny_model):
+    gpt2 = Federation(cluster, tmp_path / "dropout", tiny_model("gpt2"))
+    losses = [command("--rounds", 1, "--no-overlap", site=site, of=gpt2)[1][0]["loss"] for site in "ab"]
+    assert losses[0] == losses[1]

@@ -110,8 +110,8 @@ def test_steps_after_a_push_are_in_the_next_upload_alone(base, fresh, cluster, t
             assert not round.time_is_up()
 
 
-@pytest.mark.parametrize(("stopped", "claimed"), [(False, 7), (True, 11)])
-def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_there_alone(federation, stopped, claimed):
+@pytest.mark.parametrize("stopped", [False, True])
+def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_there_alone(federation, stopped):
     learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
     turns = learner.rounds(3, overlap=True)
     step(first := next(turns))
@@ -128,10 +128,26 @@ def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_ther
     with mock.patch.object(type(second), "seconds_left", 0.0):
         assert second.time_is_up()
     second.push(4)
-    assert (second.receipt.round, second.receipt.examples) == (2, claimed)
+    assert (second.receipt.round, second.receipt.examples) == (2, 7)
     federation.close()
     step(third := next(turns), 2)
     assert third.push(3).examples == 3  # It never asked for its version, so the push takes that.
+
+
+def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_left(federation):
+    learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    push_for(other)
+    federation.close()
+    first.push(100)
+    step(second := next(turns), 1)
+    assert second.push(1).examples == 100
+
+
+def test_a_push_with_an_epsilon_sends_no_loss(federation):
+    learner = federation.learner("site", rank=2, held_out=lambda _: 1.0)
+    step(round := next(learner.rounds()))
+    assert round.push(7, {"epsilon": 3}) and learner.site.latest().metrics == {"epsilon": 3}
 
 
 def test_an_optimizers_moments_follow_the_components_through_a_switch(federation):
@@ -156,15 +172,13 @@ def test_an_optimizers_moments_follow_the_components_through_a_switch(federation
 
 
 def test_an_upload_claims_no_example_twice():
-    assert Claim(30, 100).plus(Claim(20, 100)).examples == 50
-    assert Claim(100, 100).plus(Claim(20, 100)).examples == 100
-    assert Claim(100, 100).plus(Claim(20)).examples == 100
-    assert Claim(100, 100).plus(Claim(5, 40)).examples == 40
+    assert Claim(30).plus(Claim(20)).examples == Claim(20).plus(Claim(30)).examples == 30
+    assert Claim(taken={"a": 0.5, "b": 0.1}).plus(Claim(taken={"a": 0.2})).taken == {"a": 0.5, "b": 0.1}
 
 
 def test_late_work_goes_early_only_once_there_is_enough_of_it():
     assert not Claim().is_enough(0.9)
-    once = Claim().plus(Claim(10, 100, rounds=0.1, pushes=1))
+    once = Claim().plus(Claim(10, rounds=0.1, pushes=1))
     assert [once.is_enough(progress) for progress in (0.0, 0.3, 0.4)] == [False, False, True]
     assert [once.plus(once).is_enough(progress) for progress in (0.0, 0.06)] == [False, True]
 

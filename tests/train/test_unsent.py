@@ -10,7 +10,8 @@ from transformers import Trainer, TrainingArguments
 from exactmerge import Refused
 from exactmerge.arithmetic.carry import SHARE
 from exactmerge.train import Round, carrier, watch
-from tests.train.federation import take_version
+from exactmerge.train.schedule import Schedule
+from tests.train.federation import gap, take_version
 from tests.train.test_overlap import held, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
@@ -169,3 +170,39 @@ def test_a_trainer_that_repeats_its_records_after_a_restart_claims_them_once(fed
             Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
             learner.carrier.flush()
         assert round.resumed and round.push(len(data)).examples == len(seen) == 3
+
+
+@pytest.mark.parametrize("is_pushed", [False, True])
+def test_a_restart_resumes_the_steps_of_a_round_that_was_put_off_unless_they_were_held_back(
+    federation, monkeypatch, is_pushed
+):
+    learner = federation.learner("site", rank=4)
+    step(first := next(turns := learner.rounds(overlap=True)))
+    first.push(1)
+    step(ahead := next(turns), 1)
+    assert first.receipt
+    if not is_pushed:
+        save(learner, ahead)
+    federation.admin.set_policy(federation.model, settings={"unrelated": 1})
+    federation.close()
+    if is_pushed:
+        assert ahead.push(1) is None
+    with mock.patch.object(Schedule, "_after", return_value=None):  # The program ends in that wait.
+        assert next(turns, None) is None
+    restarted = next(federation.learner("site", rank=4).rounds(overlap=True))
+    assert (gap(restarted.model, federation.learner("plain", rank=4).model) > 0) == is_pushed
+
+
+@pytest.mark.parametrize("has_callback", [False, True])
+def test_a_round_that_is_ahead_cannot_resume_the_last_rounds_checkpoint(federation, tmp_path, has_callback):
+    federation.admin.set_policy(federation.model, close_at=1)
+    data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 22).view(5, 4)]
+    options = {"per_device_train_batch_size": 1, "num_train_epochs": 1, "use_cpu": True, "save_steps": 3}
+    learner, arguments = federation.learner("site", rank=4), TrainingArguments(tmp_path / "out", **options)
+    with pytest.raises(Refused) as raised:
+        for round in learner.rounds(2, overlap=True):
+            arguments.num_train_epochs = round.number  # Or it would end at the very values that were pushed.
+            trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()] * has_callback)
+            trainer.train(resume_from_checkpoint=round.number > 1 and str(tmp_path / "out/checkpoint-3"))
+            round.push(len(data))
+    assert (raised.value.code, learner.site.latest().receipt.round) == ("wrong_start", 1)

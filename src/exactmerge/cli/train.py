@@ -38,7 +38,7 @@ def register(commands: Commands) -> None:
     add_holding(add)
     add("--exact", action="store_true", help="never round an upload, whatever the model's upload tolerance")
     add("--no-overlap", dest="overlap", action="store_false", help="wait for each version, and carry no work")
-    add("--seed", type=int, default=0, help="for the order of the records (default: 0)")
+    add("--seed", type=int, default=0, help="for the order of the records, and dropout (default: 0)")
     add = parser.add_argument_group("settings", "Each follows the admin's, unless it is given here.").add_argument
     add("--rank", type=count, help="the adapter's rank (default: 16)")
     add_settings(add)

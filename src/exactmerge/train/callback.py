@@ -61,6 +61,12 @@ class RoundCallback(TrainerCallback):
             raise Refused(
                 "load_best_model_at_end could go back to before this round's version; turn it off, or overlap"
             )
+        if round.is_ahead and state.global_step:
+            raise Refused(
+                f"round {round.number} has resumed a checkpoint from before its version, which would take back steps "
+                "that were pushed. Give each round an output_dir of its own, or resume no checkpoint",
+                "wrong_start",
+            )
         round.timed_step = None
         self._check_setup(given.get("processing_class"))
         sampler = _sampler(given["train_dataloader"])

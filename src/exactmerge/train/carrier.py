@@ -38,7 +38,8 @@ SAVING_SHARE = 0.002  # of the time, the most for which copying the adapter to s
 
 class Carried(NamedTuple):
     claim: Claim  # of the pushes that missed their rounds
-    progress: float  # the share of this round's steps that was taken before a restart
+    progress: float  # the share of this round's steps that was taken before a restart, or before it began again
+    order: str  # of those steps
 
 
 class Carrier:
@@ -85,15 +86,16 @@ class Carrier:
             self._left = self._under_way = Unsent(work, was.begun, values, values, claim)
             self._writer.submit(self._write, self._left, self._owner())
 
-    def note_steps(self) -> None:
+    def note_steps(self, progress: float, order: str) -> None:
         """Before a version replaces them."""
         if self._under_way:
-            self._left = replace(self._under_way, now=self._live.values(self._under_way.work.stamp))
+            now = self._live.values(self._under_way.work.stamp)
+            self._left = replace(self._under_way, now=now, progress=progress, order=order)
 
     def is_due(self) -> bool:
         return self._under_way is not None and time.monotonic() >= self._save_at
 
-    def save(self, progress: float, check: Callable[[bool], object]) -> None:
+    def save(self, progress: float, order: str, check: Callable[[bool], object]) -> None:
         """Copy the work as it is now, and write it beside the training.
 
         It is not saved if `check` refuses the model, since a restart could not tell what it was trained on. Only a
@@ -112,7 +114,9 @@ class Carrier:
                 check(False)
             began_at, self._has_hashed_the_base = time.monotonic(), True
             check(True)
-            self._writer.submit(write, replace(was, now=self._live.values(was.work.stamp), progress=progress))
+            self._writer.submit(
+                write, replace(was, now=self._live.values(was.work.stamp), progress=progress, order=order)
+            )
             pause_s = time.monotonic() - began_at
         self._save_at = time.monotonic() + max(SAVE_EVERY_S, pause_s / SAVING_SHARE)
 
@@ -149,8 +153,8 @@ class Carrier:
         if not counted:
             log.info("carrying this site's unsent work into round %d", stamp.version + 1)
         claim = Claim() if counted else left.claim
-        self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, claim, left.progress)
-        return Carried(claim, left.progress)
+        self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, claim, left.progress, left.order)
+        return Carried(claim, left.progress, left.order)
 
     def _owner(self) -> str:
         return f"{self._site.name} {self.recipe}"

@@ -29,6 +29,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.presence import Trouble
 from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked_epsilon
 from exactmerge.train import payments, shifts, steps, troubles
+from exactmerge.train.course import Course, weight
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
 from exactmerge.train.loading import language_loader, recompute_activations
@@ -307,7 +308,9 @@ class Job:
     def _tokenize(self, cut: tuple[int, bool]) -> None:
         learner, self._cut_for = self._learner, None
         self._pieces = steps.pieces_for(learner.live.model, self._source.records, learner.tokenizer, *cut)
-        self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces))
+        chats = ((number, each) for number, each in enumerate(self._source.records) if not isinstance(each, str))
+        marks = (encode((number, chat.untrained)) for number, chat in chats if chat.untrained)
+        self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces), *marks)
         if self._held_out:
             pieces = steps.pieces_for(learner.live.model, self._held_out.records, learner.tokenizer, *cut)
             learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)
@@ -320,9 +323,9 @@ class Job:
 
     def _train(self, round: Round) -> None:
         settings, steps_ahead = self._settings, 0
-        one_pass = math.ceil(len(self._pieces) / settings.step_size)
-        whole = settings.steps or one_pass
-        earlier = min(whole, math.floor(round.resumed * whole + 0.5))  # before a restart
+        course = Course(self._pieces, settings, self._learner.carrier.recipe)
+        whole, round.weigh = course.steps, course.weigh
+        earlier = course.steps_in(round.take_up(course.order(f"{self._options.seed}/{round.number}"), course.has))
         planned = whole - earlier
         log.info("round %d: training for %d steps", round.number, planned)
 
@@ -331,8 +334,8 @@ class Job:
             round.progress, steps_ahead = (earlier + batches.taken) / whole, steps_ahead + round.is_ahead
             return round.time_is_up() or self._is_to_stop()
 
-        order = steps.shuffled_batches(self._pieces, settings.step_size, f"{self._options.seed}/{round.number}")
-        batches, round.progress = steps.Until(itertools.islice(order, earlier, None), stop), 0.0
+        batches = steps.Until(itertools.islice(course.batches(round.order), earlier, None), stop)
+        torch.manual_seed(hash((self._options.seed, round.number, self._group.position)))  # for the model's dropout
         try:
             loss = steps.train_by(settings, round.model, batches, planned, self._group) if planned else None
         except Refused:
@@ -347,11 +350,9 @@ class Job:
             if round.keep() and self._is_to_stop() and not self._group.each("hours", lambda: is_late)[0]:
                 log.info("round %d: the work is saved, and a restart goes on with it", round.number)
                 raise Terminated
-        records = len({piece.record for piece in self._pieces})
-        round.share = _weight(records, earlier + batches.taken, min(whole, one_pass)) / records
         told = {"loss": loss, "steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
         with self._stop.deferred(not round.is_ahead):
-            self._push(round, records, {} if loss is None else {"loss": loss}, told)
+            self._push(round, course.records, {} if loss is None else {"loss": loss}, told)
         if self._is_to_stop():
             self._learner.settle()
 
@@ -365,7 +366,7 @@ class Job:
         self._group.lead("refused", lambda: self._paid_refusal.check(self._terms(self._admins, self._limits)))
         planned = int(min(budget.plan.steps, self._steps_that_fit(budget.goal.batch_size)))
         one_pass = math.ceil(budget.records / budget.goal.batch_size)
-        wanted = _weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
+        wanted = weight(budget.records, planned, min(budget.goal.steps or one_pass, one_pass))
         if (examples := self._claim(wanted)) < wanted:
             log.warning("round %d: its cap lets this site claim %d examples of %d", round.number, examples, wanted)
         epsilon = budget.after_round().spent()  # This is slow, and a close after the charge would waste the round.
@@ -497,10 +498,6 @@ def _was_refused(round: Round) -> bool:
 
 def _takes_upload(latest: Latest, number: int) -> bool:
     return latest.open and latest.version < number and not (latest.receipt and latest.receipt.round >= number)
-
-
-def _weight(records: int, steps: int, wanted: int) -> int:
-    return max(1, records * min(steps, wanted) // wanted)
 
 
 def _result(round: Round, told: Mapping[str, Any], accepted: bool) -> dict[str, Any]:

@@ -8,6 +8,8 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.notes import checked_metrics
 from exactmerge.client.units import whole_number
@@ -56,6 +58,9 @@ class Round:
         self.metrics: dict[str, float] = {}
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
         self.progress: float | None = None  # the share of its steps that has been taken, if the trainer says
+        # A trainer that can repeat an order of its records names it, and weighs the shares of some orders together.
+        self.order = ""
+        self.weigh: Callable[[Mapping[str, float]], int] | None = None
         self.timed_step: int | None = None
         self.idle_share: float | None = None  # of the time from the push before to this round's
         self.claim = Claim()  # of its push
@@ -72,7 +77,8 @@ class Round:
         self._deadline: Deadline | None = None
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
         self._carried: Carried | None = None
-        self._carries = False
+        self._carries = self._was_offered = False
+        self._origin = learner.verifier.resumed_from()
         self._score: Measured | None = None
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
@@ -112,7 +118,16 @@ class Round:
 
     @property
     def _done(self) -> float:
-        return max(self.resumed, self.progress or 0.0)
+        return max(0.0 if self.order else self.resumed, self.progress or 0.0)
+
+    def take_up(self, order: str, is_known: Callable[[str], bool]) -> float:
+        """Go on in the order of the resumed steps, or else in this one. Returns the share that the model holds."""
+        carried = self._carried
+        if carried and is_known(carried.order):
+            self.order, self.progress = carried.order, carried.progress
+        else:
+            self.order, self.progress = order, carried.claim.taken.get(order, 0.0) if carried else 0.0
+        return self.progress
 
     @property
     def seconds_left(self) -> float:
@@ -135,7 +150,7 @@ class Round:
             self._step_ends = deque((end + pause_s for end in ends), ends.maxlen)
         if not (self._over or self._sent or self.is_put_off) and learner.carrier.is_due() and self._may_be_carried():
             with learner.clock.counting(idle=True):
-                learner.carrier.save(self._done, learner.check)
+                learner.carrier.save(self._done, self.order, learner.check)
         self._follow()
         is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
         self._stopped_at = self._step_ends[-1] if is_up else None
@@ -148,7 +163,7 @@ class Round:
 
         def save() -> None:
             if can_resume and not self.is_put_off and self._may_be_carried():
-                learner.carrier.save(self._done, learner.check)
+                learner.carrier.save(self._done, self.order, learner.check)
                 learner.carrier.flush()
 
         with learner.clock.counting(idle=True):
@@ -185,6 +200,7 @@ class Round:
             raise Refused(f"the model has moved on from round {self.number}; push inside the loop", "wrong_start")
         if learner.start.manifest == self._stamp.manifest:  # It may have been loaded again, in another shape.
             self._stamp = learner.start
+        self._was_offered = True
         if self.is_put_off:
             return None
         examples = whole_number(examples, "examples", 1)
@@ -202,8 +218,7 @@ class Round:
         rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
-        own = self._own_claim(examples, stopped_at is not None)
-        self.claim = self._carried.claim.plus(own) if self._carried else own
+        self.claim = self._claim(examples, stopped_at is not None)
         values = learner.live.values(self._stamp) if learner.group.leads else {}
         lap = learner.group.each("push", learner.clock.lap)[0]
         self.idle_share = lap.idle_share
@@ -279,7 +294,8 @@ class Round:
         self._over = True
         self._learner.scorer.may_file &= not self._losses.private
         self._losses.remove()
-        if self._carries and not (self._sent or self.is_put_off):  # Or a restart would send what the site held back.
+        is_held_back = not self._was_offered if self.is_put_off else self._carries and not self._sent
+        if is_held_back:  # Or a restart would send it.
             self._carry_nothing()
 
     def _take_version(self, trip: Trip[Arrival | None]) -> None:
@@ -291,10 +307,13 @@ class Round:
             arrival = trip.brought()
             rounded = self._check("switch")
             if is_sound:
-                learner.carrier.note_steps()
+                learner.carrier.note_steps(self._done, self.order)
             follows = all(learner.group.each("switch", lambda: moments.can_follow(learner.live.trained())))
             if not (arrival and is_sound and follows) or any(rounded):
                 log.info("round %d begins again, from its version", self.number)
+                if is_sound:  # A pause may be long.
+                    learner.carrier.save(self._done, self.order, learner.check)
+                    learner.carrier.flush()
                 return
             with moments.turning(learner.live.factors().values()):
                 learner.switch(arrival.prepared)
@@ -302,12 +321,13 @@ class Round:
                 self.take_work(arrival.fate)
             self.is_put_off = False
 
-    def _own_claim(self, examples: int, was_stopped: bool) -> Claim:
+    def _claim(self, examples: int, was_stopped: bool) -> Claim:
         # After a restart, a Trainer takes the same records again or counts its steps from before.
-        weight = max(1, round(examples * max(self.share, self.resumed)))
-        if was_stopped and self.progress is None:  # Such a loop gives only the examples that it got through.
-            return Claim(weight, None, UNTOLD_PROGRESS, 1)
-        return Claim(weight, examples, self._done if was_stopped else 1.0, 1)
+        weight = 1 if self.weigh else max(1, round(examples * max(self.share, self.resumed)))
+        done = UNTOLD_PROGRESS if self.progress is None else self._done
+        claim = Claim(weight, done if was_stopped else 1.0, 1, {self.order: done} if self.order else {})
+        claim = self._carried.claim.plus(claim) if self._carried else claim
+        return replace(claim, examples=max(claim.examples, self.weigh(claim.taken))) if self.weigh else claim
 
     def _check(self, call: str) -> list[bool]:
         try:
@@ -319,6 +339,8 @@ class Round:
     def _may_be_carried(self) -> bool:
         if self._losses.private or self._learner.verifier.verdict().state != "verified":
             return False
+        if self.is_ahead and self._learner.verifier.resumed_from() != self._origin:
+            return False  # A checkpoint from before the last push would take back steps that have counted.
         return all(each.detach().sum().isfinite() for each in self._learner.live.trained())
 
     def _verdict(self) -> Verdict:
@@ -388,8 +410,8 @@ class Round:
         learner = self._learner
         totals, counts = zip(*learner.group.each("push", self._losses.sums), strict=True)
         own = {"loss": sum(totals) / sum(counts)} if sum(counts) else {}
-        # A loss has no noise, so it is outside the guarantee of Opacus. So is the time that the steps took.
-        own = own | self.metrics if learner.send_losses and not self._losses.private else {}
+        # A loss has no noise, so it is outside the guarantee. So is the time that the steps took.
+        own = own | self.metrics if learner.send_losses and not is_private else {}
         own |= {BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {}
         sent = checked_metrics({name: value for name, value in own.items() if math.isfinite(value)} | users)
         if learner.send_losses and not is_private and len(sent) < METRICS_A_PUSH and self.idle_share is not None:

@@ -65,4 +65,4 @@ def _has_all(records: list[Record], wanted: list[Record]) -> bool:
 
 
 def _content(record: Record) -> str:
-    return record if isinstance(record, str) else repr(record.messages)
+    return record if isinstance(record, str) else repr((record.messages, record.untrained))

@@ -23,15 +23,14 @@ class Claim(Struct, frozen=True):
     """The weight of some work."""
 
     examples: int = 0
-    most: int | None = None  # all the site's examples, unless it has only counted those that it got through
     rounds: float = 0.0  # how many times a round's planned steps it holds
     pushes: int = 0
+    taken: dict[str, float] = {}
 
     def plus(self, later: "Claim") -> "Claim":
-        """An upload claims no example twice, however often it was trained on."""
-        most, examples = later.most or self.most, self.examples + later.examples
-        examples = max(later.examples, min(examples, most or examples))
-        return Claim(examples, most, self.rounds + later.rounds, self.pushes + later.pushes)
+        """An upload claims no example twice, and the two may have been trained on the same ones."""
+        taken = self.taken | {order: max(share, self.taken.get(order, 0.0)) for order, share in later.taken.items()}
+        return Claim(max(self.examples, later.examples), self.rounds + later.rounds, self.pushes + later.pushes, taken)
 
     def is_enough(self, progress: float) -> bool:
         """Whether work that has missed its rounds should go now, with this share of a round's steps on top of it.
@@ -50,6 +49,7 @@ class Unsent:
     now: Values
     claim: Claim  # of the push, or else of the earlier pushes that were carried into this work
     progress: float = 0.0  # the share of a round's steps that has been taken since
+    order: str = ""  # of those steps, if the trainer has named it
 
 
 class _Array(Struct, array_like=True):
@@ -70,6 +70,7 @@ class _Index(Document, frozen=True):
     claim: Claim
     progress: float
     states: list[dict[int, _Value]]
+    order: str = ""
 
 
 def save(path: Path, unsent: Unsent, owner: str) -> None:
@@ -91,7 +92,7 @@ def save(path: Path, unsent: Unsent, owner: str) -> None:
         return _Value([place(value)])
 
     states = [{at: entry(it) for at, it in values.items()} for values in (unsent.begun, unsent.pushed, unsent.now)]
-    index = encode(_Index(owner, unsent.work, unsent.claim, unsent.progress, states))
+    index = encode(_Index(owner, unsent.work, unsent.claim, unsent.progress, states, unsent.order))
     write_whole(path, [PREFIX.pack(digest(index, *parts).encode(), len(index)), index, *parts], mode=0o600)
 
 
@@ -111,4 +112,4 @@ def load(path: Path, owner: str) -> Unsent:
         return first if entry.scale is None else Factors(first, others[0], entry.scale, entry.start_rank)
 
     begun, pushed, now = ({at: value(entry) for at, entry in state.items()} for state in index.states)
-    return Unsent(index.work, begun, pushed, now, index.claim, index.progress)
+    return Unsent(index.work, begun, pushed, now, index.claim, index.progress, index.order)

@@ -142,6 +142,10 @@ class Verifier:
             return Verdict("wrong", self._stopped_for)
         return Verdict("unverified", self._said or judging.UNSEEN)
 
+    def resumed_from(self) -> tuple[str, ...]:
+        """The marks of the checkpoint that the run last went on from. Empty if there was none."""
+        return self.run.origin.marks if self.run else ()
+
     def prove(self) -> None:
         """Record what is known of the adapter as it is now."""
         with self._harmless():
