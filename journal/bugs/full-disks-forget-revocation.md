@@ -18,3 +18,7 @@ a reader see half of one.
 
 **Cost.** At least 64 KiB in each node's folder, which must allow hard links. On a file system that copies on write, a full disk can still refuse the save.
 The node then goes on answering those who call it directly, since an admin needs that to make room.
+
+**Later.** Such a node also confirmed revocations that it could forget. No write can be forced onto that disk, so the confirmation now waits for the witness
+instead. After 5 s the answer is `unavailable` with the cause, and the client goes on to another node. The token has ended either way. The second test shows it.
+A revocation or a rotation takes up to 0.25 s longer. An admin's change of its own token does not wait, since it could not be repeated.

@@ -86,8 +86,12 @@ def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
     until(is_placed, "the obstacle")
     federation.site("new")
     until(lambda: b"cannot save witness.json" in ready(cluster).body, "the node to say so")
+    path = f"/v1/models/{federation.model}/sites/new/token"
+    unnoted = request(cluster.url, "DELETE", path, cluster.admin_token)
     obstacle.rmdir()
     until(lambda: ready(cluster).status == 200, "the node to be ready again")
+    assert unnoted.status == 503 and request(cluster.url, "GET", "/v1/me", federation.tokens["new"]).status == 401
+    assert request(cluster.url, "DELETE", path, cluster.admin_token).status == 204
 
 
 def test_a_note_needs_no_new_room_on_the_disk(tmp_path):

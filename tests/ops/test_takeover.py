@@ -184,3 +184,14 @@ def test_a_restore_takes_no_token_from_a_live_model_and_revives_none_that_ended_
     assert models() == [None, old.model] and f"take-over {new.model} --from {old.model}" in said
     admin.take_over_sites(new.model, old.model)
     assert models() == [None, new.model]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing that is left has seen the revocation")
+def test_confirming_a_restore_on_empty_disks_revives_no_token_that_was_revoked_after_it(start_cluster, tmp_path):
+    lost, empty = Federation(start_cluster(nodes=1), tmp_path, width=16), start_cluster(nodes=1)
+    token = lost.admin.add_site(lost.model, "leaver")
+    back_up(lost.admin, tmp_path / "backup")
+    lost.admin.revoke_token(lost.model, "leaver")
+    restore(admin := Admin(empty.url, empty.admin_token), tmp_path / "backup")
+    admin.confirm_sites(lost.model)
+    assert request(empty.url, "GET", "/v1/me", token).status == 401

@@ -1,5 +1,6 @@
 """An admin's changes. A node that was paused must not make one after its time; see rounds/intents.py."""
 
+import asyncio
 import secrets
 
 from msgspec import Struct
@@ -14,11 +15,13 @@ from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.intents import about as about
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Number
 
 ROUND, POLICY = "round/", "policy/"
 NAMES = "name/"  # of models, which a creation or a restore takes
 DELETING = "delete-"
+WITNESS_S, LOOK_S = 5.0, 0.02
 
 
 class ChangeQuery(Struct):
@@ -103,3 +106,16 @@ async def change(
     outcome = call.services.view.outcomes.get(intent.name)
     if outcome and outcome.refusal:
         raise Refused(outcome.refusal, outcome.code)
+
+
+async def witnessed(call: Call) -> None:
+    """Before a token is said to have ended. Until its witness has that, this node would take up a ledger without it."""
+    memory, position, deadline = call.services.store.memory, call.services.view.position, host.now() + WITNESS_S
+    while memory.saved.revision < position.revision:
+        if host.now() > deadline:
+            raise Unavailable(
+                f"the token has ended, but the disk of node {call.services.store.node} has not taken a note of that, "
+                "so an old copy of the ledger could revive it. Mend the disk or make room, and repeat this",
+                "disk_full",
+            )
+        await asyncio.sleep(LOOK_S)

@@ -16,7 +16,7 @@ from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change, token_seed
+from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change, token_seed, witnessed
 from exactmerge.server.gateway.renewing import dating
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
@@ -130,6 +130,7 @@ async def rotate_token(call: Call) -> api.Enrolled:
         return admin.set_token(view, name, site, hashed, now)
 
     await change(call, about(SITES, site), decide, hashed)
+    await witnessed(call)
     return api.Enrolled(site, token)
 
 
@@ -138,6 +139,7 @@ async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
     await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, host.wall()))
+    await witnessed(call)
 
 
 @routes.add("DELETE", MODEL + "/lock", Access.OWNER, query=ChangeQuery)

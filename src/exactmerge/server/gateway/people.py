@@ -10,7 +10,7 @@ from exactmerge.rounds.facts import Person
 from exactmerge.server import host
 from exactmerge.server.gateway.access import require
 from exactmerge.server.gateway.call import Access, Call, Routes
-from exactmerge.server.gateway.changing import ChangeQuery, about, change, token_seed
+from exactmerge.server.gateway.changing import ChangeQuery, about, change, token_seed, witnessed
 
 ADMINS = "/v1/admins"
 
@@ -29,6 +29,8 @@ async def _set_token(call: Call, name: str, hashed: str | None) -> None:
     await change(
         call, about("admin/", name), lambda view: people.set_token(view, name, hashed, by, host.wall()), hashed
     )
+    if name != call.admin:  # A caller whose own token has ended could not ask again.
+        await witnessed(call)
 
 
 @routes.add("GET", ADMINS, Access.ADMINS, answer=list[AdminStatus])
