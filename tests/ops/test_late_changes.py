@@ -223,3 +223,13 @@ def test_a_close_that_was_decided_between_a_discard_and_its_publish_is_refused(f
         (published,) = ledger.execute("SELECT revision FROM entries WHERE CAST(key AS TEXT) LIKE ?", [key]).fetchone()
     answer = asker(federation)("POST", f"rounds/1/close?revision={published - 1}").json
     assert (answer["outcome"], answer["code"]) == ("refused", "conflict")
+
+
+def test_an_enrolment_of_unknown_age_does_not_bring_an_erased_name_back(federation):
+    def enrol():
+        path, cluster = f"/v1/models/{federation.model}/sites", federation.cluster
+        return request(cluster.url, "POST", path, cluster.admin_token, '{"sites": [{"name": "leaver"}]}').status
+
+    assert enrol() == 200
+    federation.admin.erase_site(federation.model, "leaver")
+    assert enrol() == 428 and not federation.admin.sites(federation.model)

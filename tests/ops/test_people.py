@@ -64,3 +64,11 @@ def test_a_restore_brings_the_admins_back_without_their_tokens(federation, start
     with pytest.raises(Refused, match="revoked"):
         Admin(other.url, token).whoami()
     assert Admin(other.url, admin.rotate_admin("leaver")).whoami().admin_role == "viewer"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended token must not be able to fetch its successor")
+def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(cluster, federation):
+    token = federation.admin.add_admin("repeater", "viewer")
+    path = f"/v1/admins/repeater/token?revision={federation.admin.whoami().revision}"
+    first, second = (request(cluster.url, "POST", path, token, "{}", {"Idempotency-Key": "k"}).json for _ in "12")
+    assert second == first

@@ -10,13 +10,23 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, status, tokens
+from exactmerge.rounds import admin, intents, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import NAMES, POLICY, SITES, ChangeQuery, about, change, token_seed, witnessed
+from exactmerge.server.gateway.changing import (
+    NAMES,
+    POLICY,
+    SITES,
+    ChangeQuery,
+    about,
+    change,
+    stated_revision,
+    token_seed,
+    witnessed,
+)
 from exactmerge.server.gateway.renewing import dating
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
@@ -97,6 +107,9 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
         for site in admin.new_sites(call.model, batch):
             tokens.check_new(view, batch[site].token_hash or "")
+            was_erased = tokens.ended(call.model.round.model_id, tokens.erased(site)).key in view.raw
+            if was_erased and stated_revision(call) is None:
+                raise intents.revision_required()
         return admin.add_sites(view, call.model.name, batch, now)
 
     def landed() -> str | None:
