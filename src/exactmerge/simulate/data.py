@@ -33,7 +33,7 @@ def read(
     data: Data, field: str | None, ignore: Collection[str], split: Split, draw: np.random.Generator
 ) -> tuple[list[Record], list[Hashable]]:
     if isinstance(data, str | Path):
-        values = list(read_values(Path(data).expanduser(), bool(field)))
+        values = list(read_values(Path(data).expanduser(), field))
     elif hasattr(data, "keys"):  # The names of its columns or parts would pass for records.
         raise Refused(f"a {type(data).__name__} is no list of records; give its rows, or one of its splits")
     else:

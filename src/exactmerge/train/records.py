@@ -39,10 +39,14 @@ SYSTEM_FIELDS = ("system", "system_prompt")
 ASKING_FIELDS = ("instruction", "prompt", "context", "input", "question", "query")
 ANSWER_FIELDS = ("completion", "response", "answer", "output")
 # These say where a record is from. Any other field that holds text is trained on or refused.
+LABEL_WORDS = "id|uuid|guid|date|time|timestamp|url"
 LABELS = re.compile(
-    r"(.*[_ -])?(id|uuid|guid|date|time|timestamp|url)|(created|updated)(_at)?"
-    r"|meta|metadata|source|dataset|split|category|lang|language|license"
+    rf"{LABEL_WORDS}|(created|updated)(_at)?|meta|metadata|source|dataset|split|category|lang|language|license"
 )
+# So may `visit_date`, but not `treatment_to_date`. What they hold tells them apart.
+LABEL_ENDINGS = re.compile(rf".*[_ -]({LABEL_WORDS})")
+CODE_OR_ADDRESS = re.compile(r"[!-~]+|\w+://\S+")
+LETTERS_OF_A_DATE, LETTERS_OF_A_BLANK = 48, 16  # with its weekday and zone; and such as "not recorded"
 ROLES = {
     **{role: role for role in ("system", "developer", "user", "assistant")},
     **{role: role for role in ("tool", "function", "ipython", "observation", "environment")},  # a tool's results
@@ -55,29 +59,43 @@ MARKS = {
     "masked": True,
 }
 MEASURES = ("weight", "loss")  # Of a whole record, any number but 0 may be a patient's or a statistic.
-TURNS_FIELDS = (*CHAT_FIELDS, "history", *ASKING_FIELDS, *ANSWER_FIELDS)
+PAIR_FIELDS = (*ASKING_FIELDS, *ANSWER_FIELDS)
+TURNS_FIELDS = (*CHAT_FIELDS, "history", *PAIR_FIELDS)
 BY_CHANCE = 30  # A text of up to so many characters may occur in another by chance.
 # What may follow the answer at the end of a flattened record: a stop, and a template's markers.
 AFTER_ANSWER = r"(?:[\s.\u3002\"'}]|<[^<>]*>|\[/?[A-Z_]+\]|#+ ?End)*\Z"
 # Files that were joined with `cat` keep a byte order mark at each seam.
 BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
+_OPEN_STRING = r'"(?:[^"\\\n]|\\.)*+'
+_SIMPLE = rf'(?:{_OPEN_STRING}"|null|{{}})'
+_OBJECT = r'[\s\[]*\{\s*"'
+JSON_START = re.compile(rf"(?:\s*(?:null|{{}})\s)*+{_OBJECT}|\s*\[\s*{_SIMPLE}\s*(?:,|\]\s*\Z)")
+# Lines of strings up to the end, an object or a cut. In a file that is named as text, they are quotations.
+JSON_STRINGS = re.compile(rf"(?:[\s\ufeff]*{_SIMPLE}[ \t]*(?:\n|\Z))++\s*(?:\Z|{_OBJECT}|{_OPEN_STRING}\\?\Z)")
+
+
+class _Number(float):
+    """Keeps its spelling, since a dose of 4.50 is learnt as it was written."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
 
 
 def read_records(path: Path, field: str | None = None, ignore: Collection[str] = ()) -> list[Record]:
     """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out."""
-    records = [record_of(value, field, ignore, where) for where, value in read_values(path, bool(field))]
+    records = [record_of(value, field, ignore, where) for where, value in read_values(path, field)]
     if not any(records):
         raise Refused(f"{path.name} has no text to train on")
     return [record for record in records if record]
 
 
-def read_values(path: Path, is_json: bool = False) -> Iterator[tuple[str, Any]]:
+def read_values(path: Path, field: str | None = None) -> Iterator[tuple[str, Any]]:
     """Each JSON value or line of text, after its place in the file."""
-    if path.suffix.lower() in TABLE_SUFFIXES:
+    if (suffix := path.suffix.lower()) in TABLE_SUFFIXES:
         raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
     text, name = _read_text(path), path.name
-    if is_json or path.suffix.lower() in JSON_SUFFIXES or re.match(r'\s*(\[\s*)?\{\s*"', text):
-        return ((f"{name}, {place}", value) for place, value in _json_values(text, name))
+    if field or suffix in JSON_SUFFIXES or JSON_START.match(text) or (suffix != ".txt" and JSON_STRINGS.match(text)):
+        return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field))
     return ((f"{name}, line {number}", line.lstrip("\ufeff")) for number, line in enumerate(text.split("\n"), 1))
 
 
@@ -96,9 +114,10 @@ def _read_text(path: Path) -> str:
     return text
 
 
-def _json_values(text: str, name: str) -> Iterator[tuple[str, Any]]:
+def _json_values(text: str, name: str, field: str | None) -> Iterator[tuple[str, Any]]:
     """Values one after another, however they are spread over lines. An array that is the whole file is unpacked."""
-    decoder, line, counted, end = json.JSONDecoder(strict=False), 1, 0, 0
+    decoder = json.JSONDecoder(strict=False, parse_float=_Number, parse_constant=_constant)
+    line, counted, end = 1, 0, 0
     while (start := _skip_space(text, end)) < len(text):
         line, counted, first = line + text.count("\n", counted, start), start, not end
         try:
@@ -106,10 +125,23 @@ def _json_values(text: str, name: str) -> Iterator[tuple[str, Any]]:
         except (ValueError, RecursionError) as error:
             cause = error.msg if isinstance(error, json.JSONDecodeError) else "it is too deep or too long"
             raise Refused(f"{name}: the record that starts on line {line} is not valid JSON ({cause})") from None
-        if first and isinstance(value, list) and _skip_space(text, end) == len(text) and not _is_chat(value):
+        is_the_file = first and isinstance(value, list) and _skip_space(text, end) == len(text)
+        if is_the_file and (field or not _is_one_conversation(value)):
             yield from ((f"record {number}", item) for number, item in enumerate(value, 1))
         else:
             yield f"line {line}", value
+
+
+def _constant(name: str) -> _Number | None:
+    """NaN is how Python writes a table's empty cell."""
+    return None if name == "NaN" else _Number(name)
+
+
+def _as_written(value: Any) -> Any:
+    """Where text is expected, a table's cell may hold a number or a truth value."""
+    if isinstance(value, _Number):
+        return value.text
+    return json.dumps(value) if isinstance(value, int | float) else value
 
 
 def _skip_space(text: str, position: int) -> int:
@@ -119,6 +151,24 @@ def _skip_space(text: str, position: int) -> int:
 
 def _is_chat(value: list[Any]) -> bool:
     return all(isinstance(turn, dict) and not {"role", "from"}.isdisjoint(map(_plain, turn)) for turn in value)
+
+
+def _is_one_conversation(items: list[Any]) -> bool:
+    """Records can have a column `from` or `role` too, so some item must be a known speaker's turn."""
+    turns = ({_plain(key): value for key, value in item.items()} for item in items)
+    return _is_chat(items) and any(
+        _plain(str(turn.get("role", turn.get("from")))) in ROLES and ("content" in turn or "value" in turn)
+        for turn in turns
+    )
+
+
+def is_label(name: str, value: Any) -> bool:
+    return bool(LABELS.fullmatch(name) or (LABEL_ENDINGS.fullmatch(name) and not any(map(_is_prose, texts_in(value)))))
+
+
+def _is_prose(text: str) -> bool:
+    most = LETTERS_OF_A_DATE if any(map(str.isdigit, text)) else LETTERS_OF_A_BLANK
+    return not CODE_OR_ADDRESS.fullmatch(text) and sum(map(str.isalpha, text)) > most
 
 
 def texts_in(value: Any) -> Iterator[str]:
@@ -142,7 +192,9 @@ def prose_in(value: Any) -> Iterator[Place]:
         elif isinstance(value, list):
             waiting += [((*place, at), item) for at, item in enumerate(value)]
         elif isinstance(value, dict):
-            waiting += [((*place, key), value[key]) for key in value if key != "type" and not LABELS.fullmatch(key)]
+            waiting += [
+                ((*place, key), item) for key, item in value.items() if key != "type" and not is_label(key, item)
+            ]
 
 
 def _plain(name: str) -> str:
@@ -158,6 +210,8 @@ def key_in(value: Any, field: str) -> str | None:
 
 def record_of(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
     ignore = {_plain(name) for name in ignore}
+    if field and value and isinstance(value, list):
+        raise Refused(f"{where}: the record is a list, so it has no field {quote(field)}; give one array, or none")
     if not isinstance(value, dict):
         content = _content(value, ignore, where)
     elif field:
@@ -171,6 +225,7 @@ def record_of(value: Any, field: str | None, ignore: Collection[str], where: str
 
 
 def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -> Record:
+    fields = {key: _as_written(item) if _plain(key) in PAIR_FIELDS else item for key, item in fields.items()}
     keys, left = {_plain(key): key for key in fields}, dict(fields)
 
     def take(*names: str) -> list[str | list[Message]]:
@@ -192,7 +247,7 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     bodies, answers = present(TEXT_FIELDS), present(ANSWER_FIELDS)
     body: str | list[Message]
     is_pair = answers and present(ASKING_FIELDS) and not holds_text("text")
-    if is_pair and (holds_text(*ASKING_FIELDS, *ANSWER_FIELDS) or not holds_text(*TEXT_FIELDS)):
+    if is_pair and (holds_text(*PAIR_FIELDS) or not holds_text(*TEXT_FIELDS)):
         body = turns("user", take(*ASKING_FIELDS)) + turns("assistant", take(answers[0]))
     elif bodies:
         body = take(bodies[0])[0]
@@ -208,7 +263,7 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     _check_marks(left, ignore, where)
     for key in left:
         is_empty = not any(texts_in(left[key])) or (_plain(key) in TURNS_FIELDS and left[key] == "[]")
-        if not (is_empty or LABELS.fullmatch(_plain(key)) or _repeats(body, left, key)):
+        if not (is_empty or is_label(_plain(key), left[key]) or _repeats(body, left, key)):
             raise Refused(
                 f"{where}: the text in the field {quote(key)} would not be trained on. Move it into the record's "
                 f"text or messages, or leave it out with --ignore {quote(key)}"
@@ -335,7 +390,9 @@ def _field(key: str, value: Any, ignore: Collection[str], where: str) -> str | l
         value = _parsed(value)
         if isinstance(value, str):
             raise Refused(f"{where}: the field {quote(key)} holds a list as text that is not JSON; save it as JSON")
-    return _content(_history(value) if name == "history" else value, ignore, where, f" in the field {quote(key)}")
+    return _content(
+        _history(value) if name == "history" else _as_written(value), ignore, where, f" in the field {quote(key)}"
+    )
 
 
 def _content(value: Any, ignore: Collection[str], where: str, within: str = "") -> str | list[Message]:
@@ -363,7 +420,7 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
         if _plain(key) not in rest:
             rest[_plain(key)] = rest.pop(key)
     role = rest.pop("role" if "role" in rest else "from", None)
-    content = rest.pop("content" if "content" in rest else "value", "")
+    content = _as_written(rest.pop("content" if "content" in rest else "value", ""))
     if "tool_calls" in rest:
         calls = _parsed(rest["tool_calls"])
         rest["tool_calls"] = [calls] if calls and isinstance(calls, dict) else calls

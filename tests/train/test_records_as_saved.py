@@ -1,0 +1,95 @@
+"""Exports of tables, and pipes, give the records of the clean file."""
+
+import json
+
+import pytest
+
+from exactmerge import Refused
+from tests.train.test_records import CHAT, read
+
+NOTES = ["Fièvre.\nRest.", 'Said "no pain".']
+
+
+@pytest.mark.parametrize("column", [{"from": "Cardiology"}, {"role": "user"}, {"role": "user", "content": "Private"}])
+def test_a_chosen_field_outranks_a_column_that_looks_like_a_role(tmp_path, column):
+    letters = [column | {"patient": "Private", "text": note} for note in NOTES]
+    assert read(tmp_path, "letters.json", json.dumps(letters), "text") == NOTES
+    with pytest.raises(Refused, match=r"line 1.*is a list"):
+        read(tmp_path, "letters.json", json.dumps(letters) * 2, "text")
+
+
+@pytest.mark.parametrize("field", ["text", "content"])
+def test_an_array_of_letters_is_no_conversation(tmp_path, field):
+    with pytest.raises(Refused, match=r"record 1.*--ignore 'from'"):
+        read(tmp_path, "letters.json", json.dumps([{"from": "Cardiology", field: note} for note in NOTES]))
+    assert [chat.messages for chat in read(tmp_path, "chat.json", json.dumps(CHAT))] == [CHAT]
+
+
+@pytest.mark.parametrize("first", [[], [None], [""]])
+@pytest.mark.parametrize("records", [NOTES, NOTES[:1], [CHAT, CHAT], [NOTES[0], {"text": NOTES[1]}]])
+@pytest.mark.parametrize("as_array", [False, True])
+def test_json_without_a_suffix_is_read_as_with_one(tmp_path, first, records, as_array):
+    content = json.dumps(first + records, indent=1) if as_array else "\n".join(map(json.dumps, first + records))
+    piped, named = (read(tmp_path, name, content) for name in ("stdin", "notes.json"))
+    assert [getattr(each, "messages", each) for each in piped] == [getattr(each, "messages", each) for each in named]
+    assert len(piped) == len(records)
+
+
+@pytest.mark.parametrize("content", [json.dumps(NOTES), "\n".join(map(json.dumps, NOTES))])
+def test_json_from_a_pipe_that_was_cut_is_refused(tmp_path, content):
+    with pytest.raises(Refused, match="not valid JSON"):
+        read(tmp_path, "stdin", content[:-7])
+
+
+@pytest.mark.parametrize(
+    ("name", "lines"),
+    [
+        ("notes.txt", ['"I feel fine."', '"No pain."']),
+        ("stdin", ['"I feel fine."', '"No pain," she said.']),
+        ("stdin", ['["sic"] as written', "[1] A note"]),
+        ("stdin", ["null", "findings"]),
+    ],
+)
+def test_text_with_quotes_and_brackets_stays_text(tmp_path, name, lines):
+    assert read(tmp_path, name, "\n".join(lines)) == lines
+
+
+@pytest.mark.parametrize("field", ["treatment_to_date", "Plan for next time"])
+@pytest.mark.parametrize(
+    "prose",
+    ["review inhaler technique", "Took 5 mg for a week, then stopped because of nausea and dizziness.", "休" * 30],
+)
+def test_prose_is_no_label_whatever_its_fields_name_ends_in(tmp_path, field, prose):
+    within = {"messages": [{"role": "user", "content": [{"text": "Q", field: prose}]}]}
+    for record in ({"prompt": "Q", "completion": "A", field: prose}, within):
+        with pytest.raises(Refused, match=field):
+            read(tmp_path, "notes.jsonl", json.dumps(record))
+
+
+def test_dates_ids_and_addresses_are_labels(tmp_path):
+    labels = {
+        "visit_date": "Wed Sep 01 2027 10:00:00 GMT+0200 (Central European Summer Time)",
+        "Discharge Date": "not recorded",
+        "note_id": "abcdef" * 20,
+        "source_url": "https://example.org/" + "fièvre/" * 20,
+        "metadata": {"about": "Any text at all may stand in the metadata of a record."},
+    }
+    assert read(tmp_path, "notes.jsonl", json.dumps({"text": "Rest."} | labels)) == ["Rest."]
+
+
+@pytest.mark.parametrize("number", ["4", "0", "4.50", "1e-3", "-2", "false"])
+@pytest.mark.parametrize(
+    "form",
+    [
+        '{"instruction": "Dose?", "input": NaN, "response": "", "output": %s}',
+        '{"messages": [{"role": "user", "content": "Dose?", "weight": NaN}, {"role": "assistant", "content": %s}]}',
+    ],
+)
+def test_a_number_is_an_answer_as_it_is_written_and_nan_is_an_empty_cell(tmp_path, form, number):
+    (chat,) = read(tmp_path, "notes.jsonl", form % number)
+    assert (chat.messages, chat.untrained) == ([CHAT[0], CHAT[1] | {"content": number}], ())
+
+
+def test_a_number_that_answers_a_text_is_not_dropped(tmp_path):
+    with pytest.raises(Refused, match="'answer' would not be trained on"):
+        read(tmp_path, "notes.jsonl", '{"text": "Dose?", "answer": 4}')
