@@ -8,7 +8,8 @@ import pytest
 
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.server.ledger.etcd import EtcdLedger
+from exactmerge.server.ledger.etcd import PROBE_AFTER_S, EtcdLedger
+from exactmerge.server.ledger.etcd_gateway import Gateway
 from tests.ledger.members import Members, pause
 
 
@@ -73,7 +74,6 @@ async def test_calls_move_to_another_member_and_the_lease_lives(members, role, f
         with pytest.raises(Unavailable):
             await asyncio.wait_for(watching, 10)
     assert renewed and snapshot.revision >= revision
-    writing._term = reading._term  # Or it would take the past election for one during its next call, if that is slow.
     assert await writing.commit(put("after"))
     for client in clients:
         await client.close()
@@ -82,6 +82,27 @@ async def test_calls_move_to_another_member_and_the_lease_lives(members, role, f
 async def _try(ledger, key):
     with suppress(Unavailable):
         await ledger.commit(put(key))
+
+
+@pytest.mark.parametrize("meanwhile", ["fails", "renews"])
+async def test_a_slow_write_is_not_given_up_for_an_election_before_it(members, monkeypatch, meanwhile):
+    leader = members.leader()
+    others = (leader + 1) % 3, (leader + 2) % 3
+    writing, reading = members.ledger(*[leader] * (meanwhile == "fails"), *others), members.ledger(*others)
+    lease, call = await writing.grant(60), Gateway.call
+    members.kill(leader)
+    await reading.snapshot()  # A new leader has answered.
+    if meanwhile == "renews":
+        assert await writing.renew(lease)
+
+    async def slow_to_write(gateway, url, path, *rest):
+        await asyncio.sleep(2 * PROBE_AFTER_S * (path == "kv/txn" and url != members.urls[leader]))
+        return await call(gateway, url, path, *rest)
+
+    monkeypatch.setattr(Gateway, "call", slow_to_write)
+    assert await writing.commit(put("after"))
+    await writing.close()
+    await reading.close()
 
 
 async def test_a_commit_whose_reply_is_lost_is_unknown_and_not_sent_again(members):

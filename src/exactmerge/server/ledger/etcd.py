@@ -23,6 +23,7 @@ from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 
+PROBE: wire.Request = {"key": wire.ROOT, "serializable": True}
 PROBE_AFTER_S = 0.4
 PROBE_TRIES = 4  # The event loop may stall for a whole timeout, but hardly for several in a row.
 PROBE_TRY_S = 0.3
@@ -52,6 +53,7 @@ class EtcdLedger:
         self._gateway = Gateway(tls)
         self._slots = asyncio.Semaphore(MOST_CALLS)
         self._term = 0
+        self._doubts_term = False  # since a failure, which may have come with an election
         self._asking: asyncio.Task[list[LedgerMember]] | None = None
         self._source: _Member | None = None  # of the last snapshot, and of the watch that follows it
         self._read_at = 0  # that snapshot's revision
@@ -158,7 +160,7 @@ class EtcdLedger:
 
     def _failed(self, member: _Member, failure: CallFailed) -> None:
         member.failed_s = time.monotonic()
-        self._last_failure = str(failure)
+        self._last_failure, self._doubts_term = str(failure), True
 
     @asynccontextmanager
     async def _deadline(self) -> AsyncIterator[asyncio.Timeout]:
@@ -182,9 +184,10 @@ class EtcdLedger:
         async with self._deadline() as deadline, self._slots:
             while True:
                 member = self._member()
+                check = partial(_check_term, member, self._term, self._probing(member) if self._doubts_term else None)
                 call = self._gateway.call(member.url, path, request, reply)
                 try:
-                    answer = await self._while_well(member, call, partial(self._check_term, member, self._term))
+                    answer = await self._while_well(member, call, check)
                 except CallFailed as failure:
                     self._failed(member, failure)
                     if not retry(failure):
@@ -201,20 +204,11 @@ class EtcdLedger:
                     self._term = answer.header.raft_term
                     return member, answer
 
-    @staticmethod
-    def _check_term(member: _Member, term: int, header: wire.Header) -> None:
-        """A request that was on its way to the old leader is dropped, and etcd says so only after 7 s."""
-        if 0 < term < header.raft_term:
-            raise CallFailed(member.url, "its leader changed during the call")
-
     async def _while_well(self, member: _Member, call: Awaitable[T], check: Callable[[wire.Header], None]) -> T:
         answer = asyncio.ensure_future(call)
         try:
             while not (await asyncio.wait([answer], timeout=PROBE_AFTER_S))[0]:
-                if member.probe is None or member.probe.done():
-                    member.probe = asyncio.create_task(self._probe(member))
-                    member.probe.add_done_callback(lambda probe: probe.cancelled() or probe.exception())
-                probe = member.probe
+                probe = self._probing(member)
                 await asyncio.wait([answer, probe], return_when=asyncio.FIRST_COMPLETED)
                 if probe.cancelled():
                     raise Unavailable("the ledger is closed")
@@ -224,13 +218,18 @@ class EtcdLedger:
         finally:
             await _cancel(answer)
 
+    def _probing(self, member: _Member) -> asyncio.Task[wire.Header]:
+        if member.probe is None or member.probe.done():
+            member.probe = asyncio.create_task(self._probe(member))
+            member.probe.add_done_callback(lambda probe: probe.cancelled() or probe.exception())
+        return member.probe
+
     async def _probe(self, member: _Member) -> wire.Header:
-        request = {"key": wire.ROOT, "serializable": True}
-        answer = asyncio.create_task(self._gateway.call(member.url, "kv/range", request, wire.Reply))
+        answer = asyncio.create_task(self._gateway.call(member.url, "kv/range", PROBE, wire.Reply))
         try:
             for _ in range(PROBE_TRIES):
                 if (await asyncio.wait([answer], timeout=PROBE_TRY_S))[0]:
-                    self._term = answer.result().header.raft_term
+                    self._term, self._doubts_term = answer.result().header.raft_term, False
                     return answer.result().header
             raise CallFailed(member.url, "it does not answer")
         except CallFailed as failure:
@@ -248,6 +247,7 @@ class EtcdLedger:
             self._failed(member, failure)
             await asyncio.sleep(RETRY_PAUSE_S)
             return None
+        self._term = max(self._term, renewal.result.header.raft_term)
         return renewal.result
 
     async def _changes(self, member: _Member, after: int) -> AsyncGenerator[list[Change], None]:
@@ -281,6 +281,17 @@ class EtcdLedger:
             if _not_compacted(failure):
                 raise
             raise _compacted(revision) from None
+
+
+def _check_term(member: _Member, term: int, first: asyncio.Task[wire.Header] | None, header: wire.Header) -> None:
+    """A request that was on its way to the old leader is dropped, and etcd says so only after 7 s.
+
+    `term` is the last that was known. A `first` probe, which left with the request, knows better.
+    """
+    if first and first.done() and not first.cancelled() and not first.exception():
+        term = first.result().raft_term
+    if 0 < term < header.raft_term:
+        raise CallFailed(member.url, "its leader changed during the call")
 
 
 def _compacted(revision: int) -> Unavailable:
