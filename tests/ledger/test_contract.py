@@ -99,7 +99,8 @@ async def test_writes_that_change_nothing_take_no_revision(ledger):
     assert await write(ledger, guards=[Is("a", 0)]) is None
 
 
-async def test_one_of_many_racing_writers_wins(clients):
+async def test_one_of_many_racing_writers_wins(clients, monkeypatch):
+    monkeypatch.undo()  # All are answered within the usual limits.
     claims = (write(clients[i % 3], Put("seat", b"%d" % i), guards=[Is("seat", 0)]) for i in range(150))
     told = {i: revision for i, revision in enumerate(await asyncio.gather(*claims)) if revision}
     [seat] = (await clients[0].snapshot()).entries
