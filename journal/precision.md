@@ -91,3 +91,33 @@ runs. There, seven matrices of 1024 x 1024 merged in turns, with cold caches, re
 - We suspected cache conflicts from the batch's power-of-two stride. Once the loop prefetched, padding changed nothing.
 - One native call for each site still has to win the GIL back once. Beside a thread that was busy in Python, 300 sites
   took 1.34 s at the default switch interval of 5 ms, 0.26 s at 0.5 ms, 0.17 s at 0.1 ms, and 0.16 s alone.
+
+## Float64 after all
+
+All of the above is the design up to 0.7.0, and `journal/code/precision.py` runs on that release. Its probes let a sum outside 1e-6 through
+[once](bugs/probes-miss.md), and after a second check was added, [again](bugs/probes-trusted-parallel-components.md). We wanted a check that is sound, or that fails as rarely as a hash.
+
+| Option | Numbers | Verdict |
+|---|---|---|
+| A worst-case bound on the float32 sum | Chains of 64 and the factors' rounding give about 70 units, or 4e-6, even if nothing cancels | It would pass no round |
+| More probes | An error of rank one gives a chi-square. To tell 3e-7 from 9e-7 with a chance of 2^-128 takes 136. They are in float64, so at a width of 1,024 they add half of the product's time, and they cost a move as much as float64 does | Not built. Their seed is also public, so the chance holds only for factors that do not depend on it |
+| Float64 by the old fallback, in numpy | Three times the float32 loop, by the table above | Too slow for every matrix |
+| **Float64 in the native loop** | Below | Sound, and it deletes the checks, the split of the move, a kernel and the second summing |
+
+Rounded uploads stay in int8, whose products are exact. What is left of the error is the residual's rounding, at most 1e-7 of the update, and float64's own.
+That rounding needs the update's norm. Where Gram matrices lose it, since the terms cancel, we form the product block by block and measure that.
+
+`python -m benchmarks.goals pilot stand-in --rounds 2` ran in turns on a fresh 32-core AMD EPYC, whose host was busy in some runs. These are the second rounds:
+
+| | 0.7.0 | Float64 |
+|---|---|---|
+| `stand-in`, turnaround p99 | 15.3, 18.1, 17.6 s | 22.0, 19.4, 15.1 s |
+| `stand-in`, the nodes' CPU | 215, 234, 229 s | 291, 276, 243 s |
+| `stand-in`, error | 3e-7 to 4e-7 | 6e-8 to 7e-8 |
+| `pilot`, turnaround p99 | 7.0, 8.9, 9.7 s | 7.9, 9.6, 7.8 s |
+| `pilot`, the nodes' CPU | 30, 34, 36 s | 34, 41, 33 s |
+
+A stack holds 256 components where it held up to 512, in the same bytes. So a round of 257 to 512 components now needs its dense sums.
+A narrow matrix's stack had fewer than 512, and has grown. Over shapes from 17 to 262,144 a side, the least node grows by at most 12.5% and 336 MiB, for 262,144 x 768.
+
+**A wrong guess.** We expected twice the nodes' CPU, since the product's rate halves. At these sizes, receiving and decoding take most of it.

@@ -143,7 +143,7 @@ def summed_losses(model: Any, pieces: Sequence[Piece], batch_size: int) -> Itera
     """Each piece's, over its tokens."""
     model.eval()
     for batch in in_passes(pieces, batch_size):
-        for piece, logits in zip(batch, _forward(model, batch, with_loss=False).logits, strict=True):
+        for piece, logits in zip(batch, _forward(model, batch).logits, strict=True):
             wanted = torch.tensor(piece.labels[1:], device=logits.device)
             yield torch.nn.functional.cross_entropy(logits[: len(wanted)].float(), wanted, reduction="sum").item()
 
@@ -161,19 +161,22 @@ def gradients(parameters: Sequence[torch.Tensor]) -> list[torch.Tensor]:
 
 
 def mean_loss(model: Any, batch: Sequence[Piece]) -> Any:
-    return _forward(model, batch).loss
+    """Of the next token. Some classes, such as BART's decoder, would score the `labels` without shifting them."""
+    if getattr(model.config.get_text_config(), "output_router_logits", False):  # The class adds its router's loss.
+        return _forward(model, batch, labels=_padded(model, [piece.labels for piece in batch], IGNORED)).loss
+    wanted = _padded(model, [[*piece.labels[1:], IGNORED] for piece in batch], IGNORED)
+    return torch.nn.functional.cross_entropy(_forward(model, batch).logits.flatten(0, 1).float(), wanted.flatten())
 
 
-def _forward(model: Any, batch: Sequence[Piece], with_loss: bool = True) -> Any:
-    width = max(len(piece.tokens) for piece in batch)
-
-    def padded(rows: Iterable[list[int]], filler: int) -> torch.Tensor:
-        return torch.tensor([row + [filler] * (width - len(row)) for row in rows], device=model.device)
-
-    tokens, labels = padded((piece.tokens for piece in batch), 0), padded((piece.labels for piece in batch), IGNORED)
+def _forward(model: Any, batch: Sequence[Piece], labels: torch.Tensor | None = None) -> Any:
     # Padding is on the right, where causal attention already hides it, so no mask and no pad token are needed.
     with torch.autocast(model.device.type, torch.bfloat16, enabled=model.dtype == torch.bfloat16):
-        return model(input_ids=tokens, labels=labels if with_loss else None, use_cache=False)
+        return model(input_ids=_padded(model, [piece.tokens for piece in batch], 0), labels=labels, use_cache=False)
+
+
+def _padded(model: Any, rows: Sequence[list[int]], filler: int) -> torch.Tensor:
+    width = max(map(len, rows))
+    return torch.tensor([row + [filler] * (width - len(row)) for row in rows], device=model.device)
 
 
 def _predicted(pieces: Sequence[Piece]) -> int:

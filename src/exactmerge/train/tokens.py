@@ -13,7 +13,17 @@ from jinja2 import TemplateError
 
 from exactmerge.errors import Refused, quote
 from exactmerge.train.answers import TAG, Answers, Span
-from exactmerge.train.records import LABELS, ROLES, Conversation, Flattened, Message, Place, Record, prose_in, texts_in
+from exactmerge.train.records import (
+    ROLES,
+    Conversation,
+    Flattened,
+    Message,
+    Place,
+    Record,
+    is_label,
+    prose_in,
+    texts_in,
+)
 
 IGNORED = -100  # the label that transformers leaves out of the loss
 
@@ -155,7 +165,7 @@ def _tokens(text: str, tokenizer: Any, templated: bool, located: bool) -> tuple[
 def _other_fields(message: Message) -> list[str]:
     """Those with text beside the content, such as reasoning and tool calls."""
     names = (name for name in message if name not in ("role", "content", "name", "type"))
-    return [name for name in names if not LABELS.fullmatch(name) and any(texts_in(message[name]))]
+    return [name for name in names if not is_label(name, message[name]) and any(texts_in(message[name]))]
 
 
 def _is_empty(message: Message) -> bool:
