@@ -37,3 +37,22 @@ answered with 202 and a place to ask, which any node passes on to the one that h
 aiohttp's `trust_env` goes to a thread for every request, and reads `.netrc`, so the proxy is looked up once for each URL. aiohttp
 also sends a session's default headers to the proxy, outside the tunnel. The token was one of those. It now goes with each
 request, and a test reads what the proxy heard.
+
+## Slow uplinks
+
+At 96 kbit/s three lanes need 65 s for one block of 256 KiB each, and a push may be silent for 50. Only the last two options were built.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Smaller blocks | TLS and the kernel still take half a megabyte and more at once, so the end of each request stays unseen. Fast links pay for the calls. |
+| Small socket buffers | They limit a long, fast link. |
+| A silence that grows with the body | A node that really hangs would hold a site for many times its `--patience`. |
+| **Ask the kernel what is unacknowledged** | Shipped. One system call at each look of the watch, which begins only after 2.5 s. |
+| **Pieces of 64 KiB after two unanswered requests** | Shipped, for buffers beyond this machine. Their answers are then the progress. |
+
+## A frozen node behind a balancer
+
+haproxy can cut a node's connections when it marks it down. We did not ship that. `/ready` also fails for a node that drains, whose uploads can still finish, and a crowded node's check can time out.
+Cutting thousands of connections would then add their handshakes to the rush. It would also mend only that one balancer. Naming the node to the client took a push from 55 s to 7 s, behind any balancer that passes TCP through.
+
+A proxy that ends HTTP sends its own `100 Continue`, so behind one a push still waits up to 50 s for a frozen node.

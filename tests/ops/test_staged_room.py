@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge import Unavailable
 from exactmerge.formats.api import Problem
 from exactmerge.limits import MIB
 from tests.client.federation import Federation, make_base
@@ -120,7 +119,6 @@ def test_nor_to_one_of_two_full_nodes_among_four(cluster, tmp_path, is_staged, c
         assert federation.site("a", url, patience_s=60).push(trained, examples=5).round == 1
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a repeat needs three sound turns in a row")
 def test_a_staged_push_gets_past_two_neighbours_that_are_cut_off(cluster, tmp_path):
     """Only the repeats take turns here, so that the pieces' lanes leave nothing to chance."""
     federation, turns, limited = Federation(cluster, tmp_path, width=256), itertools.count(2), []

@@ -20,7 +20,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.client import blas, files
-from exactmerge.client.http import blocking, download, transport
+from exactmerge.client.http import blocking, download, outflow, transport
 from exactmerge.client.threads import Threads
 from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app, inspecting
@@ -55,6 +55,7 @@ def substitute(world: World, network: Network) -> None:
     socket.socket.connect = socket.socket.connect_ex = _no_sockets
     app.Transport = Socket
     transport.Connector = lambda *_: Connector(network)
+    outflow.unsent_bytes = Socket.get_write_buffer_size
 
     def close(transports: dict) -> None:
         for one in transports.values():

@@ -30,7 +30,7 @@ def _login(args: argparse.Namespace) -> None:
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     descriptor, draft = tempfile.mkstemp(dir=path.parent)  # readable by its owner alone from the start
     with open(descriptor, "w") as file:
-        json.dump({"url": url, "token": token.strip(), "ca": ca and str(Path(ca).resolve())}, file)
+        json.dump({"url": url, "token": token.strip(), "ca": ca and str(Path(ca).expanduser().absolute())}, file)
     os.replace(draft, path)
     admin = f"{me.admin} ({me.admin_role})" if me.admin not in (None, "root") else "the admin"
     who = admin if me.role == "admin" else f"site {me.site} of model {me.model}"

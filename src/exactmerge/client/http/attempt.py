@@ -8,11 +8,14 @@ from types import SimpleNamespace
 from typing import Any, Self, TypeVar
 
 import aiohttp
+import msgspec
+from aiohttp.connector import Connection
 from yarl import URL
 
 from exactmerge import limits
 from exactmerge.client.http.links import EXPECT_AGAIN_S, Links
-from exactmerge.client.http.notices import waiting_in_line
+from exactmerge.client.http.notices import listening
+from exactmerge.client.http.outflow import Outflow
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
 from exactmerge.flow.constants import LONGEST_NOTICE_S, LONGEST_RETURN_S
 from exactmerge.formats.api import NODES_HEADER, Problem
@@ -54,7 +57,21 @@ def parse(data: bytes, kind: type[T]) -> T:
     try:
         return decode(data, kind, "the answer")
     except Refused as error:
-        raise Unusable(f"{error}; check that the URL is that of an exactmerge cluster") from error
+        advice = "check that the URL is that of an exactmerge cluster"
+        if _is_json(data):
+            raise Unusable(f"{error}; {advice}") from error
+        # A proxy that speaks HTTP/1.0 to a node takes the node's death for the end of its answer.
+        if data.lstrip()[:1] in (b"", b"{", b"["):
+            raise Unavailable(f"the answer was cut short; if that always happens, {advice}") from error
+        raise TurnedAway(f"{error}; {advice}") from error
+
+
+def _is_json(data: bytes) -> bool:
+    try:
+        decode(data, msgspec.Raw, "the answer")
+    except Refused:
+        return False
+    return True
 
 
 class Attempt:
@@ -64,6 +81,8 @@ class Attempt:
     One that lives may be silent for `hold_s` plus the idle limit. Without `probes`, the limit is `hold_s + quiet_s`.
     With `is_called_down` it is asked while bytes leave too, since socket buffers take them for seconds after a failure.
     With `may_move` it is left unasked, since a failing link can still carry a probe's few bytes.
+    A load balancer gives the probe to any node, so there `is_called_down` is asked about the one that took the body.
+    Silence ends no request while its body is still leaving the socket's buffers.
 
     A connection that is being made is its own probe. A second handshake could only slow a crowded node further.
     With `may_wait` the node can keep a request in its line. The silence that it then announces does not count.
@@ -77,17 +96,21 @@ class Attempt:
         self.headers: dict[str, str] = {}  # of every request
         self.nodes_named: str | None = None
         self.renewal: str | None = None  # of the token
-        self.is_called_down: Callable[[], Awaitable[bool]] | None = None  # asks the other nodes
+        self.date = ""  # of the last answer
+        self.has_lapsed = False  # whether its request was silent for the longest time, though probes were answered
+        self.is_called_down: Callable[[str], Awaitable[bool]] | None = None  # asks the other nodes about this URL
+        self._taken_by: str | None = None  # the node behind a load balancer
+        self._outflow: Outflow | None = None
         self._session, self._links = session, links
         self._first: Attempt | None = None  # that this one is a fork of
         self._quiet_s, self._probes = quiet_s, probes
         self._is_slow = hold_s > limits.IDLE_S
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
-        self._began_at = self._heard_at = self._loop.time()
+        self._began_at = self._heard_at = self._drained_at = self._loop.time()
         self.may_move = False  # to another node, without loss
         self.may_wait = self.has_waited = False  # in a node's line
-        self._is_uninvited = self._is_connecting = self._is_in_line = False
+        self._is_uninvited = self._is_connecting = self._is_in_line = self._has_body = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
         self._watchers: list[asyncio.TimerHandle | asyncio.Task[None]] = []  # All but the last are over.
@@ -97,6 +120,10 @@ class Attempt:
         other = copy.copy(self)
         other._first = self
         return other
+
+    @property
+    def silent_s(self) -> float:
+        return self._loop.time() - self._heard_at
 
     def touch(self, advanced: bool = False) -> None:
         """Note that bytes have moved."""
@@ -112,7 +139,13 @@ class Attempt:
             self._is_in_line = False
             self._watch_after(self._quiet_s)
 
-    def _note_in_line(self, silence_s: int) -> None:
+    def note_connection(self, connection: Connection) -> None:
+        self._outflow = Outflow(connection.transport) if connection.transport and self._has_body else None
+
+    def note_taken_by(self, url: str) -> None:
+        self._taken_by = url
+
+    def note_in_line(self, silence_s: int) -> None:
         now, silence_s = self._loop.time(), min(max(0, silence_s), LONGEST_NOTICE_S)
         if now < self._began_at + 2 * LONGEST_RETURN_S:  # No node keeps one for so long.
             self._heard_at = now + silence_s
@@ -146,8 +179,10 @@ class Attempt:
         self._watchers = []
         self._watch_after(self._quiet_s if self._probes else self._longest_s)
         self._is_uninvited, self._is_connecting = options.get("expect100", False), False
-        if self.may_wait and (self._is_uninvited or method == "GET"):
-            options["middlewares"] = (waiting_in_line(self._note_in_line),)
+        self._outflow, self._taken_by, self._has_body = None, None, "data" in options
+        waits_in_line = self.may_wait and (self._is_uninvited or method == "GET")
+        if waits_in_line or self._has_body:
+            options["middlewares"] = (listening(self, waits_in_line),)
         url = URL(self.url + path, encoded=True)
         options.update(headers={**self.headers, **(headers or {})}, allow_redirects=False, **self.link.options)
         try:
@@ -161,6 +196,7 @@ class Attempt:
                     raise await _error_in(response)
                 self.nodes_named = response.headers.get(NODES_HEADER) or self.nodes_named
                 self.renewal = response.headers.get(RENEWAL_HEADER) or self.renewal
+                self.date = response.headers.get("Date", "")
                 yield response
         finally:
             self._timeout, self._is_in_line = None, False
@@ -199,25 +235,40 @@ class Attempt:
 
     async def _watch(self, due_at: float) -> None:
         # The same sum as in the last pause, or rounding could leave a silence that is not over and has no time left.
-        while (asked_at := self._loop.time()) < self._heard_at + self._longest_s:
+        while (asked_at := self._loop.time()) < self._lapses_at():
             heard_at, silent_s = self._heard_at, asked_at - self._heard_at
             has_listened = asked_at < due_at + STALL_S
             is_silent = has_listened and silent_s > 0.9 * self._quiet_s
-            if is_silent and self.may_move:
+            if is_silent and self.may_move and not self._outflow:
                 break
             is_sending = has_listened and self.is_called_down and not self._is_uninvited
             if self._probes and (is_silent or is_sending) and not await self._lives():
                 due_at = asked_at + self._quiet_s + self._connecting_s
-                if is_silent and heard_at == self._heard_at and self._loop.time() < due_at + STALL_S:
+                stands_still = is_silent and heard_at == self._heard_at and not self._has_drained()
+                if stands_still and self._loop.time() < due_at + STALL_S:
                     break
                 await asyncio.sleep(asked_at + self._quiet_s - self._loop.time())
                 continue
+            if is_silent and self._taken_by and self.is_called_down and await self.is_called_down(self._taken_by):
+                break
             # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
             pause_s = self._quiet_s if is_silent or not has_listened else self._quiet_s - silent_s
             pause_s = max(pause_s, min(silent_s / 3, LONGEST_PAUSE_S)) if self._probes else pause_s
             due_at = self._loop.time() + pause_s
-            await asyncio.sleep(min(pause_s, self._heard_at + self._longest_s - self._loop.time()))
+            await asyncio.sleep(min(pause_s, self._lapses_at() - self._loop.time()))
+        else:
+            self.has_lapsed = True
         self.abandon()
+
+    def _has_drained(self) -> bool:
+        """Whether any of the body has left since the last look."""
+        if has_drained := self._outflow is not None and self._outflow.has_moved():
+            self._drained_at = self._loop.time()
+        return has_drained
+
+    def _lapses_at(self) -> float:
+        self._has_drained()
+        return max(self._heard_at, self._drained_at) + self._longest_s
 
     async def _lives(self) -> bool:
         """An uninvited body may be queued, or behind a proxy that invites none. So the probe waits for one too."""
@@ -252,7 +303,7 @@ class Attempt:
         pause_s = max(DOUBT_S, 2 * self._connecting_s)
         while self.is_called_down and not self._is_uninvited:  # An upload in a queue has no link to leave idle.
             await asyncio.sleep(pause_s)
-            if await self.is_called_down():
+            if await self.is_called_down(self.url):
                 return self.abandon()
             pause_s *= 2
 

@@ -22,6 +22,9 @@ LANES = 3  # so that the link is not idle while a piece is answered
 # How proxies and firewalls say that a body is too large.
 LIMIT_STATUSES = frozenset({400, 403, 413})
 CUTS = 3  # of the very same bytes, after which their size is taken for the cause
+LAPSES = 2  # of requests that were sent and never answered, after which a slow link may lie behind a proxy's buffers
+SLOW_PIECE_BYTES = 64 << 10  # Three lanes of these are answered in time down to 64 kbit/s.
+TURNS = 4  # of a balancer that one request of a staged body may take, since a repeat needs several in a row
 # One node's answers that it has done nothing, where the next behind a balancer may do better.
 LOCAL_CODES = frozenset({"disk_full", "not_ready"})
 BYTES = {"Content-Type": "application/octet-stream"}
@@ -45,13 +48,14 @@ def blocks(buffers: Sequence[Buffer], offset: int, end: int | None = None) -> It
         yield small
 
 
-async def _past_one_node(request: Callable[[], Awaitable[bytes]]) -> bytes:
+async def _past_unfit(request: Callable[[], Awaitable[bytes]]) -> bytes:
     """A repeat of the whole attempt can be one full turn of a balancer, and so bring this request to the same node."""
-    try:
-        return await request()
-    except Postponed as error:
-        if error.code not in LOCAL_CODES:
-            raise
+    for _ in range(TURNS - 1):
+        try:
+            return await request()
+        except Postponed as error:
+            if error.code not in LOCAL_CODES:
+                raise
     return await request()
 
 
@@ -63,7 +67,13 @@ class Body:
         self.furthest, self._least_missing = 0, self.size
         self._buffers, self._progress, self._name = buffers, progress, name or secrets.token_hex(16)
         self._cuts: Counter[Range] = Counter()
+        self._lapses = 0
         self._cut_bytes = math.inf  # A guess, unlike a proxy's answer, so it holds for this body alone.
+
+    async def ask(self, attempt: Attempt, path: str) -> bytes:
+        """What the cluster has of this body."""
+        request = partial(attempt.read, "GET", path)
+        return await (request() if self.size < self._too_large(attempt) else _past_unfit(request))
 
     async def put(self, attempt: Attempt, path: str, offset: int = 0) -> bytes:
         """Waits to be invited, so that a refusal or a queue costs no bytes."""
@@ -85,9 +95,7 @@ class Body:
                     return await self._request(attempt, method, path, headers, (offset, self.size), expects)
                 await self._stage(attempt, offset)
                 self.furthest, staged = self.size, Staged(self._name, offset, self.size)
-                return await _past_one_node(
-                    partial(attempt.read, method, path, {**headers, STAGED_HEADER: str(staged)})
-                )
+                return await _past_unfit(partial(attempt.read, method, path, {**headers, STAGED_HEADER: str(staged)}))
             except _TryAgain:
                 continue
 
@@ -114,6 +122,10 @@ class Body:
             if size > SMALLEST_PIECE_BYTES and not isinstance(error, UNCONNECTED):
                 await self._note_cut(attempt, part)
             raise
+        except TimeoutError:
+            if attempt.has_lapsed and size > SLOW_PIECE_BYTES and self.furthest >= part[1]:
+                self._note_lapse(attempt)
+            raise
 
     def _too_large(self, attempt: Attempt) -> float:
         return min(attempt.link.refused_bytes, self._cut_bytes)
@@ -127,11 +139,18 @@ class Body:
                 self._cut_bytes = min(self._cut_bytes, part[1] - part[0])
                 attempt.touch(advanced=True)
 
+    def _note_lapse(self, attempt: Attempt) -> None:
+        """Bytes in a proxy's buffers cannot be seen to move, so only the answers to small pieces show progress."""
+        self._lapses += 1
+        if self._lapses >= LAPSES and self._cut_bytes > 2 * SLOW_PIECE_BYTES:
+            self._cut_bytes = 2 * SLOW_PIECE_BYTES
+            attempt.touch(advanced=True)
+
     async def _stage(self, attempt: Attempt, offset: int) -> None:
         path, step = f"/v1/staged/{self._name}", PIECE_BYTES
         while step >= self._too_large(attempt):
             step //= 2
-        missing = gaps(parse(await attempt.read("GET", path), list[Range]), offset, self.size)
+        missing = gaps(parse(await self.ask(attempt, path), list[Range]), offset, self.size)
         missing_bytes = sum(end - start for start, end in missing)
         attempt.touch(advanced=missing_bytes < self._least_missing)
         self._least_missing = min(self._least_missing, missing_bytes)
@@ -139,7 +158,7 @@ class Body:
 
         async def lane(beside: Attempt) -> None:
             for piece in pieces:
-                await _past_one_node(partial(self._request, beside, "PUT", f"{path}?offset={piece[0]}", BYTES, piece))
+                await _past_unfit(partial(self._request, beside, "PUT", f"{path}?offset={piece[0]}", BYTES, piece))
 
         await together(lane(attempt.fork()) for _ in range(LANES))
 

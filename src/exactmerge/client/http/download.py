@@ -10,9 +10,11 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from exactmerge.client.http.attempt import Attempt, Unusable
+from exactmerge.client.http.caches import CachedPath
+from exactmerge.client.http.renewing import Renewer
 from exactmerge.client.http.tasks import Progress as Progress
 from exactmerge.client.http.tasks import together as together
-from exactmerge.client.http.transport import Transport, past_caches
+from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
@@ -79,7 +81,7 @@ class _Run:
     """One range request. Whatever has arrived stays when it moves to another node."""
 
     def __init__(self, spans: list[Span], keep: bool, progress: Progress | None, whole: bool = False) -> None:
-        self.spans, self._path = spans, spans[0].path
+        self.spans, self._path = spans, CachedPath(spans[0].path)
         self.end = spans[-1].offset + spans[-1].size
         self.position = self._shown = self._furthest = spans[0].offset
         self.size = self.end - self.position
@@ -97,16 +99,16 @@ class _Run:
         while self.position < self.end:
             began_at = self.position
             try:
-                await self._request(attempt)
+                with self._path.tried_by(attempt) as path:
+                    await self._request(attempt, path)
             except Damaged:
-                self._path = past_caches(self.spans[0].path)
                 # If the piece was begun elsewhere, this node may be the only good one. So it gets to send all of it.
                 if self.position >= began_at:
                     raise
 
-    async def _request(self, attempt: Attempt) -> None:
+    async def _request(self, attempt: Attempt, path: str) -> None:
         wanted = f"{self.position}-{self.end - 1}"
-        async with attempt.request("GET", self._path, {"Range": f"bytes={wanted}"}) as response:
+        async with attempt.request("GET", path, {"Range": f"bytes={wanted}"}) as response:
             whole_file = response.status == 200 and self.position == 0
             if not whole_file and not response.headers.get("Content-Range", "").startswith(f"bytes {wanted}/"):
                 raise Unusable("the answer is not the range that was asked for; a proxy must pass on Range headers")
@@ -155,6 +157,7 @@ class _Run:
 class _Download:
     def __init__(self, transport: Transport, runs: Iterable[_Run], receive: Receiver | None, lanes: int) -> None:
         self._transport, self._receive = transport, receive
+        self.renewer = Renewer(transport)
         self._unused_lanes = iter(range(lanes, len(transport.nodes.urls)))
         self._waiting = deque(runs)
         self._active: dict[_Run, int] = {}  # oldest first, with the bytes handed out before it
@@ -174,6 +177,7 @@ class _Download:
             nonlocal number
             began_at = clock()
             await self._transport.call(run.fetch, lane=number)
+            self.renewer.note_date(run.attempt.date if run.attempt else "")
             self._rates.append(run.size / max(clock() - began_at, 1e-3))
             if len(self._rates) > 2 and self._rates[-1] < LAGGING * statistics.median(self._rates):
                 number = next(self._unused_lanes, number)
@@ -228,10 +232,11 @@ async def download(
     job = _Download(transport, runs, receive, lanes)
     lanes = min(lanes, len(runs), 1 + sum(run.size for run in runs) // LANE_BYTES)
     del runs
-    if lanes <= 1:
-        return await job.lane(0)
-    review = asyncio.create_task(job.review())
-    try:
-        await together(job.lane(number) for number in range(lanes))
-    finally:
-        review.cancel()
+    async with job.renewer:
+        if lanes <= 1:
+            return await job.lane(0)
+        review = asyncio.create_task(job.review())
+        try:
+            await together(job.lane(number) for number in range(lanes))
+        finally:
+            review.cancel()

@@ -18,6 +18,7 @@ class Nodes:
             self.urls.insert(0, urls[first % len(urls)])
         self.spares: list[str] = []  # other nodes, used only while a lone URL fails
         self.asking = len(urls) == 1  # whether that URL has yet to name them
+        self.has_choice = len(urls) > 1  # whether a new connection may reach another node
         self._avoided_until: dict[str, float] = {}
         self._penalty_s: dict[str, float] = {}
 
@@ -29,6 +30,7 @@ class Nodes:
         if len(self.urls) == 1:
             scheme = self.urls[0].partition("/")[0]
             others = named[1:] if named[:1] == self.urls else []
+            self.has_choice = len(named) > 1 and not others
             self.spares = [url for url in others if url.startswith(scheme) and url not in self.urls]
             random.shuffle(self.spares)
 

@@ -15,7 +15,16 @@ import aiohttp
 
 from exactmerge import limits
 from exactmerge.client.http.addresses import Urls, parse_urls
-from exactmerge.client.http.attempt import DOUBT_S, UNCONNECTED, Attempt, Postponed, Unusable, connection_trace
+from exactmerge.client.http.attempt import (
+    DOUBT_S,
+    PASSING_STATUSES,
+    UNCONNECTED,
+    Attempt,
+    Postponed,
+    TurnedAway,
+    Unusable,
+    connection_trace,
+)
 from exactmerge.client.http.attempt import parse as parse
 from exactmerge.client.http.body import LOCAL_CODES, Body
 from exactmerge.client.http.links import Connector, Links, tls_context
@@ -48,11 +57,6 @@ def route(*segments: object, **query: object) -> str:
     path = "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
     options = {name: value for name, value in query.items() if value is not None}
     return f"{path}?{urlencode(options)}" if options else path
-
-
-def past_caches(path: str) -> str:
-    """The same file under a URL that no cache has, for when one may hold a damaged copy."""
-    return f"{path}{'&' if '?' in path else '?'}fresh={secrets.token_hex(8)}"
 
 
 def jittered(pause_s: float) -> float:
@@ -153,7 +157,7 @@ class Transport:
                 attempt, was_silent = self._attempt(url, quiet_s, hold_s, probes), False
             except Refused as refusal:  # The proxy that is set for this URL cannot be used.
                 raise (in_doubt(refusal) if tried else refusal) from None
-            attempt.may_move = len(self.nodes.urls) > 1 and not (writes or hold_s or tried)
+            attempt.may_move = self.nodes.has_choice and not (writes or hold_s or tried)
             if self.nodes.asking and url in self.nodes.urls:
                 attempt.headers[NODES_HEADER] = ""
             try:
@@ -196,7 +200,9 @@ class Transport:
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
                     # A certificate that was trusted has expired or been replaced, which its operator will mend.
-                    kind = Unavailable if self._was_answered and failure.code == "certificate" else ExactMergeError
+                    # And some proxies meet a poll with a page of their own, or with 404, while no node is ready.
+                    will_pass = failure.code == "certificate" or (isinstance(failure, TurnedAway) and not probes)
+                    kind = Unavailable if self._was_answered and will_pass else ExactMergeError
                     raise kind(f"{attempt.link}: {failure}", failure.code) from None
             asked_s = failure.retry_after_s if isinstance(failure, Postponed) else 0.0
             if failure.code == "busy":  # A crowded node may ask for more time than the patience.
@@ -226,7 +232,10 @@ class Transport:
         """A repeat is a fixed number of requests, so a balancer that goes round can bring each to an unfit node."""
         with contextlib.suppress(ExactMergeError, aiohttp.ClientError, OSError):
             for _ in range(random.randint(0, MOST_SKIPPED)):
-                await self._attempt(url, QUIET_S).read("GET", "/live")
+                await self.ask_once(url, "/live")
+
+    async def ask_once(self, url: str, path: str) -> bytes:
+        return await self._attempt(url, QUIET_S).read("GET", path)
 
     async def ask_around(self, silent: str, path: str, lane: int = 0) -> tuple[str, bytes] | None:
         """The first other node to answer, and its answer. Nodes often fail together, so a late one has the next asked.
@@ -235,16 +244,12 @@ class Transport:
         """
         clock, asked = asyncio.get_running_loop().time, [silent]
         waiting: dict[asyncio.Task[bytes], str] = {}
-
-        async def ask(url: str) -> bytes:
-            return await self._attempt(url, QUIET_S).read("GET", path)
-
         try:
             while (has_more := len(asked) <= min(MOST_ASKED, len(self.nodes) - 1)) or waiting:
                 if has_more:
                     self.nodes.avoid(asked[-1], clock())
                     asked.append(url := self.nodes.pick(lane, asked, clock()))
-                    waiting[asyncio.create_task(ask(url))] = url
+                    waiting[asyncio.create_task(self.ask_once(url, path))] = url
                 await asyncio.wait(waiting, timeout=DOUBT_S, return_when=asyncio.FIRST_COMPLETED)
                 for task in [task for task in waiting if task.done()]:
                     url = waiting.pop(task)
@@ -284,7 +289,7 @@ def _explain(error: Exception, url: str) -> ExactMergeError:
         if error.status == 407:
             return Unusable(f"{text}; give your login in HTTPS_PROXY, like http://name:password@proxy:3128", "proxy")
         advice = "have it allow this host and port, or list the host in NO_PROXY"
-        return (Unavailable if error.status >= 500 else Unusable)(f"{text}; {advice}", "proxy")
+        return (Unavailable if error.status in PASSING_STATUSES else Unusable)(f"{text}; {advice}", "proxy")
     if isinstance(error, aiohttp.ClientProxyConnectionError):
         return Unavailable("cannot connect to the proxy; check HTTPS_PROXY, or list the host in NO_PROXY", "proxy")
     if isinstance(error, aiohttp.ClientConnectorCertificateError):

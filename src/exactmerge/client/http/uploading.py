@@ -8,6 +8,7 @@ from typing import TypeVar
 from exactmerge.client.http.attempt import Attempt, Postponed
 from exactmerge.client.http.body import BYTES
 from exactmerge.client.http.body import Body as Body
+from exactmerge.client.http.renewing import Renewer
 from exactmerge.client.http.tasks import Progress
 from exactmerge.client.http.transport import Transport, in_doubt, parse, route
 from exactmerge.client.http.versions import is_called_down
@@ -56,7 +57,7 @@ async def send_upload(
         attempt.is_called_down = partial(is_called_down, transport, model, attempt.url)
         attempt.may_wait = True
         if tried_before or refused_before or body.furthest:
-            state = parse(await attempt.read("GET", f"{path}?adapter={adapter}"), UploadState)
+            state = parse(await body.ask(attempt, f"{path}?adapter={adapter}"), UploadState)
             if state.receipt is not None:
                 return state.receipt
             again = state.again
@@ -82,7 +83,8 @@ async def send_upload(
                 transport.nodes.prefer_the_next()
             raise (in_doubt(refusal) if unsure else refusal) from None
 
-    return await transport.call(_unless_lost(judged), hold_s=HOLD_S)
+    async with Renewer(transport):
+        return await transport.call(_unless_lost(judged), hold_s=HOLD_S)
 
 
 async def find_receipt(transport: Transport, model: str, round: int, adapter: str) -> Receipt | None:

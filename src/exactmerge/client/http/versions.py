@@ -7,9 +7,12 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import aiohttp
+
 from exactmerge.client.http.attempt import Attempt
+from exactmerge.client.http.caches import CachedPath
 from exactmerge.client.http.download import Span
-from exactmerge.client.http.transport import Transport, parse, past_caches, route
+from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.api import Latest
@@ -90,10 +93,13 @@ def best_version(latest: Latest) -> int:
     return latest.best
 
 
-async def is_called_down(transport: Transport, model: str, url: str) -> bool:
+async def is_called_down(transport: Transport, model: str, through: str, url: str) -> bool:
     """By another node. Every second that a large upload stands still is a second more of the round."""
-    if found := await transport.ask_around(url, route("models", model, "latest")):
-        with suppress(ExactMergeError):
+    path = route("models", model, "latest")
+    with suppress(ExactMergeError, aiohttp.ClientError, OSError):
+        if through != url:  # a load balancer
+            return url in parse(await transport.ask_once(through, path), Latest).down
+        if found := await transport.ask_around(url, path):
             return url in _heeded(transport, parse(found[1], Latest)).down
     return False
 
@@ -120,14 +126,13 @@ async def wait_for_version(
 
 
 async def get_document(transport: Transport, path: str, expected: str | None) -> bytes:
-    asked = path
+    cached = CachedPath(path)
 
     async def action(attempt: Attempt) -> bytes:
-        nonlocal asked
-        data = await attempt.read("GET", asked)
-        if expected is not None and digest(data) != expected:
-            asked = past_caches(path)
-            raise Damaged(f"{path} does not match its hash")
+        with cached.tried_by(attempt) as asked:
+            data = await attempt.read("GET", asked)
+            if expected is not None and digest(data) != expected:
+                raise Damaged(f"{path} does not match its hash")
         return data
 
     return await transport.call(action)

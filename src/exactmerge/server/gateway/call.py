@@ -13,7 +13,7 @@ from msgspec import Meta
 
 from exactmerge import limits
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
-from exactmerge.formats.api import Request, Role
+from exactmerge.formats.api import NODES_HEADER, WAITS_IN_LINE, Request, Role
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
@@ -158,7 +158,14 @@ class Call:
         """A client that asked is told only now to send its body, so a refusal or a queue costs it no bytes."""
         if not self._invited and self.request.transport:
             self._invited = True
-            self.request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            self.request.transport.write(f"HTTP/1.1 100 Continue\r\n{self._own_name()}\r\n".encode())
+
+    def _own_name(self) -> str:
+        """As a header, for a site's client behind a load balancer. It can then ask whether this node has failed."""
+        own = self.services.view.members.get(self.services.store.node)
+        is_client = self.site and self.request.headers.get("Connection") == WAITS_IN_LINE
+        is_balanced = own and own.url.partition("//")[2] != self.request.headers.get("Host")
+        return f"{NODES_HEADER}: {own.url}\r\n" if own and is_client and is_balanced else ""
 
     def body(self, idle_s: float = limits.IDLE_S, *meters: Meter) -> AsyncIterator[bytes]:
         if staged := self.staged:

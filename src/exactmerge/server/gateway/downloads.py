@@ -42,7 +42,11 @@ class LatestQuery(Struct):
     wait: Wait = 0.0  # ...for at most so many seconds
 
 
-class FileQuery(Struct):
+class FreshQuery(Struct):
+    fresh: str = ""  # any text, which gets the request past a cache that has a damaged copy
+
+
+class FileQuery(FreshQuery):
     id: str | None = None  # the digest of the version's manifest
     model: str | None = None  # the model's id. A cache keeps files by these two, and the node vouches for them.
 
@@ -215,7 +219,7 @@ async def kept_version(call: Call) -> tuple[Model, int]:
     return call.model, number
 
 
-@routes.add("GET", MODEL + "/origin", Access.MODEL, answer=Origin)
+@routes.add("GET", MODEL + "/origin", Access.MODEL, query=FreshQuery, answer=Origin)
 async def origin(call: Call) -> web.StreamResponse:
     """The model's layout, and all else about it that never changes."""
     data, _ = await call.services.catalog.document(call.model.version_blob(0), ORIGIN, Origin)

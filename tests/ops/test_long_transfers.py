@@ -1,0 +1,107 @@
+"""What can happen to a node, a cache or a token in the course of a transfer."""
+
+import os
+import signal
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from exactmerge import limits
+from exactmerge.client.http import renewing
+from exactmerge.formats.renewals import RENEWAL_HEADER
+from tests.client.conftest import link  # noqa: F401
+from tests.client.federation import Federation
+from tests.ops.proxies import haproxy, nginx
+from tests.ops.test_expiry import Programme
+from tests.ops.tools import request, until
+
+SILENCE_S = 120.0  # that the client would sit out here, if it did not notice
+
+
+@contextmanager
+def freezing_its_node(federation, relay, direction, count):
+    """Once a megabyte has gone that way. Its node is the one whose `count` has grown most."""
+    cluster, frozen = federation.cluster, []
+
+    def counts():
+        texts = (request(node.url, "GET", "/metrics", ca=cluster.ca).body.decode() for node in cluster.nodes)
+        return [float(text.partition(f"\nexactmerge_{count}_total ")[2].split()[0]) for text in texts]
+
+    def freeze(_, data):
+        if relay.bytes[direction] > 1 << 20 and not frozen:
+            frozen.append(None)
+            grown = [now - was for now, was in zip(counts(), before, strict=True)]
+            frozen[0] = cluster.nodes[grown.index(max(grown))].pid
+            os.kill(frozen[0], signal.SIGSTOP)
+        return data
+
+    before, relay.rule = counts(), freeze
+    try:
+        yield
+    finally:
+        os.kill(frozen[0], signal.SIGCONT)
+
+
+def test_a_push_through_haproxy_leaves_a_node_that_freezes(start_cluster, tmp_path, link, monkeypatch):  # noqa: F811
+    federation = Federation(start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
+    trained = federation.train(federation.site().pull(rank=256), step=1e-4)
+    monkeypatch.setattr(limits, "IDLE_S", SILENCE_S)
+    with haproxy(federation.cluster, tmp_path) as url:
+        relay, began = link(url), time.monotonic()
+        with freezing_its_node(federation, relay, "up", "received_bytes"):
+            assert federation.site(urls=relay.url.replace("http", "https")).push(trained, examples=1).round == 1
+    assert time.monotonic() - began < SILENCE_S
+
+
+def test_a_read_behind_a_balancer_leaves_a_connection_that_stands_still(federation, link, monkeypatch):  # noqa: F811
+    relay, swallowed = link(federation.urls[0]), []
+    monkeypatch.setattr(limits, "IDLE_S", SILENCE_S)
+    (site := federation.site(urls=relay.url)).latest()
+    relay.rule = lambda _, data: data if swallowed else swallowed.append(data) or b""
+    began = time.monotonic()
+    site.latest()
+    assert swallowed and time.monotonic() - began < SILENCE_S
+
+
+def test_a_pull_gets_past_files_that_are_too_short_in_the_cache_of_nginx(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1, tls=True), tmp_path)
+    with nginx(cluster, cluster.url, tmp_path) as url:
+        federation.site("a", url).pull(rank=4)
+        cached = list((tmp_path / "cache").iterdir())
+        for path in cached:
+            os.truncate(path, path.stat().st_size - 20)
+        assert cached and federation.site("b", url).pull(rank=4).version == 0
+
+
+def test_a_damaged_origin_is_fetched_again(federation, link):  # noqa: F811
+    relay, damaged = link(federation.urls[0]), []
+
+    def damage_once(_, data):
+        if b'"tensors"' not in data or damaged:
+            return data
+        damaged.append(data)
+        return data.replace(b'"tensors"', b'"tensorz"')
+
+    relay.rule = damage_once
+    assert federation.site(urls=relay.url).pull(rank=4).version == 0 and damaged
+
+
+@pytest.mark.parametrize("start_of_transfer", [b"/base?", b"PUT /v1/models/"])
+def test_a_token_is_renewed_during_a_transfer(start_cluster, tmp_path, link, monkeypatch, start_of_transfer):  # noqa: F811
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setattr(renewing, "ASK_EVERY_S", 0.2)
+    programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    relay, held = link(programme.cluster.url), []
+    site = programme.site(urls=relay.url)
+
+    def take_twenty_days(_, data):
+        if start_of_transfer in data and not held:
+            programme.go_to(20)
+            held.append(until(lambda: list(tmp_path.glob("state/exactmerge/renewals/*/*")), RENEWAL_HEADER, 20))
+        return data
+
+    relay.rule = take_twenty_days
+    site.push(programme.train(site.pull(rank=4)), examples=1)
+    programme.go_to(40)
+    assert held and site.latest().receipt
