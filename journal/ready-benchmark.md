@@ -207,7 +207,7 @@ Every run with a figure passed its checks, at 2e-7 or less, but for the one mark
 | | Its downloads | | 94.3, 81.6, 79.5 |
 
 - **The failed run.** Three sites got no acknowledgement, and the report gave an empty reason for each. The manifest counted 49,997 sites.
-  The check compares with the sum of all 50,000, and found it off by 1e-3. So that merge is not shown to be exact. We have not traced the cause.
+  The check compares with the sum of all 50,000, and found it off by 1e-3. So that merge is not shown to be exact. [The cause](bugs/bench-refuses-its-own-uploads.md) was traced later.
 - The limit of 190 s says little by itself, since the new commands took 213 to 282 s with their checks. But 0.6.0's last reports showed at most 2,655 of the 50,000 uploads.
   With 20,000 sites it had 4,697 in one turn, and its node did not answer in the other two.
 - The ratio of 9.2 on the busy host flattered. From 2,000 to 20,000 sites an upload's CPU time grows from 3.2 to 3.8 ms to 6.1 to 7.2, and the downloads take 15 times as long.

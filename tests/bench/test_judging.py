@@ -161,3 +161,9 @@ def test_the_floor_is_the_slowest_resource_and_then_the_downloads():
     assert (floor.wire_s, floor.disk_s, floor.products_s) == (32, 2.2, 1)
     assert (floor.turnaround_s, floor.dense_turnaround_s) == (42, 132)
     assert floor_times(Floors([replace(machine, disk_bytes=1)]), copies=1, **work).to_publish_s == 110
+
+
+def test_an_upload_that_was_refused_is_listed_with_the_cause(record):
+    record.sites[3].receipt = None
+    record.sites[3].calls = [Call("upload", "refused", 0, 1, "too large"), Call("download", "done", 1, 2)]
+    assert "1 uploads were not acknowledged: site-3 (too large)" in judge(record, PLAN, WORK).failures

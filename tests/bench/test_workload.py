@@ -107,3 +107,13 @@ def test_real_sites_can_have_parts_to_themselves():
     plan = Plan(sites=20, shapes=squares(1, 128), parts=4, processes=2, pull_parts=(0, 3), pulls_alone=True, dense=7)
     assert [plan.members(part) for part in range(4)] == [[4, 6], [0, 1], [2, 3], [5]]
     assert sum(map(plan.is_dense, range(20))) == 7
+
+
+@pytest.mark.parametrize("sites", [2000, 50_000])
+def test_the_largest_updates_stay_well_within_max_update(sites):
+    work = Workload(sites, squares(1, 128), 1e-5, seed=13)
+    training, (head,) = Training(work, 1), heads_of(work)
+    starts = [training.start(0, head)]
+    widest = (training.records(site, starts)[0] for site in np.flatnonzero(work.ranks == 64)[:100])
+    largest = max(np.linalg.norm(one.scale * one.b @ one.a) for one in widest)
+    assert largest < 0.5 * work.max_update * np.linalg.norm(work.base(0).astype(float))

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.records import RoundRecord, Rows, VersionId
+from exactmerge.bench.records import CallKind, RoundRecord, Rows, SiteRun, VersionId
 from exactmerge.bench.workload import Workload, site_name
 
 TOLERANCE = 1e-6
@@ -56,9 +56,14 @@ def _listed(what: str, items: Sequence[str]) -> list[str]:
     return [f"{len(items)} {what}: {', '.join(items[:5])}{', ...' * (len(items) > 5)}"] if items else []
 
 
+def _with_problem(run: SiteRun, *kinds: CallKind) -> str:
+    problems = [call.problem for call in run.calls if call.kind in kinds and call.problem]
+    return site_name(run.site) + (f" ({problems[-1]})" if problems else "")
+
+
 def _counting(record: RoundRecord, workload: Workload) -> Iterator[str]:
     sites, round = record.sites, record.version.version
-    unheard = [f"{site_name(run.site)} ({run.calls[-1].problem})" for run in sites if run.receipt is None]
+    unheard = [_with_problem(run, "upload") for run in sites if run.receipt is None]
     yield from _listed("uploads were not acknowledged", unheard)
     untrue = [
         site_name(run.site)
@@ -97,6 +102,6 @@ def _as_planned(record: RoundRecord, plan: Plan) -> Iterator[str]:
 
 def _holding(record: RoundRecord) -> Iterator[str]:
     published = VersionId(record.version.version, record.version.manifest)
-    astray = [f"{site_name(run.site)} ({run.calls[-1].problem})" for run in record.sites if run.holds != published]
+    astray = [_with_problem(run, "wait", "download") for run in record.sites if run.holds != published]
     astray += [f"the real site of rank {pull.rank}" for pull in record.pulls if pull.holds != published]
     yield from _listed(f"sites do not hold version {published.number} as published", astray)

@@ -24,7 +24,7 @@ HEAD_RANK = 64
 RANKS = (4, 16, 64, 8, 16, 8, 4, 32, 8, 16, 4, 16, 32, 8, 16, 8, 4, 32, 8, 16)
 SCALE = 2.0
 BASE_RMS = 0.02
-REFERENCE_RESIDUAL = 1e-5
+REFERENCE_RESIDUAL, REFERENCE_SITES = 1e-5, 2000  # At these, the largest update is about a third of the base.
 ROW_MOVE = 0.25  # How far training moves each unit row of A.
 # The head's RMS in residuals. It must tower over the noise, yet its own rounding, 0.2% of it, must stay well below.
 HEAD_RMS = 50.0
@@ -101,7 +101,9 @@ class Workload:
 
     @property
     def max_update(self) -> float:
-        return max(1.0, self.residual * math.sqrt(self.age) / REFERENCE_RESIDUAL)
+        """For the same residual, each site's noise grows as the root of their number."""
+        crowd = max(1.0, self.sites / REFERENCE_SITES)
+        return max(1.0, self.residual * math.sqrt(self.age * crowd) / REFERENCE_RESIDUAL)
 
     def base(self, matrix: int) -> Array:
         values = self._random(_BASE, matrix).standard_normal(self.shapes[matrix], np.float32)
