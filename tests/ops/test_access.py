@@ -25,7 +25,7 @@ TABLE = [
     ({"another site", "another model", "approver", "owner"}, "GET /v1/staged/{name}, PUT /v1/staged/{name}"),
     ({"another site"}, "PUT R/uploads/{name}, GET R/uploads/{name}, POST M/adapters, PUT M/trial"),
     ({"another site"}, "GET M/charge, PUT M/charge"),
-    ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin"),
+    ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin, GET M/undone"),
     ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
     (ADMINS, "GET /v1/status, GET /v1/nodes"),
     (ADMINS, "GET /v1/admins, GET /v1/log, GET /v1/log.jsonl, GET M/sites/{site}/history"),

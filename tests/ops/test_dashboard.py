@@ -361,7 +361,7 @@ def test_the_table_has_the_sites_of_its_round_and_finds_a_name_as_it_is_typed(cl
     page.get_by_label("Find a site").fill("")
     page.get_by_label("Which round").select_option("1")
     expect(names).to_have_text(["a", "b"])
-    expect(page.locator("#sites tr:has(.missing) bdi")).to_have_text(["b"])
+    expect(page.locator("#sites tr:has(.absent) bdi")).to_have_text(["b"])
 
     upload_all(federation, "a", 1, {})
     expect(page.locator("#waiting")).to_have_text("It waits for you to close it.")

@@ -45,8 +45,10 @@ def test_an_overview_of_5000_sites_and_18000_matrices_is_small(watched):
 
 @pytest.mark.parametrize("descending", [False, True])
 def test_the_pages_have_every_site_once_in_order_and_those_without_the_figure_last(watched, descending):
-    pages = [table(watched, sort="metric.loss", descending=descending, page=page) for page in range(27)]
-    assert pages[25] == pages[26]
+    pages = [table(watched, sort="metric.loss", descending=descending)]
+    for _ in range(26):
+        pages.append(table(watched, sort="metric.loss", descending=descending, after=pages[-1].last))
+    assert pages[25].last == pages[26].last
     rows = [row for page in pages[:26] for row in page.rows]
     assert sorted(row.site for row in rows) == sorted(watched.model.sites)
     losses = [row.upload.metrics["loss"] for row in rows[:4900]]
@@ -54,9 +56,10 @@ def test_the_pages_have_every_site_once_in_order_and_those_without_the_figure_la
 
 
 def test_a_search_and_a_filter_cover_all_sites(watched):
+    assert table(watched, search="SITE 499").rows[0].site == "site499"
     assert [row.site for row in table(watched, search="SITE 499", sort="site", descending=True).rows] == [
-        "site499",
         *(f"site{number}" for number in range(4999, 4989, -1)),
+        "site499",
     ]
     assert table(watched, search="499", state="missing").found == 10
 

@@ -71,7 +71,7 @@ def row(model: Model, published_at: float, receipts: Receipts) -> Put:
     )
 
 
-def _undone(model: Model) -> set[int]:
+def undone_versions(model: Model) -> set[int]:
     """The versions that the newest is not built on, because of rollbacks."""
     undone, reached = set[int](), model.version
     for number, to in sorted(model.rollbacks.items(), reverse=True):
@@ -82,7 +82,7 @@ def _undone(model: Model) -> set[int]:
 
 
 def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]) -> SiteHistory:
-    undone, versions, set_aside = _undone(model), [], []
+    undone, versions, set_aside = undone_versions(model), [], []
     for each in parts:
         if _has(each.counted, enrolment.number):
             versions.append(SiteVersion(each.version, each.published_at, each.version in undone))

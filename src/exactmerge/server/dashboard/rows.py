@@ -5,6 +5,7 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
+from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.review import RoundReport, SiteReport
 from exactmerge.rounds import sampling
 from exactmerge.rounds.view import Model
@@ -25,14 +26,27 @@ class Row(Struct, frozen=True, gc=False):
 class TableQuery(Struct):
     search: str = ""
     state: State | None = None
-    sort: Annotated[str, Meta(pattern=r"^(site|state|examples|share|rank|update_norm|metric\..+)(?!\n)$")] = "state"
+    # Without a column, the best matches come first, and then the states that need attention.
+    sort: Annotated[str, Meta(pattern=r"^(|site|state|examples|share|rank|update_norm|metric\..+)(?!\n)$")] = ""
     descending: bool = False
-    page: Annotated[int, Meta(ge=0)] = 0  # One past the end stands for the last.
+    after: str = ""  # the `last` of the page before. If no row follows that, the last rows are shown.
+
+
+class _Position(Struct, frozen=True, array_like=True, gc=False):
+    """In the order of a query. It stays where it is when its own row or any other moves."""
+
+    match: int
+    figure: float | None
+    site: str
+
+    def key(self) -> tuple[int, bool, float, str]:
+        """Equal ones are in the order of their names, and those without the figure come last."""
+        return self.match, self.figure is None, self.figure or 0, names.place(self.site)
 
 
 class Table(Struct, frozen=True):
     found: int
-    page: int
+    last: str  # the position of its last row
     skipped: int  # rows on the pages before
     rows: list[Row]
 
@@ -41,22 +55,26 @@ def of_round(model: Model, report: RoundReport, lost: Collection[str]) -> list[R
     """By name. An earlier round's draw is not kept, so a site is "absent" if it was either missing or resting."""
     uploads, is_over = {upload.site: upload for upload in report.sites}, report.round != model.round.number
 
+    def could_take_part(site: str) -> bool:
+        return model.sites[site].first_round <= report.round
+
     def row(site: str) -> Row:
         upload, revoked = uploads.get(site), model.sites[site].token_hash is None
         state: State
         if upload is None and revoked:
             state = "revoked"
         elif upload is None and is_over:
-            state = "absent" if model.policy.sample else "missing"
+            state = "absent"
         elif upload is None:
-            state = "missing" if sampling.is_drawn(model, site) else "resting"
+            is_asked = could_take_part(site) and sampling.is_drawn(model, site) and not model.has_ended
+            state = "missing" if is_asked else "resting"
         elif upload.excluded:
             state = "excluded"
         else:
             state = "lost" if site in lost else "flagged" if upload.flagged else "uploaded"
         return Row(site, state, revoked, upload)
 
-    enrolled = (site for site, item in model.sites.items() if item.first_round <= report.round or site in uploads)
+    enrolled = (site for site in model.sites if not is_over or could_take_part(site) or site in uploads)
     return [row(site) for site in sorted(enrolled, key=names.place)]
 
 
@@ -75,27 +93,29 @@ def _has_state(row: Row, state: State) -> bool:
         return row.revoked
     if state in ("uploaded", "flagged"):
         return row.upload is not None and (state == "uploaded" or row.upload.flagged)
-    return row.state == state
+    return row.state == state or (state, row.state) == ("missing", "absent")
 
 
-def _sorted(rows: list[Row], column: str, descending: bool) -> list[Row]:
-    """Equal ones stay in the order of their names, and those without the figure come last."""
-    if column == "site":
-        return rows[::-1] if descending else rows
-    figures = {index: value for index, row in enumerate(rows) if (value := figure(row, column)) is not None}
-    order = sorted(figures, key=figures.__getitem__, reverse=descending)
-    return [rows[index] for index in order] + [row for index, row in enumerate(rows) if index not in figures]
+def _position(row: Row, match: int, query: TableQuery) -> _Position:
+    column = query.sort or "state"
+    value = None if column == "site" else figure(row, column)
+    if column == "share" and value:  # Shares shrink with every upload. The examples have their order, and stay.
+        value = figure(row, "examples")
+    return _Position(0 if query.sort else match, -value if value and query.descending else value, row.site)
 
 
 def table(rows: Sequence[Row], query: TableQuery) -> Table:
-    found = [row for row in rows if query.state is None or _has_state(row, query.state)]
-    if query.search:
-        match = names.matching(query.search)
-        matches = {row.site: how for row in found if (how := match(row.site)) is not None}
-        found = _sorted([row for row in found if row.site in matches], query.sort, query.descending)
-        found.sort(key=lambda row: matches[row.site])
-    else:
-        found = _sorted(found, query.sort, query.descending)
-    page = min(query.page, max(0, len(found) - 1) // PAGE_ROWS)
-    skipped = page * PAGE_ROWS
-    return Table(len(found), page, skipped, found[skipped : skipped + PAGE_ROWS])
+    match = names.matching(query.search)
+    found = {
+        _position(row, how, query): row
+        for row in rows
+        if (query.state is None or _has_state(row, query.state)) and (how := match(row.site)) is not None
+    }
+    passed = [decode(query.after.encode(), _Position, "after")] if query.after else []
+    is_reversed = query.descending and query.sort == "site"
+    order = sorted(dict.fromkeys([*found, *passed]), key=_Position.key, reverse=is_reversed)
+    skipped = order.index(passed[0]) + (passed[0] in found) if passed else 0
+    if skipped == len(found):
+        skipped = max(0, len(found) - PAGE_ROWS)
+    page = [position for position in order if position in found][skipped : skipped + PAGE_ROWS]
+    return Table(len(found), encode(page[-1]).decode() if page else "", skipped, [found[each] for each in page])

@@ -100,6 +100,7 @@ def under_way(model: Model, lost: Collection[str], query: TableQuery) -> Sheet:
 
 def published(model: Model, number: int, receipts: Receipts, query: TableQuery) -> Sheet:
     whole: _Whole | None = model.memo.get("earlier sheet")
-    if whole is None or whole.key != number:
-        whole = model.memo["earlier sheet"] = _whole(number, model, report.published(model, number, receipts), ())
+    key = (number, receipts)  # They may have been read before an erasure that this model already shows.
+    if whole is None or whole.key != key:
+        whole = model.memo["earlier sheet"] = _whole(key, model, report.published(model, number, receipts), ())
     return whole.sheet(query)

@@ -1,6 +1,7 @@
 """The dashboard: a static page with no data in it, the figures that it asks for, and the keeping of their history."""
 
 import asyncio
+from collections.abc import Iterable
 from functools import cache, partial
 from importlib.resources import files
 from itertools import chain
@@ -14,7 +15,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, Role
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
-from exactmerge.rounds import history, placement, refusals, status
+from exactmerge.rounds import history, participation, placement, refusals, status
 from exactmerge.rounds.intents import shown_revision
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -37,7 +38,7 @@ HEADERS = {
     "Cache-Control": "no-cache",
     "Vary": "Accept-Encoding",
 }
-REFUSALS = 200
+REFUSALS, LATE_SITES = 200, 20
 MEASURE_EVERY_S = 5.0
 
 routes = Routes()
@@ -71,7 +72,7 @@ class Overview(Struct, frozen=True):
 
     time: float
     revision: int
-    model: ModelStatus  # Its lists of sites are empty, but for those of its obstacles.
+    model: ModelStatus  # Its lists of sites are empty, but for those of its obstacles and the first of the late.
     hindrances: list[str]  # the sentences that end the model's `waiting_for`
     metrics: list[str]  # all that have a mean in some round, in the order to show them
     losses: list[str]  # among them
@@ -80,6 +81,8 @@ class Overview(Struct, frozen=True):
     refusals: list[Refusal]  # newest first
     history: list[RoundFigures]
     refusals_kept: int  # of which `refusals` has the newest
+    late: int  # sites that keep missing the close
+    roster: str  # changes whenever the sheet of an earlier round may
 
 
 @cache
@@ -133,15 +136,23 @@ def round_figures(view: View, name: str) -> list[RoundFigures]:
     return figures
 
 
+def _roster(view: View, model: Model) -> str:
+    """An erasure rewrites an enrolment, and each version whose receipts named the site."""
+    tables: dict[str, Iterable[object]] = {"site": model.sites, "version": model.versions}
+    keys = [f"{table}/{model.name}/{item}" for table, items in tables.items() for item in items]
+    return f"{len(keys)}/{max(map(view.revision_of, keys), default=0)}"
+
+
 def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now: float) -> Overview:
     described, refused = status.model_status(view, model, layout, now), refusals.newest(model)
     current = sheet.under_way(model, described.lost, query)
     metrics = sheet.in_order(chain(current.summary.means, *(item.means for item in described.metrics)))
     obstacles = tuple(replace(obstacle, matrices=()) for obstacle in described.obstacles)
+    late = described.late[:LATE_SITES]
     return Overview(
         time=now,
         revision=shown_revision(view, view.revision),
-        model=replace(described, lost=[], excluded=(), drawn_awaited=(), late=(), obstacles=obstacles),
+        model=replace(described, lost=[], excluded=(), drawn_awaited=(), late=late, obstacles=obstacles),
         hindrances=status.hindrances(view, model),
         metrics=metrics,
         losses=list(filter(sheet.is_loss, metrics)),
@@ -150,6 +161,8 @@ def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now
         refusals=refused[:REFUSALS],
         refusals_kept=len(refused),
         history=round_figures(view, model.name),
+        late=len(described.late),
+        roster=_roster(view, model),
     )
 
 
@@ -181,6 +194,12 @@ async def round_sheet(call: Call) -> web.Response:
     receipts = await services.catalog.receipts(call.model, number)
     found = services.reporter.read_model(call.model, lambda _, model: sheet.published(model, number, receipts, query))
     return _json(await found)
+
+
+@routes.add("GET", MODEL + "/undone", Access.MODEL, answer=list[int])
+async def undone_versions(call: Call) -> list[int]:
+    """The versions that the newest is not built on, because of rollbacks."""
+    return sorted(participation.undone_versions(call.model))
 
 
 @routes.add("GET", "/peer/timings/{model}/{round}", Access.PEER)

@@ -1,7 +1,7 @@
 // The admin's changes. Each is confirmed first, and carries what its dialog showed, so that the cluster does that or nothing.
 
 import { ask, ofModel } from "./api.js";
-import { $, count, counted, element, fill, named, sentence } from "./dom.js";
+import { $, actions, count, counted, element, fill, named, sentence } from "./dom.js";
 
 const DECIDERS = ["approver", "owner"];
 const MOST_NAMED = 8;
@@ -92,11 +92,10 @@ function showWarnings(state) {
   return $("confirm-warnings").textContent !== before;
 }
 
-// After each drawing of the page, which makes its buttons afresh.
+// Before each drawing of the page.
 export function allowActions(state, doubt) {
   doubted = Boolean(doubt);
-  if (!DECIDERS.includes(state.role)) for (const action of document.querySelectorAll("[data-action]")) action.remove();
-  if (doubted) for (const action of document.querySelectorAll("[data-action]")) action.disabled = true;
+  Object.assign(actions, { areShown: DECIDERS.includes(state.role), areOn: !doubted });
   fill("confirm-doubt", doubt ?? "");
   const isUndecided = ["arming", "asking"].includes(question?.phase) && !question.mayHaveLanded;
   if (isUndecided && state.model?.id === question.model.id && state.model.round === question.model.round && showWarnings(state)) enter("arming");

@@ -43,11 +43,27 @@ export const named = (site) => element("bdi", {}, ...site.split(/( {2,})/).map((
 export const figure = (label, ...value) => element("div", {}, element("dt", {}, label), element("dd", {}, ...value));
 export const button = (label, dataset, more = {}) => element("button", { type: "button", dataset, ...more }, label);
 
-// Leaves a part alone if it has not changed, so that a selection, a tooltip or the focus in it survives the refresh.
+// Whether the buttons that change something are drawn at all, and whether they work.
+export const actions = { areShown: false, areOn: false };
+export const action = (label, dataset, more = {}) => (actions.areShown ? button(label, dataset, { ...more, disabled: !actions.areOn || Boolean(more.disabled) }) : "");
+
+function update(old, fresh) {
+  const [before, after] = [old, fresh].map((node) => [...node.childNodes]);
+  for (const [index, child] of after.entries()) {
+    const was = before[index];
+    if (!was) old.append(child);
+    else if (was.isEqualNode(child)) continue;
+    else if (was.cloneNode().isEqualNode(child.cloneNode())) update(was, child);
+    else was.replaceWith(child);
+  }
+  for (const was of before.slice(after.length)) was.remove();
+}
+
+// Replaces only the nodes that have changed, so that a selection, a tooltip or the focus elsewhere survives the refresh.
 export function fill(id, ...children) {
   const fresh = $(id).cloneNode();
   fresh.append(...children);
-  if (!fresh.isEqualNode($(id))) $(id).replaceChildren(...fresh.childNodes);
+  update($(id), fresh);
 }
 
 export function choices(id, options, chosen) {

@@ -6,11 +6,11 @@ import { $, choices, clock, fill } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
-import { loadPeople, showHistory, showPeople } from "./people.js";
+import { keepHistory, loadPeople, showHistory, showPeople } from "./people.js";
 import { pick, roundsShown } from "./rounds.js";
 import { showNodes, showRound, showVersions } from "./running.js";
 import { showScores } from "./scores.js";
-import { forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
+import { find, forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, tableQuery, turnTo } from "./sites.js";
 
 const REFRESH_MS = 2000, LATE_MS = 5000, LONGEST_REST_MS = 8000;
 
@@ -32,6 +32,7 @@ async function loadAdmin(me) {
 }
 
 function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
+  allowActions(state, doubt);
   fill("who", `${admin} (${role})`);
   if (people) showPeople(people);
   choices("model", models.map((name) => [name, name]), sessionStorage.model);
@@ -44,7 +45,7 @@ function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
   if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
   if (model) showScores(state, show);
   if (model) showFleet(model);
-  allowActions(state, doubt);
+  keepHistory(state);
 }
 
 function show() {
@@ -72,6 +73,7 @@ function showWith(problem) {
 const showLost = (cause) => showWith(`No fresh figures${state ? ` since ${clock(state.time)}` : ""}: ${cause}`);
 
 // Only a site's token is looked up: that takes a quorum, and the admin needs the page most when there is none.
+// It is looked up again after a failure, since another model may have taken the site over.
 const identity = () => (sessionStorage.token.startsWith("ems.") ? ask("me") : { role: "admin" });
 
 // Refreshes that keep taking long leave most of the time to the node's uploads, or to the link. Not while a question is open.
@@ -96,7 +98,7 @@ async function refresh() {
   isRefreshing = true;
   let pause = REFRESH_MS;
   try {
-    const me = state?.me ?? (await identity());
+    const me = (!doubt && state?.me) || (await identity());
     const fresh = await (me.role === "admin" ? loadAdmin(me) : loadOwn(me));
     if (mine !== turn) return;
     state = { ...fresh, time: Date.now() / 1000 };
@@ -125,8 +127,8 @@ function refreshIn(pause) {
 }
 
 // However fast one types, one request is under way. Its end brings the next.
-function showPage(number) {
-  turnTo(number);
+function showPage(which = "first") {
+  turnTo(which);
   $("sites").parentElement.scrollTo(0, 0);
   show();
   if (!isRefreshing) refresh();
@@ -157,7 +159,7 @@ $("model").addEventListener("change", () => {
   sessionStorage.model = $("model").value;
   $("metric").value = "";
   forgetMetricOrder();
-  turnTo(0);
+  turnTo("first");
   state = { ...state, model: null, isGone: false }; // The last model's figures and buttons go at once, whether or not others come.
   show();
   refresh();
@@ -165,13 +167,13 @@ $("model").addEventListener("change", () => {
 $("report-round").addEventListener("change", () => {
   pick(state, Number($("report-round").value));
   forgetMetricOrder();
-  showPage(0);
+  showPage();
 });
 for (const id of ["metric", "fleet-search"]) $(id).addEventListener("input", show);
-for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage(0));
+for (const id of ["site-state", "site-search"]) $(id).addEventListener("input", () => showPage());
 $("history-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  showHistory(sessionStorage.model, $("history-site").value.trim());
+  showHistory(state, $("history-site").value.trim());
 });
 $("people").addEventListener("toggle", () => isRefreshing || refresh());
 addEventListener("resize", show);
@@ -179,8 +181,8 @@ $("admin").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) confirm(state, dataset, refresh);
   if (dataset.action && !isRefreshing) refreshIn(REFRESH_MS - (Date.now() - 1000 * state.time));
   if (dataset.sort) sortBy(dataset.sort);
-  if (dataset.find) $("site-search").value = dataset.find;
-  if (dataset.sort || dataset.find || dataset.page) showPage(Number(dataset.page ?? 0));
+  if (dataset.find) find(dataset.find);
+  if (dataset.sort || dataset.find || dataset.page) showPage(dataset.page);
 });
 
 if (sessionStorage.token) refresh();

@@ -5,6 +5,8 @@ import { $, badge, clock, fill, named, sentence, table } from "./dom.js";
 
 const LINES = 50;
 
+let asked = null; // whose history is on the screen
+
 export async function loadPeople() {
   if (!$("people").open) return null;
   const [admins, log] = await Promise.all([ask("admins"), ask(`log?last=${LINES}`)]);
@@ -19,14 +21,25 @@ export function showPeople({ admins, log }) {
   table("log", ["When", "Who", "From", "Action", "Detail"], rows.reverse());
 }
 
-export async function showHistory(model, site) {
+export async function showHistory({ model: { id, name: model }, overview: { roster } }, site, isRepeat = false) {
+  const mine = (asked = { id, roster, site });
   try {
     const { versions, set_aside: setAside, incomplete_until: unknown } = await ask(ofModel(model, `sites/${encodeURIComponent(site)}/history`));
+    if (mine !== asked) return;
     const numbers = versions.map(({ version, undone }) => (undone ? `${version} (undone)` : version));
     fill("history", named(site), ` counted in ${numbers.length ? `version ${numbers.join(", ")}` : "no version"} of ${model}.`,
       setAside.length ? ` Its upload was set aside in round ${setAside.join(", ")}.` : "",
       unknown ? ` Up to version ${unknown}, only kept versions are on record.` : "");
   } catch (error) {
-    fill("history", sentence(error.message));
+    if (mine === asked) fill("history", isRepeat ? "" : sentence(error.message));
   }
+}
+
+// It goes with its model, and with its site if that is erased.
+export function keepHistory(state) {
+  if (asked?.id !== state.model?.id) {
+    asked = null;
+    fill("history");
+  }
+  if (asked && asked.roster !== state.overview.roster) showHistory(state, asked.site, true);
 }

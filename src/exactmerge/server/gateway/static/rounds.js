@@ -13,10 +13,10 @@ export function pick({ model }, round) {
 }
 
 // It has the round's number, and its sheet with the query that it answers, or else a note on why not.
-// Only its enrolments can change, so it is read again only for another query or another number of sites.
-function earlier({ model }, { version: round, manifest }, query, whenRead) {
+// It is read again only for another query, or after a change to the sites, such as an erasure.
+function earlier({ model, overview }, { version: round, manifest }, query, whenRead) {
   if (!reports.has(manifest)) reports.set(manifest, { round, note: `Reading round ${round}.` });
-  const entry = reports.get(manifest), wanted = JSON.stringify([query, model.sites]);
+  const entry = reports.get(manifest), wanted = JSON.stringify([query, overview.roster]);
   if (entry.wanted !== wanted && !entry.isBeingRead) {
     Object.assign(entry, { wanted, isBeingRead: true });
     ask(withQuery(ofModel(model.name, `rounds/${round}/sheet`), query)).then((sheet) => ({ sheet, query }), (error) => {

@@ -1,10 +1,21 @@
 // The admin's view of the round under way, the versions and the machines.
 
-import { $, badge, button, clock, count, duration, element, figure, fill, named, percent, sentence, short, size, span, table } from "./dom.js";
+import { $, action, actions, badge, clock, count, duration, element, figure, fill, named, percent, sentence, short, size, span, table } from "./dom.js";
 import { lines } from "./plot.js";
 import { excluding } from "./sites.js";
 
 const STATES = { open: "is open", merging: "is being merged", blocked: "cannot be published as it stands", held: "is merged, and held for your approval" };
+
+function roundNotes({ policy, round, ended, late, unverified_ends: needsProofSoon }, lateCount) {
+  const names = late.flatMap((site, index) => [index ? ", " : "", named(site)]);
+  const notes = [
+    policy.paused && ["The model is paused."],
+    policy.ended && ["The programme ends with this round."],
+    needsProofSoon && [`From round ${round + 1} on, a push needs proof of its start.`],
+    lateCount && [`Sites that keep missing the close (${count(lateCount)}): `, ...names, lateCount > late.length ? ", ..." : "."],
+  ];
+  return ended ? [] : notes.filter(Boolean).map((note) => element("p", {}, ...note));
+}
 
 export function showRound({ model, overview, current }) {
   fill("round", model.ended ? `The programme has ended at version ${model.version}` : `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
@@ -12,14 +23,16 @@ export function showRound({ model, overview, current }) {
   const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
   const [step] = model.waiting_for.split(overview.hindrances.length ? `. ${overview.hindrances[0]}` : undefined);
   $("waiting").hidden = /^(a decision|an admin's approval)/.test(step); // The obstacles or the heading say that.
-  fill("waiting", `It waits for ${step.startsWith("an admin to run") ? "you to close it" : step}.`);
+  const closer = actions.areShown ? "you" : "an approver or an owner";
+  fill("waiting", `It waits for ${step.startsWith("an admin to run") ? `${closer} to close it` : step}.`);
+  fill("round-notes", ...roundNotes(model, overview.late));
   fill("obstacles", ...[...obstacles, ...overview.hindrances.map((message) => ({ message, sites: [] }))].map(({ message, sites }) =>
     element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
 
   const stuck = model.obstacles.length > 0;
-  const main = (label, action) => button(label, { action }, { className: "primary", disabled: stuck });
-  fill("round-actions", model.accepted || !model.open ? button("Discard the round", { action: "discard" }) : "",
-    model.open ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
+  const main = (label, name) => action(label, { action: name }, { className: "primary", disabled: stuck });
+  fill("round-actions", model.accepted || !model.open ? action("Discard the round", { action: "discard" }) : "",
+    model.open && !model.ended ? main("Close the round", "close") : model.held ? main(`Approve version ${model.round}`, "approve") : "");
 
   const { missing } = current;
   const left = Math.round(model.deadline - overview.time);
@@ -27,8 +40,8 @@ export function showRound({ model, overview, current }) {
   if (model.drawn) figures.Drawn = `${count(model.drawn)} of ${count(model.sites)}`;
   if (model.deadline !== null) figures.Deadline = `${clock(model.deadline)}, ${left > 0 ? `in ${duration(left)}` : "passed"}`;
   if (model.held) figures["Held manifest"] = model.held.manifest.slice(0, 12);
-  fill("figures", ...Object.entries(figures).map(([label, value]) => figure(label, value)));
-  Object.assign($("uploaded"), { max: model.accepted + missing || 1, value: model.accepted });
+  fill("figures", ...Object.entries(model.ended ? {} : figures).map(([label, value]) => figure(label, value)));
+  Object.assign($("uploaded"), { max: model.accepted + missing || 1, value: model.accepted, hidden: model.ended });
 
   const each = overview.matrices[0].matrices;
   fill("merge-count", `${count(model.merged)} of ${count(model.matrices)} merged.`, each > 1 ? ` A box stands for ${each} matrices.` : "", model.open ? " Results come once the round closes." : "");
@@ -46,7 +59,7 @@ export function showVersions({ model, overview }) {
   const row = (item) => {
     const { version } = item, held = item === model.held;
     const notes = [item.pinned && "pinned", item.restores !== null && `restores ${item.restores}`].filter(Boolean);
-    const back = button("Roll back to it", { action: "rollback", version }, { ariaLabel: `Roll back to version ${version}` });
+    const back = action("Roll back to it", { action: "rollback", version }, { ariaLabel: `Roll back to version ${version}` });
     return [
       element("span", {}, version, span("quiet", notes.map((note) => `, ${note}`).join(""))),
       held ? span("merging", "held") : clock(item.published_at),
@@ -81,4 +94,13 @@ export function showNodes(cluster) {
     const sizes = usage ? [usage.disk_bytes, usage.disk_free_bytes, usage.memory_bytes].map(size) : ["-", "-", "-"];
     return [node.name, node.zone, badge(node.state), count(node.blobs), ...sizes];
   }), [3, 4, 5, 6]);
+  const members = cluster.ledger_members;
+  $("members").hidden = !members.length;
+  table("members", ["Ledger member", "Zone", "State"], members.map(({ name, zone, state }) => [name, zone, badge(state)]));
+  const troubles = [
+    ...cluster.nodes.map(({ name, problem }) => problem && `Node ${name}: ${problem}.`),
+    ...members.map(({ name, problem }) => problem && `Ledger member ${name} waits: ${problem}.`),
+    cluster.ledger_warning,
+  ];
+  fill("troubles", ...troubles.filter(Boolean).map((text) => element("p", {}, text)));
 }

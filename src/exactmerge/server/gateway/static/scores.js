@@ -9,7 +9,7 @@ const VERSIONS = 100, SITES = 25, MOST_DRAWN = 3, REST_MS = 1500, REST_MS_A_SITE
 let held = { key: null };
 
 function refresh(model, redraw) {
-  if (held.id !== model.id) $("score-metric").value = "";
+  if (held.id !== model.id) delete $("score-metric").dataset.chosen;
   const metric = $("score-metric").dataset.chosen === model.id ? $("score-metric").value : "", key = `${model.id} ${metric}`;
   if (held.key !== key) held = { key, id: model.id, report: held.id === model.id ? held.report : null, dueAt: 0 };
   if (Date.now() < held.dueAt) return;

@@ -1,12 +1,13 @@
 // The admin's view of one round, site by site.
 
-import { $, badge, button, choices, count, counted, element, fill, named, own, percent, sentence, short, span, table } from "./dom.js";
+import { $, action, badge, button, choices, count, counted, element, fill, named, own, percent, sentence, short, span, table } from "./dom.js";
 import { titled } from "./learning.js";
 import { scatter } from "./plot.js";
 
 const FIRST_ORDER = { column: "state", descending: false };
 
-let order = FIRST_ORDER, page = 0;
+// A page is named by the row that it follows, since rows come and go before it. `passed` has those rows, page by page.
+let order = FIRST_ORDER, passed = [], shown = null;
 
 export function sortBy(column) {
   order = { column, descending: order.column === column ? !order.descending : !["site", "state"].includes(column) };
@@ -17,20 +18,28 @@ export function forgetMetricOrder() {
   if (order.column.startsWith("metric.")) order = FIRST_ORDER;
 }
 
-export function turnTo(number) {
-  page = number;
+export function turnTo(which) {
+  if (which === "first") passed = [];
+  if (which === "previous") passed.pop();
+  if (which === "next" && isAsked(shown.query)) passed.push(shown.last);
+}
+
+export function find(site) {
+  $("site-search").value = site;
+  $("site-state").value = "";
+  order = FIRST_ORDER;
 }
 
 // The node searches, filters and sorts all the sites, and sends one page of them.
 export function tableQuery() {
-  const sort = order.column !== FIRST_ORDER.column && order.column;
-  return { search: $("site-search").value, state: $("site-state").value, sort, descending: order.descending, page };
+  const sort = order !== FIRST_ORDER && order.column;
+  return { search: $("site-search").value, state: $("site-state").value, sort, descending: order.descending, after: passed.at(-1) };
 }
 
 export const isAsked = (query) => JSON.stringify(query) === JSON.stringify(tableQuery());
 
 export function excluding(label, sites, more = {}) {
-  return button(label, { action: "exclude", sites: JSON.stringify(sites) }, more);
+  return action(label, { action: "exclude", sites: JSON.stringify(sites) }, more);
 }
 
 const excludingOne = (site) => excluding("Exclude", [site], { ariaLabel: `Exclude ${site}` });
@@ -61,16 +70,16 @@ export function showFlagged({ flagged: { round, sheet, note: lack } }) {
   fill("flagged", ...items);
 }
 
-function showPages({ found, page: number, skipped, rows }) {
+function showPages({ found, skipped, rows }) {
   const end = skipped + rows.length, isPaged = rows.length < found;
   const part = skipped ? `${count(skipped + 1)} to ${count(end)} of ` : `first ${end} of `;
   fill("site-count", `${isPaged ? part : ""}${counted(found, "site")}`);
-  const turns = [button("Previous", { page: number - 1 }, { disabled: !skipped }), " ", button("Next", { page: number + 1 }, { disabled: end === found })];
+  const turns = [button("Previous", { page: "previous" }, { disabled: !skipped }), " ", button("Next", { page: "next" }, { disabled: end === found })];
   fill("site-more", ...(isPaged ? turns : []));
 }
 
-function stateOf({ state, upload }) {
-  const notes = ["quantized", "unverified"].filter((note) => upload?.[note]).map((note) => span("quiet", `, ${note}`));
+function stateOf({ state, upload, revoked }) {
+  const notes = ["quantized", "unverified", "revoked"].filter((note) => upload && { ...upload, revoked }[note]).map((note) => span("quiet", `, ${note}`));
   return element("span", { title: upload?.flags.join("; ") ?? "" }, badge(state), ...notes);
 }
 
@@ -86,7 +95,8 @@ function showTable(summary, rows) {
     field("Update norm", "update_norm", short),
     ...summary.columns.map((name) => [titled(name, summary.round), `metric.${name}`, ofUpload(({ metrics }) => own(metrics, name), short)]),
   ];
-  const arrow = (column) => (column === order.column ? (order.descending ? " ▾" : " ▴") : "");
+  const isByMatch = order === FIRST_ORDER && $("site-search").value;
+  const arrow = (column) => (column === order.column && !isByMatch ? (order.descending ? " ▾" : " ▴") : "");
   const headings = columns.map(([heading, column]) => button(heading + arrow(column), { sort: column }));
   const cells = (row) => [
     ...columns.map(([, , cell]) => cell(row)),
@@ -110,6 +120,7 @@ export function showSites({ model, tabled: { round, sheet, query, note } }) {
     for (const id of ["sites", "site-more", "scatter-title", "plot-sites", "unplotted"]) fill(id);
     return fill("site-count", note);
   }
+  shown = { query, last: sheet.table.last };
   $("sites").ariaBusy = !isAsked(query);
   showPages(sheet.table);
   showTable(sheet.summary, sheet.table.rows);

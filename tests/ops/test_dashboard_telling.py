@@ -1,0 +1,195 @@
+"""The dashboard says what the commands say, and keeps its reader's place. In a real browser."""
+
+# ruff: noqa: F811
+
+from playwright.sync_api import expect
+
+from tests.client.federation import make_base
+from tests.ops.test_dashboard import open_at, page, sign_in, upload_all, upload_with, with_sites  # noqa: F401
+from tests.ops.test_deployment import stop
+
+
+def refresh(page):
+    page.evaluate("document.getElementById('updated').textContent = ''")
+    expect(page.locator("#updated")).to_contain_text("Updated")
+
+
+def show_history(page, site):
+    page.locator("#history-site").fill(site)
+    page.get_by_role("button", name="Show its history").click()
+    expect(page.locator("#history")).to_contain_text("counted in")
+
+
+def test_an_erased_site_leaves_an_open_page(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, names := ["a", "b", "c", "Zurich"])
+    upload_all(federation, names, 1, {})
+    federation.close()
+    federation.admin.revoke_token(federation.model, "Zurich")
+    open_at(page, federation)
+    page.get_by_label("Which round").select_option("1")
+    expect(page.locator("#sites tr", has_text="Zurich")).to_contain_text("uploaded")
+    show_history(page, "Zurich")
+    federation.admin.erase_site(federation.model, "Zurich")
+    expect(page.locator("#admin")).not_to_contain_text("Zurich")
+    expect(page.locator("#sites .uploaded")).not_to_have_count(0)
+
+
+def test_a_search_keeps_the_order_that_the_arrow_shows(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, losses := {"Ward 1": 1.0, "North Ward": 1.2, "Ward 2": 1.1})
+    for name, loss in losses.items():
+        upload_with(federation, name, loss=loss)
+    open_at(page, federation)
+    page.get_by_label("Find a site").fill("ward")
+    expect(page.locator("#sites bdi")).to_have_text(["Ward 1", "Ward 2", "North Ward"])
+    expect(page.locator("#sites thead")).not_to_contain_text("▴")
+    page.get_by_role("button", name="loss", exact=True).click()
+    expect(page.locator("#sites bdi")).to_have_text(["North Ward", "Ward 2", "Ward 1"])
+
+
+def test_the_last_round_of_a_programme_is_shown_as_status_shows_it(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc", hold=True)
+    admin, model = federation.admin, federation.model
+    upload_all(federation, "abc", 1, {})
+    federation.close()
+    admin.set_policy(model, ended=True, paused=True)
+    open_at(page, federation)
+    expect(page.locator("#admin")).to_contain_text("The programme ends with this round.")
+    expect(page.locator("#admin")).to_contain_text("The model is paused.")
+
+
+def test_nobody_is_missing_once_the_programme_has_ended(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc")
+    federation.admin.set_policy(federation.model, ended=True)
+    open_at(page, federation)
+    expect(page.locator("#sites .resting")).to_have_count(3)
+    expect(page.locator("#figures")).not_to_contain_text("Missing")
+    expect(page.get_by_role("button", name="Close the round")).to_have_count(0)
+
+
+def test_the_troubles_of_nodes_and_of_the_ledger_are_shown(start_cluster, tmp_path, page):
+    stop(cluster := start_cluster(nodes=4, ledger="etcd"), "node3")
+    federation = with_sites(cluster, tmp_path, "a")
+    federation.admin.drain("node2")
+    open_at(page, federation)
+    expect(page.locator("#admin")).to_contain_text("Node node2: its drain waits until 3 other nodes")
+    stop(cluster, cluster.ledger[2].name)
+    expect(page.locator("#members .unreachable")).to_have_count(1)
+
+
+def test_a_banner_tells_names_apart_that_differ_in_their_spaces(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, ["St Mary", "St  Mary"])
+    site = federation.site("St  Mary")
+    site.push(federation.train(site.pull(rank=4)), 900)
+    federation.admin.cap_site(federation.model, "St  Mary", 100)
+    open_at(page, federation)
+    assert "St  Mary" in page.locator("#obstacles").inner_text()
+
+
+def test_the_end_of_sampling_makes_nobody_missing_from_an_earlier_round(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abcdef", sample=3, round_every="1h")
+    upload_all(federation, "abc", 1, {})
+    federation.close()
+    federation.admin.set_policy(federation.model, sample=None)
+    open_at(page, federation)
+    page.get_by_label("Which round").select_option("1")
+    expect(page.locator("#sites .absent")).to_have_count(3)
+
+
+def test_a_site_is_told_that_it_is_not_its_turn(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abcdef", sample=3, round_every="1h")
+    resting = next(name for name in "abcdef" if not federation.site(name).latest().drawn)
+    page.goto(cluster.url)
+    sign_in(page, federation.tokens[resting])
+    expect(page.locator("#own-round")).to_contain_text("drew other sites, so you need not train")
+
+
+def test_a_site_is_told_of_a_rollback_and_follows_a_takeover(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc")
+    upload_all(federation, "abc", 1, {})
+    federation.close()
+    page.goto(cluster.url)
+    sign_in(page, federation.tokens["a"])
+    expect(page.locator("#own-upload")).to_contain_text("counted in version 1.")
+    federation.admin.rollback(federation.model, 0)
+    expect(page.locator("#own-upload")).to_contain_text("was undone by a rollback")
+    federation.admin.create_model("next", make_base(tmp_path / "next"))
+    federation.admin.take_over_sites("next", federation.model)
+    expect(page.locator("#own-title")).to_have_text("a in next")
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_sites_that_come_or_go_during_a_hold_are_shown_as_such(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc", hold=True)
+    upload_all(federation, "abc", 1, {})
+    federation.close()
+    federation.admin.add_site(federation.model, "d")
+    federation.admin.revoke_token(federation.model, "c")
+    open_at(page, federation)
+    expect(page.locator("#sites tr:has(.resting) bdi")).to_have_text(["d"])
+    expect(page.locator("#sites tr", has_text=", revoked").locator("bdi")).to_have_text(["c"])
+
+
+def test_next_skips_no_site_when_others_upload_and_keeps_the_focus(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, names := [f"site {number}" for number in range(650)])
+    open_at(page, federation)
+    first, forward = page.locator("#sites bdi").first, page.get_by_role("button", name="Next")
+    expect(first).to_have_text("site 0")
+    page.route("**/overview", lambda route: route.abort())  # The first page stays as it was read.
+    expect(page.get_by_role("alert")).to_be_visible()
+    upload_all(federation, names[:5], 1, {})
+    forward.press("Enter")
+    expect(first).to_have_text("site 200")
+    page.keyboard.press("Enter")
+    expect(first).to_have_text("site 400")
+    page.get_by_role("button", name="Previous").click()
+    expect(first).to_have_text("site 200")
+
+
+def test_a_viewer_keeps_the_focus_and_a_selection(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "abc")
+    upload_all(federation, "abc", 1, {})
+    page.goto(cluster.url)
+    sign_in(page, federation.admin.add_admin("reader", "viewer"))
+    page.get_by_label("Model").select_option(federation.model)
+    (heading := page.get_by_role("button", name="Rank")).focus()
+    page.locator("#sites bdi").first.evaluate("(name) => getSelection().selectAllChildren(name)")
+    refresh(page)
+    assert page.evaluate("String(getSelection())") == "a"
+    expect(heading).to_be_focused()
+    expect(page.locator("#waiting")).to_have_text("It waits for an approver or an owner to close it.")
+
+
+def test_long_names_fit_a_phone(cluster, tmp_path, page):
+    federation, name = with_sites(cluster, tmp_path, "a"), "w" * 55
+    upload_with(federation, "a", **{"w" * 32: 1})
+    federation.admin.create_model(name, make_base(tmp_path / "long"))
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.goto(cluster.url)
+    sign_in(page, federation.admin.add_admin(name, "viewer"))
+    page.get_by_label("Model").select_option(federation.model)
+    expect(page.locator("#means")).to_contain_text("www")
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+def test_nothing_of_one_model_lingers_under_another(cluster, tmp_path, page):
+    scored, other = (with_sites(cluster, tmp_path, "a") for _ in range(2))
+    scored.site("a").report(0, {"f1": 0.5, "loss": 3}, 10)
+    open_at(page, scored)
+    page.get_by_label("Which score").select_option("f1")
+    show_history(page, "a")
+    page.get_by_label("Model").select_option(other.model)
+    expect(page.locator("#round")).to_be_visible()
+    history = page.locator("#history").inner_text()
+    page.get_by_label("Model").select_option(scored.model)
+    expect(page.locator("#scores-title")).to_be_visible()
+    shown = page.locator("#scores-title").inner_text().split()[0]
+    assert (history, page.get_by_label("Which score").input_value()) == ("", shown)
+
+
+def test_a_dot_finds_its_site_whatever_the_filter(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "ab")
+    upload_with(federation, "a", loss=1)
+    open_at(page, federation)
+    page.get_by_label("Which sites").select_option("missing")
+    page.locator("#plot-sites circle").click()
+    expect(page.locator("#sites bdi")).to_have_text(["a"])
