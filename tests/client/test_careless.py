@@ -82,10 +82,11 @@ def test_an_mlx_config_that_shows_a_wrong_start_is_refused(federation):
     site = federation.site()
     start = site.pull(rank=0)
     federation.admin.set_policy(federation.model, allow_unverified=False)
-    for name, base in (("original", str(federation.base)), ("hub", "mlx-community/tiny-4bit")):
-        with pytest.raises(Refused, match="cannot see into MLX"):
-            site.push(saved(name, model=base), examples=1)
+    with pytest.raises(Refused, match="cannot see into MLX"):
+        site.push(saved("hub", model="mlx-community/tiny-4bit"), examples=1)
     federation.admin.set_policy(federation.model, allow_unverified=True)
+    with pytest.raises(Refused, match="is not the pulled one"):
+        site.push(saved("original", model=str(federation.base)), examples=1)
     with pytest.raises(Refused, match="resumed"):
         site.push(resumed := saved("resumed", resume_adapter_file="last/adapters.safetensors"), examples=1)
     assert site.push(saved("fresh"), examples=1).round == 2

@@ -307,3 +307,35 @@ def test_the_variable_is_only_the_default_of_a_new_model(cluster, tmp_path, monk
     monkeypatch.setenv("EXACTMERGE_ALLOW_UNVERIFIED", variable)
     made = Federation(cluster, tmp_path, allow_unverified=given)
     assert made.admin.model_status(made.model).policy.allow_unverified is allowed
+
+
+@both_routes_of_files
+def test_the_rounding_of_an_extra_without_proof_does_not_count_as_training(federation, push):
+    base, norm = make_base(federation.folder / "wide", dtype=np.float32), "model.norm.weight"
+    values, step = np.random.default_rng(0).normal([[1], [0]], [[0.1], [1e-4]], (2, 96)).astype("f4")
+    save_file(load_file(base / "model.safetensors") | {norm: values}, base / "model.safetensors")
+    federation.model += "-wide"
+    federation.admin.create_model(federation.model, base=base, extras=["norm"], min_sites=1, allow_unverified=True)
+    trained = federation.train((site := federation.site()).pull(rank=4))
+    factors, key = load_file(trained / WEIGHTS), f"base_model.model.{norm}"
+    save_file(factors | {key: values.astype(BFLOAT16).astype("f4") + step}, trained / WEIGHTS)
+    assert "has been through bfloat16" in str(refusal(push, federation, site, trained))
+    save_file(factors | {key: values + step}, trained / WEIGHTS)
+    assert push(federation, site, trained) is True
+
+
+def test_files_without_proof_that_state_an_earlier_start_are_refused(federation):
+    federation.admin.set_policy(federation.model, allow_unverified=True)
+    stale = federation.train((site := federation.site()).pull(rank=0), fresh_rank=4)
+    original = shutil.copytree(site.workspace.base, federation.folder / "original")
+    federation.advance()
+    fresh = federation.train(start := site.pull(rank=0), fresh_rank=4)
+    assert "still held an earlier version" in str(refusal(site.push, stale, 1))
+
+    def naming(base):
+        config = json.loads((fresh / CONFIG).read_text()) | {"base_model_name_or_path": str(base)}
+        (fresh / CONFIG).write_text(json.dumps(config))
+        return fresh
+
+    assert "is not the pulled one" in str(refusal(site.push, naming(original), 1))
+    assert site.push(naming(shutil.copytree(start.base, federation.folder / "copy")), 1).unverified

@@ -1,3 +1,4 @@
+import re
 import time
 
 import torch
@@ -49,3 +50,9 @@ def take_version(round):
 def gap(model, reference):
     expected = reference.eval()(input_ids=TOKENS).logits
     return float((model.eval()(input_ids=TOKENS).logits - expected).norm() / expected.norm())
+
+
+def as_the_card_says(adapter, base):
+    code = re.search(r"```python\n(.*?)```", (adapter / "README.md").read_text(), re.DOTALL)[1]
+    exec(code, scope := {"BASE": base, "ADAPTER": adapter})
+    return scope["model"]

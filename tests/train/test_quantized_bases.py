@@ -9,12 +9,13 @@ import torch
 from peft import PeftModel
 from safetensors.torch import load_file, save_file
 from transformers import AutoConfig, AutoModelForCausalLM
+from transformers.integrations.finegrained_fp8 import Fp8Dequantize
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.formats.layout import Chunk
 from tests.train.architectures import apart, outputs
-from tests.train.federation import Federation
+from tests.train.federation import Federation, as_the_card_says
 from tests.train.quantized_bases import IN_BLOCKS, fp4_in_pairs, fp8, mxfp4, save_quantized
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -83,6 +84,17 @@ def test_a_verified_round_equals_pefts_merge_in_both_exports(cluster, tmp_path_f
     original = load(base, torch.bfloat16, config=AutoConfig.from_pretrained(lora / "config")).float()
     assert apart(outputs(PeftModel.from_pretrained(original, lora)), expected) < 1e-5
     assert apart(outputs(federation.learner("learner", rank=4, load=load).model), expected) < 1e-5
+
+
+@pytest.mark.parametrize("block", [(20, 20), (32, 16)])  # transformers fails on the first, and misreads the second.
+def test_a_lora_export_loads_on_blocks_that_are_cut_short(cluster, tmp_path, monkeypatch, block):
+    monkeypatch.setattr(Fp8Dequantize, "_dequantize_one", Fp8Dequantize._dequantize_one)  # The card's code replaces it.
+    base = save_quantized(tmp_path, fp8(block), IN_BLOCKS | {"weight_block_size": block})
+    federation = Federation(cluster, tmp_path, base)
+    loaded = as_the_card_says(federation.admin.export(federation.model, tmp_path / "lora", lora=2).folder, base)
+    torch.testing.assert_close(
+        loaded.unload().float().state_dict(), load(tmp_path / "plain").state_dict(), rtol=0, atol=0
+    )
 
 
 def test_a_site_that_cannot_unpack_its_copy_fetches_the_weights_and_says_why(cluster, tmp_path, monkeypatch, caplog):

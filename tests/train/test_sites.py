@@ -135,7 +135,6 @@ def test_two_processes_switch_together_and_carry_the_same_work(cluster, tiny_mod
         torch.testing.assert_close(torch.load(tmp_path / "two" / f"{position}.pt"), expected, rtol=0, atol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="what averages the gradients does not outlast a cast")
 def test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model(cluster, tiny_model, tmp_path, launch):
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=1)
     process = launch(federation.token("two"), *TORCHRUN, Path(__file__).with_name("kept_trainer.py"), tmp_path / "two")

@@ -13,7 +13,7 @@ from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import TOKENS, apart, outputs, tiny
-from tests.train.federation import Federation
+from tests.train.federation import Federation, as_the_card_says
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 PAIR = ["lm_head", "embed_tokens"]
@@ -74,6 +74,25 @@ def test_rounds_and_exports_equal_pefts_merge(cluster, tmp_path, real_default, k
     lora = admin.export(model, tmp_path / "lora", lora=16).folder
     on_the_tied_original = PeftModel.from_pretrained(load(tmp_path / "base"), lora)
     assert apart(outputs(on_the_tied_original), outputs(load(tmp_path / "out", dtype=torch.float32))) < 1e-5
+
+
+@pytest.mark.parametrize("is_target", [False, True])
+@pytest.mark.parametrize("extra", PAIR)
+def test_a_lora_export_brings_the_half_of_the_pair_that_the_original_lacks(cluster, tmp_path, extra, is_target):
+    tiny("LlamaForCausalLM", tie_word_embeddings=True).save_pretrained(base := tmp_path / "base")
+    if extra == "lm_head":
+        tensors = {key: each.clone() for key, each in load_file(base / "model.safetensors").items()}
+        tensors["lm_head.weight"] = tensors.pop("model.embed_tokens.weight")
+        save_file(tensors, base / "model.safetensors")
+    targets = ["o_proj", *(name for name in PAIR if is_target and name != extra)]
+    federation = Federation(cluster, tmp_path, base, targets, max_rank=4, extras=[extra], tile_weights=1500)
+    start = (site := Site(federation.url, federation.token("a"), tmp_path / "a")).pull(rank=2)
+    trained = fit(PeftModel.from_pretrained(load(start.base), start.adapter, is_trainable=True))
+    trained.save_pretrained(tmp_path / "trained")
+    site.push(tmp_path / "trained", 1)
+    federation.close()
+    lora = federation.admin.export(federation.model, tmp_path / "lora", lora=4).folder
+    assert apart(outputs(as_the_card_says(lora, base)), outputs(trained)) < 1e-5
 
 
 def test_a_learner_trains_the_pair_apart(cluster, tmp_path, real_default):

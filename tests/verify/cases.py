@@ -246,10 +246,11 @@ def without_a_layer():
     loop(pulled(model))
 
 
-def merged_and_unmerged(model):
+def merged_and_unmerged(model, times=1):
     """As a trainer does that generates with vLLM."""
-    model.merge_adapter()
-    model.unmerge_adapter()
+    for _ in range(times):
+        model.merge_adapter()
+        model.unmerge_adapter()
     loop(model)
 
 
@@ -265,6 +266,7 @@ case(OTHER_CONFIG, "another activation", lambda: loop(pulled(hidden_act="relu"))
 case("unverified: the model lacks .*1.mlp", "a class that lacks a pulled layer", without_a_layer)
 for each in ("llama", "bf16", "gpt2"):
     case(MERGED, f"merged and unmerged first, {each}", lambda: merged_and_unmerged(pulled()), base=each)
+case(MERGED, "merged and unmerged 20 times first", lambda: merged_and_unmerged(pulled(), 20), base="bf16")
 case(OTHER_BASE, "earlier base, merged and unmerged", lambda: merged_and_unmerged(pulled(stale())), base="bf16")
 
 
@@ -412,7 +414,13 @@ def reload_old(model):
 
 
 case(DISTURBED, "a warm-up step, then an old checkpoint", lambda: halfway(reload_old, fresh), **AT_RANK_0)
-case(DISTURBED, "right run, then old factors are saved", lambda: at_the_end(reload_old, fresh), **AT_RANK_0)
+case(  # They were never pushed. Those that were would get their receipt again.
+    DISTURBED,
+    "right run, then old factors are saved",
+    lambda: at_the_end(lambda model: resumed(model, "halfway"), fresh),
+    rank=0,
+    first=lambda: loop(loop(fresh(), 20, 1e-4, "halfway"), 1, 1e-4),
+)
 case(DISTURBED, "base overwritten between two steps", lambda: halfway(merge_for_good))
 case("unverified", "lora_alpha doubled before saving", lambda: at_the_end(double_alpha))
 case(DISTURBED, "one entry edited after training", lambda: at_the_end(edit_one_entry))
@@ -762,6 +770,15 @@ case(MERGED, "Trainer in 2 processes", lambda: training.under_a_trainer(pulled()
 case(MERGED, "kept Trainer, 2 processes, bf16_full_eval", lambda: training.under_a_kept_trainer(pulled()), 2)
 case(MERGED, "DDP", lambda: wrapped("ddp", pulled()), 2)
 case(MERGED, "fsdp2 with extras", lambda: wrapped("fsdp2", pulled()), 2, extras=["model.norm"])
+case(
+    MERGED,
+    "fsdp2 that cuts an expert's rows",
+    lambda: wrapped("fsdp2", pulled()),
+    2,
+    rank=3,
+    base="moe",
+    targets=["experts"],
+)
 
 
 def sharded(kind):

@@ -34,6 +34,8 @@ def make_bases(folder):
     )
     gpt2 = transformers.GPT2LMHeadModel(transformers.GPT2Config(n_embd=64, n_layer=2, n_head=2, n_positions=64, **ends))
     models = {"wide": wide.bfloat16(), "llama": llama, "bf16": copy.deepcopy(llama).bfloat16(), "gpt2": gpt2}
+    few = {"num_key_value_heads": 4, "num_local_experts": 4}
+    models["moe"] = transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes | few))
     for name, model in models.items():
         model.save_pretrained(folder / name)
         tokenizer.save_pretrained(folder / name)

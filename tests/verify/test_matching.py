@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from peft import LoraConfig, get_peft_model
+from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
 from exactmerge.checkpoints.base import Checkpoint
@@ -194,3 +194,52 @@ def test_a_proof_has_room_for_the_longest_stamp():
     stamp = Stamp("m" * 64, 10**17, "a" * 64, 64, (0, *map(int, matrices), MATRICES - 1), 1.23456e-5)
     Path(PROOF_FILE).write_bytes(encode(proof := Proof(stamp=stamp.text(), marks=(), state="verified")))
     assert proofs.beside(Path.cwd()) == [proof]
+
+
+@pytest.mark.parametrize(
+    ("kind", "config", "harmless", "acting"),
+    [
+        ("EsmForMaskedLM", {"mask_token_id": 9}, {"hidden_dropout_prob": 0.3}, {"token_dropout": True}),
+        ("PhimoeForCausalLM", {}, {"input_jitter_noise": 0.1, "pad_token_id": 0}, {"router_jitter_noise": 0.0}),
+        ("RobertaForMaskedLM", {}, {"eos_token_id": 0}, {"pad_token_id": 0}),
+        ("OPTForCausalLM", {}, {"layerdrop": 1e-9}, {"_remove_final_layer_norm": True}),
+    ],
+)
+def test_a_setting_is_free_only_if_it_changes_no_answer(kind, config, harmless, acting):
+    pull = Pulled(kind, **config)
+    assert pull.outcome(pull.load(**harmless)) == "verified"
+    assert "in the published model" in pull.outcome(pull.load(**acting))
+
+
+class Embedder(torch.nn.Sequential):
+    def forward(self, tokens):
+        return self[1](self[0](tokens)[0])
+
+
+def test_a_step_after_the_model_must_be_the_pulled_one_and_frozen():
+    def outcome(step):
+        return pull.outcome(model := pull.load(), run=Embedder(model, step))
+
+    Path("base/dense").mkdir(parents=True)
+    Path("base/modules.json").write_text('[{"path": ""}, {"path": "dense"}]')
+    save_file((dense := torch.nn.Linear(32, 4)).state_dict(), "base/dense/model.safetensors")
+    pull = Pulled("LlamaModel")
+    assert "in a step after the model, is set to train" in outcome(dense)
+    assert outcome(torch.nn.Linear(32, 4).requires_grad_(False)).startswith("unverified: 1.weight")
+    dense.zero_grad()
+    assert outcome(dense.requires_grad_(False)) == "verified"
+
+
+@pytest.mark.parametrize("first", [torch.float32, torch.bfloat16], ids=str)
+def test_a_resumed_extra_may_be_rounded_only_as_its_start_was(first):
+    def widened(model):
+        for each in (each for each in model.parameters() if each.requires_grad):
+            each.data = each.data.float()
+        return model
+
+    pull = Pulled("LlamaForSequenceClassification", ["score"])
+    with torch.autocast("cpu", torch.bfloat16, cache_enabled=False):
+        assert pull.outcome(widened(pull.load(dtype=first))) == "verified"
+        base = transformers.LlamaForSequenceClassification.from_pretrained("base", dtype=torch.bfloat16)
+        outcome = pull.outcome(widened(PeftModel.from_pretrained(base, "trained", is_trainable=True)))
+    assert outcome == "verified" if first == torch.bfloat16 else "rounded to bfloat16 and widened" in outcome

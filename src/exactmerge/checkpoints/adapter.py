@@ -5,6 +5,7 @@ import re
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
+from exactmerge.checkpoints.rounded import Extra, check_not_rounded
 from exactmerge.checkpoints.stamp import Stamp, check_start
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, KEY_PREFIX, factor_key, scale
 from exactmerge.checkpoints.tensorfile import TensorFile, read_json
@@ -70,13 +72,14 @@ def read_adapter(
     head: Callable[[int], Head] | None = None,
     base: Path | None = None,
     judge: Callable[[], Verdict] = lambda: Verdict("unverified"),
+    original: Callable[[int], Array] | None = None,
 ) -> Adapter:
     """The adapter's factors, as views of its file. Their values are not validated.
 
     `stamp` is the start that the site claims. With None, the folder is checked alone, as a fresh adapter.
     `base_matrix` gives an (out, in) matrix as the site trained on it, and `base_tensor` any other tensor by its key.
     `learnt` are the matrices whose `head` is not zero. `base` is the pulled folder, which only a site has.
-    `judge` gives the verdict on its start, which is for the caller to enforce.
+    `judge` gives the verdict on its start, which is for the caller to enforce. `original` gives version 0's matrix.
     """
     folder = Path(folder)
     options = read_mergeable_options(folder, layout)
@@ -115,7 +118,9 @@ def read_adapter(
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
             values = _trained_whole(file, trained, spec := layout.matrices[matrix])
-            records[matrix] = whole_factors(spec, values, verdict.start_of(matrix, held))
+            records[matrix] = whole_factors(spec, values, began := verdict.start_of(matrix, held))
+            if original and not is_settled:
+                check_not_rounded(Extra(spec.module, values, began, partial(original, matrix)))
         elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
             raise Refused(
                 f"{quote(_clean(changed[0]))} differs from the base: the site trained on another base, or changed a "

@@ -1,10 +1,12 @@
 """Layers whose parents reach past them for their weights. With no weights or inputs, only the code can tell."""
 
+import contextlib
 import functools
 import inspect
 import re
-from typing import Any
+from typing import Any, cast
 
+import torch
 import transformers
 
 from exactmerge.checkpoints.architecture import Layer
@@ -17,6 +19,32 @@ def is_bypassed(model: Any, module: str) -> bool:
     # Some call the layer only if it is quantized, and some only where no fused kernel is installed.
     is_used_directly = re.search(rf"{layer}\.weight @|\w+_weight={layer}\.weight\b", code)
     return bool(is_read and (is_used_directly or not re.search(rf"{layer}\b(?!\.)", code)))
+
+
+def is_table_read(model: Any, module: str) -> bool:
+    """Whether the pass of any module above an embedding takes its whole weight, or hands it on."""
+    parts = module.split(".")
+    for depth in range(len(parts)):
+        above = model.get_submodule(".".join(parts[:depth]))
+        names = [re.escape(".".join(parts[depth:]))]
+        with contextlib.suppress(AttributeError, NotImplementedError):
+            if above.get_input_embeddings() is model.get_submodule(module):
+                names.append(r"(\w+\.)*get_input_embeddings\(\)")
+        layer, code = rf"self\.({'|'.join(names)})", inspect.getsource(type(above).forward)
+        if re.search(rf"{layer}\.weight\b(?!\[|\.(dtype|device|shape|size))|([(=]|, ){layer}\s*[,)]", code):
+            return True
+    return False
+
+
+def built_in_tokens(model: Any) -> dict[str, Any]:
+    """The special tokens that its passes use, by their places. RoBERTa counts positions from its padding token."""
+    return {
+        f"{path}.{name}": value
+        for path, module in model.named_modules()
+        if _is_of_the_library(module) and not isinstance(module, torch.nn.Embedding)
+        for name in ("padding_idx", "pad_index", "eos_token_id")
+        if isinstance(value := vars(module).get(name), int) and _uses(module, rf"self\.{name}\b")
+    }
 
 
 def is_only_called(model: Any, layer: Layer) -> bool:
@@ -38,16 +66,22 @@ def is_weight_read(model: Any, module: str) -> bool:
 
 def is_rewritten(module: Any, buffer: str) -> bool:
     """Whether a pass may set a buffer that no checkpoint holds, as for a longer text. Any other library's may."""
-    kind: type = type(module)
-    if not kind.__module__.startswith("transformers.models."):
+    if not _is_of_the_library(module):
         return True
     if re.search("dynamic|longrope", str(getattr(module, "rope_type", ""))):
         return "original" not in buffer
-    try:
-        code = _running_code(kind)
-    except OSError:  # A method was patched in, from a notebook or a string.
-        return True
-    return bool(re.search(rf"register_buffer|self\.{buffer}( [-+*/]?= |\.\w+_\()", code))
+    return _uses(module, rf"register_buffer|self\.{buffer}( [-+*/]?= |\.\w+_\()") is not False
+
+
+def _uses(module: Any, pattern: str) -> bool | None:
+    """None if a method has no source, as when it was patched in from a string."""
+    with contextlib.suppress(OSError):
+        return bool(re.search(pattern, _running_code(cast(type, type(module)))))
+    return None
+
+
+def _is_of_the_library(module: Any) -> bool:
+    return type(module).__module__.startswith("transformers.models.")
 
 
 def _in_parent(model: Any, module: str) -> tuple[str, str]:

@@ -5,6 +5,7 @@ import re
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from exactmerge.checkpoints.training_settings import IN_TRAINING
 from exactmerge.errors import Refused, quote
 
 Config = Mapping[str, Any]
@@ -12,17 +13,24 @@ PADDING = "pad_token_id"
 # Every other setting is compared, so one that is not known here is refused rather than lost.
 FREE = re.compile(
     # How the model was saved, and how it is loaded and run
-    r"_.*|architectures|transformers_version|(torch_)?dtype|quantization_config|pretraining_tp|chunk_size_feed_forward"
+    r"_(name_or_path|commit_hash|(attn|experts)_implementation\w*|pre_quantization_dtype|is_quantized)"
+    r"|architectures|transformers_version|(torch_)?dtype|quantization_config|pretraining_tp|chunk_size_feed_forward"
     r"|use_cache|cache_implementation|return_dict|output_(attentions|hidden_states|router_logits)|reference_compile"
     r"|unsloth_.*|name_or_path|keys_to_ignore_at_inference|(use_)?flash_att(n|ention)(_2)?|attn_implementation"
     # What acts only in training
-    r"|.*(dropout|pdrop|layerdrop|drop_path|drop_rate|jitter|loss|label_smoothing).*|ctc_zero_infinity"
-    r"|apply_spec_augment|mask_(time|feature)_.*|gradient_checkpointing|initializer_(range|factor)|finetuning_task"
+    r"|ctc_zero_infinity|apply_spec_augment|gradient_checkpointing|initializer_(range|factor)|finetuning_task"
     # What acts only in generation. A Trainer copies these tokens from its tokenizer.
     r"|(bos|eos|pad)_token_id|forced_.*|.*suppress_tokens|max_length|task_specific_params"
     r"|(min_length|(max|min)_new_tokens|do_sample|temperature|top_p|early_stopping|num_(beams|return_sequences))"
     r"|(length|repetition)_penalty|no_repeat_ngram_size"
 )
+# By `model_type`, what is free elsewhere but acts on this type's answers.
+ACTING = {
+    "dory": ("initializer_range",),
+    "phimoe": ("router_jitter_noise",),
+    "tapas": ("temperature",),
+    "audio-spectrogram-transformer": ("max_length",),
+}
 
 
 def check_config(own: Config, published: Config, reads_padding: bool) -> None:
@@ -65,7 +73,8 @@ def _settled(config: dict[str, Any]) -> dict[str, Any]:
 def _differences(own: Config, published: Config, within: str = "") -> Iterator[tuple[str, Any, Any]]:
     for name in {**published, **own}:
         here, there = own.get(name), published.get(name)
-        if FREE.fullmatch(name) or here == there:
+        is_free = FREE.fullmatch(name) or name in IN_TRAINING
+        if here == there or (is_free and name not in ACTING.get(str(published.get("model_type")), ())):
             continue
         if isinstance(there, dict) and "model_type" in there and isinstance(here, dict):
             yield from _differences(here, there, f"{within}{name}.")

@@ -19,7 +19,7 @@ from transformers.pytorch_utils import Conv1D
 
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.architecture import NO_LAYER, Architecture, Layer, Role, in_order
-from exactmerge.checkpoints.bypassing import is_bypassed, is_only_called
+from exactmerge.checkpoints.bypassing import is_bypassed, is_only_called, is_table_read
 from exactmerge.checkpoints.experts.choosing import reasons_by_key
 from exactmerge.checkpoints.experts.finding import find_stacks, packs_experts
 from exactmerge.checkpoints.names import Names, parameter_name
@@ -117,6 +117,9 @@ class Inspection:
                 if role != "other" and is_bypassed(own.model, module):
                     why_not = "is not called by the model, which reads its weight, so factors there would do nothing"
                     layers[module] = Layer(module, "other", tensor, why_not)
+                elif role == "embedding" and is_table_read(own.model, module):
+                    why_not = "is also used as a matrix, where its factors would not act until they were merged"
+                    layers[module] = Layer(module, "other", tensor, why_not)
             elif not name and tensor.key.endswith(".weight"):
                 layers.setdefault(module, Layer(module, "other", tensor, reasons[tensor.key]))
         bare = [layer for layer in layers.values() if (layer.role, layer.why_not) == ("other", NO_LAYER)]
@@ -213,11 +216,14 @@ def _acts_plainly(layer: Any, plain: Any) -> bool:
     state = {
         name: 2 * ones(each) for name, each in (*layer.named_buffers(), *layer.named_parameters()) if each.ndim < 2
     }
+    # A norm or a clamp may leave even rows as they are. These are random, and share their memory.
+    drawn = 3 * torch.randn(rows + columns, generator=torch.Generator().manual_seed(0))
+    state["weight"] = drawn.as_strided((rows, columns), (1, 1))
     if plain is torch.nn.Linear:
-        state["weight"], inputs = torch.arange(float(columns)).expand(rows, columns), torch.eye(2, columns)[None]
+        inputs = torch.eye(2, columns)[None]
         expected = torch.nn.functional.linear(inputs, state["weight"], state.get("bias"))
     else:
-        state["weight"], inputs = torch.arange(float(rows))[:, None].expand(rows, columns), torch.tensor([[1, 0]])
+        inputs = torch.tensor([[1, 0]])
         expected = state["weight"][inputs] * state.get("embed_scale", getattr(layer, "embed_scale", 1))
     try:
         return torch.allclose(torch.func.functional_call(layer, state, (inputs,)), expected)

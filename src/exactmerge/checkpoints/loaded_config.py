@@ -20,9 +20,7 @@ class Pair:
         load = functools.partial(transformers.AutoConfig.from_pretrained, trust_remote_code=False)
         with quietly():
             own, whole = load(folder), load(base)
-        # A text model that is loaded from a larger one has only its part of the config.
-        parts: tuple[Any, ...] = (whole, *(getattr(whole, name, None) for name in whole.sub_configs))
-        self._published: Any = next((part for part in parts if type(part) is type(own)), whole)
+        self._published = part_like(own, whole)
         self.saved, self.published = own.to_dict(), self._published.to_dict()
         if own.transformers_version != transformers.__version__:  # Another release has settings that this one lacks.
             self.saved = _known(self.saved, self.published)
@@ -37,6 +35,12 @@ class Pair:
             except Exception:  # Each class checks its config, and raises what it likes.
                 continue
             yield built
+
+
+def part_like(own: Any, whole: Any) -> Any:
+    """A text model that is loaded from a larger one has only its part of the config."""
+    parts = (whole, *(getattr(whole, name, None) for name in whole.sub_configs))
+    return next((part for part in parts if type(part) is type(own)), whole)
 
 
 def _known(saved: Settings, published: Settings) -> Settings:

@@ -54,7 +54,7 @@ def peft_config(config: dict[str, Any]) -> dict[str, Any]:
             "the MLX adapter's lora_parameters has both scale and alpha, which releases of MLX-LM read differently. "
             "Take alpha out; if yours used it, first multiply scale by alpha / rank"
         )
-    start = {"mlx_resumed": config.get("resume_adapter_file")}
+    start = {"mlx_resumed": config.get("resume_adapter_file"), "base_model_name_or_path": config.get("model")}
     return {"peft_type": "LORA", "r": found.rank, "lora_alpha": found.scale * found.rank, **start}
 
 

@@ -1,14 +1,16 @@
-"""The README.md that PEFT saves with an adapter, which shows where the rest of that save is."""
+"""The README.md that PEFT saves with an adapter, which shows its base, and where the rest of that save is."""
 
 import re
 from contextlib import suppress
 from pathlib import Path
 
+from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 
 CARD = "README.md"
 HEAD_BYTES = 8192
 BY_PEFT = re.compile(r"^library_name: *peft\r?$", re.MULTILINE)
+BASE_MODEL = re.compile(r"^base_model: *(\S.*?)\r?\n(?! )", re.MULTILINE)  # unless YAML has folded it
 ONE_SAVE_S = 120
 
 
@@ -25,3 +27,9 @@ def folder_of_save(adapter: Path) -> Path:
         return adapter
     apart_s = (parent / CARD).stat().st_mtime - (adapter / ADAPTER_CONFIG).stat().st_mtime
     return parent if abs(apart_s) < ONE_SAVE_S else adapter
+
+
+def named_base(adapter: Path) -> str:
+    """What the trainer loaded. The card comes first, since a pulled config names the pulled base whatever it was."""
+    match = BASE_MODEL.search(_card(folder_of_save(adapter)))
+    return match[1] if match else str(read_options(adapter).base_model_name_or_path or "")

@@ -35,6 +35,7 @@ class Options(msgspec.Struct, frozen=True):
     modules_to_save: list[str] | None = None
     bias: str | None = None
     fan_in_fan_out: bool | None = None  # PEFT sets it to suit the last layer that it adapted
+    base_model_name_or_path: Any = None
     from_mlx: bool = False
     mlx_resumed: str | None = None  # the file whose factors it began with
 
@@ -49,7 +50,6 @@ HARMLESS = {
     *Options.__struct_fields__,
     "velora_config",  # VeLoRA compresses the inputs that the backward pass needs.
     "monteclora_config",  # MonteCLoRA adds noise to A in training, as dropout does to the inputs.
-    "base_model_name_or_path",
     *("peft_type", "task_type", "auto_mapping", "inference_mode", "layers_pattern"),
     *("lora_dropout", "ensure_weight_tying", "runtime_config", "megatron_core", "qalora_group_size"),
     *("init_lora_weights", "eva_config", "corda_config", "astra_config", "lora_ga_config", "loftq_config"),

@@ -24,6 +24,7 @@ TASKS = {
 }
 PEFT_TASKS = {"SEQ_CLS": "text-classification", "TOKEN_CLS": "token-classification"}
 MOST_LABELS = 100_000
+LAYER_WEIGHTS = "layer_weights"  # of a mean over the layers, which begins even
 MULTI_LABEL = "multi_label_classification"
 
 Labels = Sequence[str] | int | None
@@ -79,7 +80,9 @@ def for_task(folder: Path, model_type: str, tensors: Sequence[Tensor], task: str
         missing = Skeleton(names[0], config, kept).missing
         if lost := [name for name in missing if name.startswith(body) and ".pooler." not in name]:
             raise Refused(f"the checkpoint lacks more of {names[0]} than its head, such as {lost[0]}")
-        outside = [name.partition(".")[0] for name, _ in found.model.named_parameters() if not name.startswith(body)]
+        # PEFT trains only modules whole. A bare parameter, such as the weights of wav2vec2's layers, stays frozen.
+        paths = (name.split(".") for name, _ in found.model.named_parameters() if not name.startswith(body))
+        outside = [first for first, *rest in paths if rest]
         inside = [name.rpartition(".")[0] for name in missing if name.startswith(body)]
         modules = list(dict.fromkeys([*inside, *outside]))
         dtype = Counter(tensor.dtype for tensor in kept if tensor.dtype in FLOATS).most_common(1)[0][0]
@@ -135,4 +138,9 @@ def _draw(model: Any, modules: Sequence[str], missing: Sequence[str]) -> dict[st
         for part in model.get_submodule(name).to_empty(device="cpu").float().modules():
             getattr(part, "reset_parameters", lambda: None)()
         model.get_submodule(name).apply(model._init_weights)
+    for name in (name for name in missing if "." not in name):
+        if name != LAYER_WEIGHTS:
+            raise Refused(f"the head's {name} cannot be drawn here; make the model with transformers and save it")
+        count = len(model.get_parameter(name))
+        setattr(model, name, torch.nn.Parameter(torch.full((count,), 1 / count)))
     return {name: model.get_parameter(name).detach().numpy() for name in missing}

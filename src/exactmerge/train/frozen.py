@@ -13,6 +13,7 @@ import transformers
 from safetensors.torch import load_file
 
 from exactmerge.checkpoints import config
+from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import rows_of_parts
 from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.checkpoints.tokenizer import Loaded, check_loaded_tokenizer, load_tokenizer
@@ -121,6 +122,8 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
         twin, published = _published(model, folder, stored)
         settings = _config_of(twin)
         undo_cast_in_load(model, twin)
+        tokens = built_in_tokens(twin)
+        refuse({place: CHANGED for place, own in built_in_tokens(model).items() if own != tokens.get(place, own)})
     stored |= {part.key: stored[part.stored_key][rows] for part, rows in rows_of_parts(layout.tensors)}
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}

@@ -26,6 +26,7 @@ from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import experts, extras, frozen, tail, watch
+from exactmerge.train.averaging import keep_averaging
 from exactmerge.train.precision import IN_HALVES, Precision
 from exactmerge.train.weights import (
     DTYPES,
@@ -102,6 +103,8 @@ class LiveModel:
         for module in model.modules():
             if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
                 module.support_avx512bf16_for_cpu = False
+            if hasattr(module, "_rescale_layers"):
+                module._rescale_layers = _stay_unscaled
         frozen.hold_statistics(model)
         head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
         self._heads = {number for number, layer in self._layers.items() if layer is head}
@@ -211,9 +214,11 @@ class LiveModel:
             with warnings.catch_warnings():
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
                 self.model = get_peft_model(self._body, config)
+            if stacks:  # PEFT shortens the names, and would load `up_proj` as an old name of the packed experts.
+                self.model.peft_config[ADAPTER_NAME].target_modules = set(modules.values())
             self._autocast_forward = None
             self.model.register_forward_pre_hook(self._precision, prepend=True)
-            self.model.register_forward_pre_hook(_forget_preparation)
+            self.model.register_forward_pre_hook(keep_averaging)
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
             state, self._lora = self._state(), lora
@@ -414,10 +419,8 @@ class LiveModel:
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
 
 
-def _forget_preparation(model: Any, _: Any) -> None:
-    """Accelerate marks a model that it prepares to evaluate, and would then never wrap it to average gradients."""
-    if not torch.is_grad_enabled() and not torch.compiler.is_compiling() and torch.distributed.is_initialized():
-        vars(model).pop("_is_accelerate_prepared", None)
+def _stay_unscaled() -> None:
+    """To evaluate, RWKV would divide some weights in place, and neither their tails nor their factors."""
 
 
 def _find(state: watch.State, spec: Matrix, names: Names) -> str | None:

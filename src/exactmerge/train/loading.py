@@ -2,7 +2,8 @@
 
 import functools
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,23 @@ def load_tokenizer(folder: Path) -> Any:
     return without_code(transformers.AutoTokenizer, folder)
 
 
+@dataclass(frozen=True)
+class LanguageLoader:
+    """It is made before the model is known, and must then be told what it may not quantize."""
+
+    load: Callable[[Path, Sequence[str]], Any]
+    extras: Sequence[str] = ()
+
+    def __call__(self, folder: Path) -> Any:
+        return self.load(folder, self.extras)
+
+
+def loader_for(layout: Layout, given: Load | None) -> Load:
+    if isinstance(given, LanguageLoader):
+        return replace(given, extras=layout.extras)
+    return given or default_loader(layout)
+
+
 def default_loader(layout: Layout) -> Load:
     name = layout.model_class or BY_TASK.get(layout.task_type or "", "AutoModel")
     kind = getattr(transformers, name, None)
@@ -58,14 +76,14 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
     if quantize:
         from exactmerge.train.quantizing import quantization
 
-    def load(folder: Path) -> Any:
+    def load(folder: Path, extras: Sequence[str]) -> Any:
         config = without_code(transformers.AutoConfig, folder)
         if config.is_encoder_decoder or not any(type(config) in mapping for mapping in _language_models()):
             raise Refused(f"this command trains causal language models only, and {config.model_type} needs a Learner")
         causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
         kind = transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
         if quantize:
-            options["quantization_config"] = quantization(kind, config, quantize, dtype)
+            options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
         model = without_code(kind, folder, **options)
         if (
             getattr(model.config, "is_decoder", None) is False
@@ -74,7 +92,7 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
             raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; it needs a Learner")
         return model
 
-    return load
+    return LanguageLoader(load)
 
 
 def recompute_activations(model: Any) -> None:

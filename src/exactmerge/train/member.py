@@ -32,7 +32,7 @@ from exactmerge.train.group import own_group
 from exactmerge.train.idle import IdleClock
 from exactmerge.train.incoming import Arrived, Prepared
 from exactmerge.train.live import LiveModel, Lora
-from exactmerge.train.loading import Load, default_loader, load_tokenizer, without_code
+from exactmerge.train.loading import Load, load_tokenizer, loader_for, without_code
 from exactmerge.train.metrics import evaluating
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import read_records
@@ -101,7 +101,7 @@ class Member(Generic[R]):
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
             records = self.group.lead("Learner", functools.partial(read_records, Path(held_out).expanduser()))
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
-        self.live = self._load_model(load or default_loader(self.layout))
+        self.live = self._load_model(loader_for(self.layout, load))
         self.carrier = Carrier(site, self.live, self.group)
         self._setup = frozen.Setup(self.live.model, self._files)
         self.held_out = held_out if callable(held_out) else None

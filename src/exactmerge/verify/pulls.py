@@ -1,10 +1,10 @@
 """What a pull leaves for the verifier, in a workspace or in the folder that pull.tar was unpacked into."""
 
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from blake3 import blake3
 from msgspec import field
 
 from exactmerge.arithmetic.types import Array, raw_bytes
@@ -21,7 +21,7 @@ PULL_FILE = "exactmerge-pull.json"  # beside `base` and `adapter`
 CURRENT = Path(".exactmerge", "current")
 SPANS, SPAN_BYTES, SAMPLE_DIGITS = 4, 1024, 16
 HASH_DIGITS = 32
-HASHING_THREADS = 4
+HASHING_THREADS, THREADED_BYTES = 4, 1 << 22
 IDLE_FILES = ("generation_config.json",)  # that no training reads
 
 
@@ -68,7 +68,7 @@ def hashed_files(layout: Layout) -> list[str]:
 
 
 def hash_of(data: Buffer) -> str:
-    return digest(data)[:HASH_DIGITS]
+    return blake3(data, max_threads=HASHING_THREADS if len(data) > THREADED_BYTES else 1).hexdigest()[:HASH_DIGITS]
 
 
 def describe(layout: Layout, stamp: Stamp, samples: dict[str, str], hashes: dict[str, str], site: str = "") -> bytes:
@@ -84,8 +84,7 @@ def leave(work: Path, folder: Path, layout: Layout, stamp: Stamp, site: str = ""
         file = file_with_parts(path, layout.tensors)
         tensors |= {key: file.raw(key) for key in file.entries if key in changing or key in layout.by_key}
     samples = {key: sample(values) for key, values in tensors.items() if key in changing}
-    with ThreadPoolExecutor(HASHING_THREADS) as pool:
-        hashes = dict(zip(tensors, pool.map(hash_of, map(raw_bytes, tensors.values())), strict=True))
+    hashes = {key: hash_of(raw_bytes(values)) for key, values in tensors.items()}
     hashes |= {name: hash_of((folder / name).read_bytes()) for name in hashed_files(layout)}
     (folder / PULL_FILE).write_bytes(describe(layout, stamp, samples, hashes, site))
     proofs.drop_old_logs(work, stamp)

@@ -1,6 +1,7 @@
 """What a config says of how its checkpoint is quantized."""
 
 import json
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Any
@@ -71,6 +72,15 @@ def with_settings(config: bytes, settings: str) -> bytes:
     """
     restored = json.loads(config) | {SETTINGS: json.loads(settings) | {"dequantize": True}}
     return json.dumps(restored, indent=2).encode() + b"\n"
+
+
+def uneven_block(settings: str, shapes: Iterable[tuple[int, ...]]) -> tuple[int, int] | None:
+    """The block of FP8, if a matrix is several of them and a part of one. transformers misreads such a one."""
+    read = msgspec.json.decode(settings, type=_Settings)
+    if read.quant_method not in ("fp8", "mxfp8") or not (block := read.weight_block_size):
+        return None
+    sides = (pair for shape in shapes if len(shape) > 1 for pair in zip(shape[-2:], block, strict=True))
+    return block if any(side > size and side % size for side, size in sides) else None
 
 
 def _parts(config: dict[str, Any]) -> list[dict[str, Any]]:

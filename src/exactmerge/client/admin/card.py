@@ -2,10 +2,25 @@
 
 import json
 
+from exactmerge.checkpoints.quantized.scheme import uneven_block
 from exactmerge.client.admin.lora import CONFIGS, LoraWriter
 from exactmerge.client.http.versions import Version
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest
+
+WHOLE_BLOCKS = """from torch.nn.functional import pad
+from transformers.integrations.finegrained_fp8 import Fp8Dequantize
+
+# transformers misreads a matrix of FP8 whose last blocks are cut short, so these are filled up for it.
+def in_whole_blocks(self, codes, *rest, unpack=Fp8Dequantize._dequantize_one, **options):
+    if not codes.is_floating_point() or rest[0].ndim < 2:
+        return unpack(self, codes, *rest, **options)
+    (rows, columns), grid = codes.shape[-2:], rest[0].shape
+    filled = pad(codes.float(), (0, -columns % {1}, 0, 0 if grid[-2] == rows else -rows % {0}))
+    return unpack(self, filled, *rest, **options)[..., :rows, :columns].contiguous()
+
+Fp8Dequantize._dequantize_one = in_whole_blocks
+"""
 
 
 def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWriter | None) -> str:
@@ -37,13 +52,14 @@ def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWri
 def _loading(layout: Layout) -> str:
     # The adapter brings the head, in place of any that the base has for other labels.
     resized = ", ignore_mismatched_sizes=True" if layout.extras else ""
+    block = layout.quantization and uneven_block(layout.quantization, (tensor.shape for tensor in layout.tensors))
     return f"""
 With `BASE` the original base and `ADAPTER` this folder, whose `{CONFIGS}/` has the config and the tokenizer:
 
 ```python
 from peft import PeftModel
 from transformers import AutoConfig, {layout.model_class}
-
+{WHOLE_BLOCKS.format(*block) if block else ""}
 config = AutoConfig.from_pretrained(f"{{ADAPTER}}/{CONFIGS}")
 model = {layout.model_class}.from_pretrained(BASE, config=config{resized})
 model = PeftModel.from_pretrained(model, ADAPTER)

@@ -139,13 +139,13 @@ def export(
 
 
 class LoraExport:
-    """Fetches none of the original weights but those that are trained whole."""
+    """Fetches none of the original weights but those that the adapter holds."""
 
     def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter, is_site: bool) -> None:
         self._layout, self._writer, chunks = origin.layout, writer, origin.layout.fixed_chunks()
-        self._spans = [span for span in fixed_spans(origin) if chunks[span.item].kind == "file"]
+        self._spans = [span for span in fixed_spans(origin) if writer.needs_chunk(chunks[span.item])]
         spans_of = pulled_spans if is_site else shard_spans
-        self._spans += spans_of(self._layout, first, version, lambda matrix: self._layout.matrices[matrix].whole)
+        self._spans += spans_of(self._layout, first, version, writer.needs_original)
         self.download_bytes = sum(span.size for span in self._spans)
 
     async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:

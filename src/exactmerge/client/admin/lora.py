@@ -9,6 +9,7 @@ from itertools import accumulate, chain
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge.arithmetic import lowrank
 from exactmerge.arithmetic.panels import add_product
@@ -23,7 +24,7 @@ from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER
 from exactmerge.client.admin.reading import Exact, Spread
 from exactmerge.client.tiles import Gathered, Gathering
-from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix, Tensor
+from exactmerge.formats.layout import ITEM_BYTES, Chunk, Layout, Matrix, Tensor
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Tile
 
@@ -40,8 +41,12 @@ class LoraWriter:
         self._adapted = [spec for spec in layout.matrices if not spec.whole]
         self._keys = starting.factor_keys(layout, select(layout, None))
         self._tensors = [self._tensors_of(spec, layout.stack(at)) for at, spec in enumerate(sparing(layout).matrices)]
+        self._added = {
+            tensor.key: replace(tensor, key=self._whole_key(tensor.names[0])) for tensor in _added_by_untying(layout)
+        }
         # Widest first keeps every tensor aligned.
-        in_file = sorted(dict.fromkeys(chain(*self._tensors)), key=lambda tensor: -ITEM_BYTES[tensor.dtype])
+        tensors = dict.fromkeys(chain(*self._tensors, self._added.values()))
+        in_file = sorted(tensors, key=lambda tensor: -ITEM_BYTES[tensor.dtype])
         self._header = header_for(in_file)
         *offsets, end = accumulate((tensor.size for tensor in in_file), initial=len(self._header))
         self._offsets = {tensor.key: offset for tensor, offset in zip(in_file, offsets, strict=True)}
@@ -49,6 +54,7 @@ class LoraWriter:
         self._whole: dict[int, Gathered] = {}
         self._stacked: dict[range, dict[int, tuple[Array, Array]]] = defaultdict(dict)  # until a stack is whole
         self._lock = threading.Lock()
+        self._weight_bytes = end
         self.size = end + sum(file.size for file in layout.files)
         self.job_bytes = max(
             12 * shard.weights + 64 * rank * sum(shard.tiles[0].shape) for shard in layout.shards if shard.tiles
@@ -58,15 +64,23 @@ class LoraWriter:
         """Each under one name only: vLLM refuses an adapter that names layers which its model lacks."""
         shapes: dict[str, tuple[int, ...]]
         if spec.whole:
-            owner, _, own = spec.module.rpartition(".")
-            wrapped = any(owner == other.module for other in self._adapted)
-            shape = next(tensor.shape for tensor in self._layout.tensors if tensor.key == spec.key)
-            shapes = {starting.KEY_PREFIX + (f"{owner}.base_layer.{own}" if wrapped else spec.module): shape}
+            shapes = {self._whole_key(spec.module): self._layout.by_key[spec.key].shape}
         else:
             (b, a), components = self._keys[stack], self.rank * len(stack)
             shapes = {b: (spec.rows, components), a: (components, spec.columns)}
         dtype = "F32" if spec.whole and self._dtype in spec.not_in else self._dtype
         return [Tensor(key, dtype, shape, starting.ADAPTER_WEIGHTS) for key, shape in shapes.items()]
+
+    def _whole_key(self, name: str) -> str:
+        owner, _, own = name.rpartition(".")
+        wrapped = any(owner == other.module for other in self._adapted)
+        return starting.KEY_PREFIX + (f"{owner}.base_layer.{own}" if wrapped else name)
+
+    def needs_chunk(self, chunk: Chunk) -> bool:
+        return chunk.kind == "file" or chunk.name in self._added
+
+    def needs_original(self, matrix: int) -> bool:
+        return self._layout.matrices[matrix].whole or self._layout.matrices[matrix].key in self._added
 
     def begin(self, folder: Path, scratch: Path) -> None:
         self._folder, layout = folder, self._layout
@@ -77,6 +91,7 @@ class LoraWriter:
         config["revision"] = layout.revision or None
         (folder / starting.ADAPTER_CONFIG).write_text(json.dumps(config | {"inference_mode": True}, indent=2) + "\n")
         (folder / starting.ADAPTER_WEIGHTS).write_bytes(self._header)
+        os.truncate(folder / starting.ADAPTER_WEIGHTS, self._weight_bytes)
         for file in layout.files:
             _write(folder / CONFIGS / file.name, 0)
 
@@ -86,11 +101,30 @@ class LoraWriter:
             path.write_bytes(with_settings(path.read_bytes(), self._layout.quantization))
 
     def write_fixed(self, chunk: int, data: Buffer) -> None:
-        _write(self._folder / CONFIGS / self._chunks[chunk].name, self._chunks[chunk].offset, data)
+        part = self._chunks[chunk]
+        if part.kind == "file":
+            _write(self._folder / CONFIGS / part.name, part.offset, data)
+        else:
+            self._store_added(part.name, part.offset, data)
+
+    def _store_added(self, key: str, offset: int, data: Buffer) -> None:
+        _write(self._folder / starting.ADAPTER_WEIGHTS, self._offsets[self._added[key].key] + offset, data)
+
+    def _store_original(self, tile: Tile, original: Array) -> None:
+        spec = self._layout.matrices[tile.matrix]
+        values = original.astype(FLOATS[spec.dtype], copy=False)
+        if not spec.transposed:
+            return self._store_added(spec.key, tile.rows.start * values[0].nbytes, raw_bytes(values))
+        first = self._offsets[self._added[spec.key].key] + tile.rows.start * values.itemsize
+        with (self._folder / starting.ADAPTER_WEIGHTS).open("r+b") as file:
+            for row, part in enumerate(values.T):
+                file.seek(first + row * spec.rows * values.itemsize)
+                file.write(raw_bytes(part))
 
     def write_tile(self, exact: Exact) -> None:
-        """Only a tensor that is trained whole needs its original."""
         tile, head, residual, original = exact
+        if self._layout.matrices[tile.matrix].key in self._added and original is not None:
+            self._store_original(tile, original)
         change = np.zeros(tile.shape) if residual is None else np.require(residual[:], requirements="O")
         self._changes[tile.number] = add_product(change, head.b[tile.slice], head.a)
         if self._layout.matrices[tile.matrix].whole and original is not None:
@@ -149,6 +183,16 @@ class LoraWriter:
         return f"{100 * self.left_out:.3g}% of the change, in Frobenius norm" + (
             f"; at most {100 * max(shares):.3g}%, in `{worst}`" if self.left_out else ""
         )
+
+
+def _added_by_untying(layout: Layout) -> list[Tensor]:
+    """The frozen twin of an extra, which the original base lacks. Untying puts it last, and like that extra.
+
+    If the base does have such a tensor, the adapter only brings the same values again.
+    """
+    last, wholes = layout.tensors[-1], [layout.by_key[spec.key] for spec in layout.matrices if spec.whole]
+    is_alike = any((it.shape, it.dtype, it.file) == (last.shape, last.dtype, last.file) for it in wholes)
+    return [last] if is_alike and last not in wholes and last.names and len(last.shape) == 2 else []
 
 
 def _write(path: Path, offset: int, *buffers: Buffer) -> None:

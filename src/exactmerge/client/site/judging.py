@@ -13,12 +13,13 @@ from exactmerge.checkpoints.saved_config import check_saved_config
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tokenizer import check_tokenizer
 from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.unproven import check_stated_start
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.verify.judging import judge_folder
 
 
 def read_saved(folder: Path, space: Workspace, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
-    return read_adapter(
+    adapter = read_adapter(
         folder,
         version.layout,
         stamp,
@@ -29,7 +30,11 @@ def read_saved(folder: Path, space: Workspace, version: Unfolded, stamp: Stamp, 
         version.head,
         space.base if space.base.exists() else None,
         partial(judge_folder, folder, version.layout, stamp, space.folder),
+        version.original,
     )
+    if adapter.verdict.state == "unverified" and not assume_start:
+        check_stated_start(folder, space, version, stamp, adapter.stamped)
+    return adapter
 
 
 def check_saved_model(adapter: Path, space: Workspace) -> None:

@@ -15,7 +15,7 @@ from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
-from exactmerge.client.http.versions import Version, fixed_spans
+from exactmerge.client.http.versions import Version, fixed_spans, get_version
 from exactmerge.client.site.catchup import ways_of
 from exactmerge.client.site.pieces import Pieces, name_of
 from exactmerge.client.site.pulling import load_origin, load_version
@@ -86,6 +86,11 @@ class Unfolded:
     def base(self, matrix: int) -> Array:
         """The shared base, in the dtype that sites get."""
         return self.assemble(matrix, self.grid)
+
+    def original(self, matrix: int) -> Array:
+        """As version 0 has it, which the cluster always keeps."""
+        first = self._client.run(get_version(self._client.transport, self.origin.model, 0))
+        return Unfolded(self._client, self._pieces, self.origin, first).base(matrix)
 
     def head(self, matrix: int) -> Head:
         return head_in(self._heads(matrix), self.layout.head_shard(matrix), matrix)

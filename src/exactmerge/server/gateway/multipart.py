@@ -170,6 +170,7 @@ async def push_adapter(call: Call) -> Receipt:
             fetch(services.catalog.manifest(call.model, start.version)).learnt,
             head,
             judge=partial(_judge, spool.folder, layout, start),
+            original=lambda matrix: fetch(starting_matrix(call, replace(start, version=0), matrix)),
         )
         claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
         cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict)

@@ -17,11 +17,13 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
 from exactmerge.verify import judging, proofs
 from exactmerge.verify.starts import Start
-from exactmerge.verify.trainer import products
+from exactmerge.verify.trainer import embedders, products
 from exactmerge.verify.trainer.chain import Look, look_at
 from exactmerge.verify.trainer.comparing import (
     DTYPES,
+    SAVED_AS,
     as_tensor,
+    cast,
     casts_between,
     from_bytes,
     is_computed_as,
@@ -42,6 +44,7 @@ except ImportError:  # transformers 4, which rearranges nothing
 Compared = dict[str, tuple[object, Look]]
 
 MARKED_ENTRIES = 64  # of each matrix that factors were taken out of
+ONLY_IN_TRAINING = "masked_spec_embed"  # what SpecAugment masks with. A site that switches that on draws it.
 RELOAD = "Load the pulled base anew after each pull"
 FROM_A_CHECKPOINT = "a checkpoint of an earlier round or of a run without the verifier"
 
@@ -71,13 +74,14 @@ class Examination:
         objections = [] if reached else list(self._of_factors())
         if (objections or strange or self._borrowers) and (reached := self._known(bool(strange))):
             objections, strange, self._borrowers = [], [], set()
+            reached = self._as_loaded(reached, casts)
         origin = reached or Proof(stamp=self._start.stamp.text(), marks=(), state="verified")
         if not origin.extras:
             extras = (Extra(at, held.extra_marks(at), found or (), found is None) for at, found in casts.items())
             origin = replace(origin, extras=tuple(extras))
         objections += [Verdict(origin.state, origin.reason), *self._of_training()]
         if all(each.state != "wrong" for each in objections):
-            objections += [*self._of_base(origin, strange), *self._of_casts(), *self._of_architecture()]
+            objections += [*self._of_architecture(), *self._of_base(origin, strange), *self._of_casts()]
         if len(held.active) > 1 or any(layer.merged or layer.disable_adapters for layer, _, _ in held.adapted.values()):
             objections = [Verdict("unverified", "the model does not have exactly one adapter, active and unmerged")]
         verdict = worst(objections)
@@ -93,8 +97,31 @@ class Examination:
         """The proof of an earlier run that reached this state, as when a checkpoint is resumed."""
         held, start = self._held, self._start
         known = proofs.known(start.stamp, start.work)
-        found = judging.resumed(held.trained() if with_extras else held.factors(), start.stamp, known)
+        found = judging.resumed(held.trained(), start.stamp, known)
+        if not (found or with_extras):
+            found = judging.resumed(held.factors(), start.stamp, known)
         return found or judging.resumed(held.factors(), start.stamp, list(judging.unproven(start.layout, start.stamp)))
+
+    def _as_loaded(self, resumed: Proof, casts: dict[int, Casts | None]) -> Proof:
+        """A checkpoint's extras may have been rounded on their way here. `casts` has those that are at the start."""
+        extras = []
+        for extra in (each for each in resumed.extras if each.matrix in self._held.extras):
+            marks, spec = self._held.extra_marks(extra.matrix), self._held.layout.matrices[extra.matrix]
+            if (found := casts[extra.matrix]) is not None:
+                extras.append(Extra(extra.matrix, marks, found, False))
+                continue
+            rounding = SAVED_AS[extra.marks.index(marks[0])]
+            extras.append(replace(extra, marks=marks, casts=tuple(dict.fromkeys(extra.casts + rounding))))
+            if not rounding or self._held.extras[extra.matrix].values().dtype == DTYPES[rounding[0]]:
+                continue
+            began = None if (stored := self._stored(spec.key)) is None else cast(stored, extra.casts).float()
+            if resumed.state == "verified" and began is not None and not began.equal(cast(began, rounding).float()):
+                reason = (
+                    f"the checkpoint's {spec.module} was rounded to {FLOATS[rounding[0]]} and widened again, and that "
+                    'rounding would count as training. Load the base as the checkpoint\'s run did, or with dtype="auto"'
+                )
+                resumed = replace(resumed, state="wrong", reason=reason)
+        return replace(resumed, extras=tuple(extras))
 
     def _of_factors(self) -> Iterator[Verdict]:
         held, start = self._held, self._start
@@ -145,6 +172,7 @@ class Examination:
         return Verdict("wrong", reason)
 
     def _of_training(self) -> Iterator[Verdict]:
+        yield from embedders.objections(self._held.model(), self._start)
         for name, weight in self._held.base.items():
             if id(weight.parameter) in self._stepped and weight.parameter.grad is not None:
                 yield Verdict(
@@ -198,8 +226,8 @@ class Examination:
     def _twin(self) -> "twin.Twin | None":
         """None for a model with code of its own, whose tensors are stored under their own names."""
         held = self._held
-        name = twin.library_class(held.model()) if twin and self._start.base else None
-        return twin.Twin(name, held.config, held.layout, self._stored) if name else None
+        base, name = self._start.base, twin.library_class(held.model()) if twin and held.layout.model_class else None
+        return twin.Twin(name, held.config, base, held.layout, self._stored) if base and name else None
 
     def _key(self, name: str) -> str | None:
         return self._held.keys.get(name) or (self._twin.keys.get(name) if self._twin else None)
@@ -211,6 +239,8 @@ class Examination:
             weight = self._held.base[name]
             if name in computed and not weight.values().is_meta and is_computed_as(weight, computed[name]):
                 self._note(name, True)
+            elif name.endswith(ONLY_IN_TRAINING):
+                continue
             elif not isinstance(weight, Buffer):
                 yield Verdict(
                     "wrong" if name in computed else "unverified",
@@ -260,6 +290,13 @@ class Examination:
                     "base's own class, or pull with --targets for the layers that you train",
                 )
                 return
+        for place, token in held.tokens().items():
+            if self._twin and (published := self._twin.tokens.get(place, token)) != token:
+                yield Verdict(
+                    "unverified",
+                    f"{place} is token {token} here and {published} in the published model, which computes with it. "
+                    "Load the model with the special tokens of its config",
+                )
         # A whole part may be dropped, such as a vision tower. Then it is not used.
         kinds = set(map(_unnumbered, held.weights))
         for name in self._twin.parameters if self._twin else ():

@@ -10,6 +10,7 @@ from torch import Tensor
 from transformers import PreTrainedModel
 
 from exactmerge.arithmetic.types import Array, Factors
+from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.experts.factors import by_expert, split
 from exactmerge.checkpoints.names import Names
 from exactmerge.formats.layout import Layout
@@ -98,6 +99,9 @@ class Held:
             for matrix, each in self.adapted.items()
         )
 
+    def tokens(self) -> dict[str, Any]:
+        return {WRAPPER.sub("", place): token for place, token in built_in_tokens(self.model()).items()}
+
     def is_deleted(self) -> bool:
         return any(self.active[0] not in layer.r for layer, _, _ in self.adapted.values())
 
@@ -122,8 +126,9 @@ class Held:
         yield from self.extras.items()
 
     def factors(self, casts: Casts = ()) -> dict[int, Factors]:
-        """Of every matrix, as an upload has them."""
-        pairs = {self.layout.stack(matrix): pair for matrix in self.adapted if (pair := self.pair(matrix))}
+        """Of every matrix, as an upload has them. A shard may end within an expert's rows, so it stays packed."""
+        stacks = {at: self.layout.stack(at)[: 1 if self.is_sharded else None] for at in self.adapted}
+        pairs = {stack: pair for matrix, stack in stacks.items() if (pair := self.pair(matrix))}
         return {
             matrix: Factors(*own, scale, 0)
             for stack, (b, a, scale) in pairs.items()

@@ -9,6 +9,7 @@ from exactmerge.verify.trainer.comparing import STEP_ENTRIES, WAYS, cast, casts_
 from exactmerge.verify.trainer.held import Pair
 
 FLOAT32_ERROR = 1e-5  # of a product of float32 factors, as a share of its terms. A stamp's scale is as precise.
+MOST_UNMERGES = 64
 
 
 def is_zero(pair: Pair | None) -> bool:
@@ -32,10 +33,17 @@ def has_product_of(now: Pair, pulled: Pair | None) -> bool:
 
 
 def is_rounded_beside(stored: Tensor, held: Tensor, product: Tensor) -> bool:
-    """Whether each entry is as near as adding the product and taking it away leave it, even if that is done twice."""
+    """Whether each entry is as near as adding the product and taking it away leave it.
+
+    PEFT adds it unrounded and takes it away rounded, so a few entries drift further each time that is done.
+    """
     rounding, floor = 2 * torch.finfo(held.dtype).eps, torch.finfo(held.dtype).tiny
-    before = stored.to(held.dtype).float()
-    return bool(((held.cpu() - before).abs() <= rounding * (before.abs() + product.abs() + floor)).all())
+    before, now = stored.to(held.dtype), held.cpu().float()
+    for _ in range(MOST_UNMERGES):
+        is_far = ~((now - before).abs() <= rounding * (before.abs() + product.abs() + floor))
+        before, now, product = before[is_far], now[is_far], product[is_far]
+        before = (before + product).to(held.dtype) - product.to(held.dtype)
+    return not len(now)
 
 
 def was_taken_from(stored: Tensor, left: Tensor, now: Pair) -> bool:

@@ -9,6 +9,7 @@ import copy
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Collection
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -17,7 +18,9 @@ from torch import Tensor
 from transformers.core_model_loading import dot_natural_key
 from transformers.modeling_utils import set_zero3_state
 
+from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import by_stored_key
+from exactmerge.checkpoints.loaded_config import part_like
 from exactmerge.checkpoints.skeleton import Skeleton, kept_in_float32, quietly
 from exactmerge.formats.layout import Half, Layout
 
@@ -39,9 +42,12 @@ def float32_names(model: torch.nn.Module) -> dict[str, tuple[Half, ...]]:
 
 
 class Twin:
-    def __init__(self, class_name: str, config: Any, layout: Layout, stored: Callable[[str], Any]) -> None:
+    def __init__(self, class_name: str, like: Any, base: Path, layout: Layout, stored: Callable[[str], Any]) -> None:
+        """`like` is the loaded model's config, which tells what part of the one in `base` it was built from."""
         with quietly(), unsharded():
+            config = part_like(like, transformers.AutoConfig.from_pretrained(base, trust_remote_code=False))
             self._skeleton = own = Skeleton(class_name, config, layout.tensors)
+        self.tokens = built_in_tokens(own.model)
         self._stored, self._parts = stored, by_stored_key(layout.tensors)
         self.parameters = [name for name, _ in own.model.named_parameters()]
         self.keys = {name: key for key, name in own.names.items()}
@@ -68,7 +74,7 @@ class Twin:
         """What loading gives these tensors, which the checkpoint lacks. Those that it draws differ each time."""
         model, made = copy.deepcopy(self._skeleton.model), {}
         own = dict(model.named_parameters(remove_duplicate=False)) | dict(model.named_buffers(remove_duplicate=False))
-        for name in own.keys() & names:
+        for name in (own.keys() & names) | dict(model.named_buffers()).keys():  # One may be computed from another.
             path, _, leaf = name.rpartition(".")
             room = torch.zeros_like(own[name], device="cpu")
             is_parameter = isinstance(own[name], torch.nn.Parameter)

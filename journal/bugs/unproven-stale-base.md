@@ -1,0 +1,19 @@
+# Without a proof, an adapter that stated an earlier start was merged
+
+**Found by:** a model-run reading of the journal, which admitted it.
+
+**How it showed:** Under `allow_unverified`, a fresh adapter of a closed round was accepted from its own workspace, and so was one that named the
+original base.
+
+**Cause:** 0.7.0 dropped every test of the files along with the guesses.
+
+**Fix:** `push` and `check` refuse three things that the files state: the base is the original on the hub; it is a folder whose trained weights differ
+from the pull's; or the adapter has no stamp and was saved, on the workspace's file system, while that held an earlier version. Access times, sketches
+and the statistics of quantized copies stay out.
+
+No whole fix exists, since a right and a wrong adapter can be the same bytes ([signed-starts.md](../signed-starts.md)). A form shows none of the
+three.
+
+**Test:** `test_files_without_proof_that_state_an_earlier_start_are_refused` in `tests/client/test_proof.py`.
+
+**Cost:** A push without proof that names a copy of the base reads that copy.

@@ -1,0 +1,70 @@
+"""Families of models that do something of their own with a weight."""
+
+import pytest
+import torch
+import transformers
+from peft import AutoPeftModelForCausalLM
+
+from exactmerge import Refused
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.train.loading import language_loader
+from exactmerge.train.weights import quantized_bits
+from tests.train.architectures import TOKENS, apart, nudge, outputs, tiny
+from tests.train.federation import Federation
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize(
+    ("kind", "config", "embedding"),
+    [
+        ("MuseGlimmerForConditionalGeneration", {}, "embed_tokens"),  # It norms what it looks up.
+        ("DebertaV2ForMaskedLM", {"legacy": False}, "word_embeddings"),  # The head multiplies by it.
+    ],
+)
+def test_an_embedding_that_is_more_than_a_table_is_no_target(tmp_path, kind, config, embedding):
+    tiny(kind, **config).save_pretrained(tmp_path)
+    checkpoint, targets = Checkpoint(tmp_path), ["all-linear", embedding]
+    assert {spec.kind for spec in checkpoint.layout(targets).matrices} == {"linear"}
+    assert embedding in checkpoint.skipped(targets)[-1]
+
+
+@pytest.mark.parametrize("kind", ["Wav2Vec2Model", "Wav2Vec2ForSequenceClassification"])
+def test_a_head_may_have_a_parameter_outside_any_module(tmp_path, kind):
+    tiny(kind, use_weighted_layer_sum=True, conv_dim=[16] * 7).save_pretrained(tmp_path)
+    checkpoint = Checkpoint(tmp_path, "audio-classification", 3)
+    assert checkpoint.layout(None).extras == ("projector", "classifier")
+    assert checkpoint.tensor("layer_weights") == pytest.approx([1 / 3] * 3)
+
+
+def test_a_learner_on_rwkv_may_evaluate_at_any_time(cluster, tmp_path):
+    tiny("RwkvForCausalLM", rescale_every=1).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base")
+    for round in federation.learner("a", rank=2).rounds(2):
+        assert apart(round.model.train()(TOKENS[:1])[0], outputs(federation.merged())) < 1e-3
+        evaluated = outputs(nudge(round.model))
+        round.push(1)
+        federation.close()
+        assert apart(evaluated, outputs(federation.merged())) < 1e-3
+
+
+def test_a_learners_save_loads_with_shared_and_packed_experts(cluster, tmp_path):
+    tiny("Glm4MoeForCausalLM", n_routed_experts=4, num_hidden_layers=4).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", ["all-linear", "experts"])
+    (model := nudge(federation.learner("a", rank=2).model)).save_pretrained(tmp_path / "saved")
+    assert apart(outputs(AutoPeftModelForCausalLM.from_pretrained(tmp_path / "saved")), outputs(model)) < 1e-5
+
+
+def test_a_learner_refuses_another_padding_token_where_positions_count_from_it(cluster, tmp_path):
+    tiny("RobertaForMaskedLM").save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base")
+    with pytest.raises(Refused, match="padding_idx has changed"):
+        federation.learner("a", load=lambda at: transformers.RobertaForMaskedLM.from_pretrained(at, pad_token_id=0))
+
+
+def test_a_linear_layer_that_is_trained_whole_is_not_quantized(cluster, tmp_path):
+    tiny("LlamaForCausalLM", hidden_size=64, intermediate_size=64).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", extras=["down_proj"])
+    load = language_loader("cpu", None, "4bit")
+    mlp = federation.learner("a", rank=2, load=load).model.get_base_model().model.layers[0].mlp
+    assert quantized_bits(mlp.up_proj.weight) == 4 and mlp.down_proj.weight.dtype == torch.float32
