@@ -74,3 +74,9 @@ CPU seconds of the command, with its start, for a model of 103 MB on one node an
 | Bucket, encrypted | 1.8 | 1.1 | 1.4 |
 
 A listing of 2,500 objects, an object of 150 MiB in three parts, and the encryption of one of 2,200 MiB each came back right.
+
+## A storage that goes back
+
+Whoever can write to the storage can put back all that it held yesterday. A restore has only the storage and the key, and both are then what they were yesterday, when it had to accept them.
+So no index, chain or signature inside the backup can show it. The cluster knows the time of its last backup, but it is gone when that matters, and it may back up to several places.
+The evidence must be kept elsewhere. `backup` prints its snapshot's id, and `restore --snapshot ID` refuses a storage that lacks it.

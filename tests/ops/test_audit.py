@@ -1,11 +1,14 @@
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit, comparing, recomputing
 from tests.client.federation import Federation
+from tests.client.link import Link
 from tests.client.roles import as_auditor, auditor
 from tests.ops.tools import until
 
@@ -105,3 +108,12 @@ def test_it_asks_for_many_uploads_in_one_request(federation, monkeypatch):
     monkeypatch.setattr(recomputing, "PARTS_AT_ONCE", 3)
     assert audit(auditor(federation.admin), federation.model).verdict == "passed"
     assert sum("/pack" in path for path in asked) == 2
+
+
+def test_a_lost_answer_to_its_check_does_not_hide_that_the_version_is_gone(federation):
+    with closing(Link(federation.urls[0])) as link:
+        answers = []
+        link.rule = lambda way, data: answers.append(data) if way == "down" and not answers else data
+        with pytest.raises(Refused, match="no version 7") as refusal:
+            Admin(link.url, federation.cluster.admin_token).check_copies(federation.model, 7)
+    assert answers and refusal.value.code == "not_found"

@@ -8,10 +8,12 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
+from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.backup.encrypted import read_key, unlocked
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.client.admin.backup.taking import facts_of
@@ -376,3 +378,55 @@ def test_damage_to_a_file_without_data_stops_nothing(federation, folder, is_encr
     last = back_up(federation.admin, folder, key_file=key_file).snapshot
     assert prune(folder, 1, key_file=key_file).kept == [verify(folder, key_file=key_file).snapshot] == [last]
     assert json.loads(bytes(store.get("backup.json")))["format"] == 2
+
+
+def fill_a_volume_of_the_log(federation):
+    for number in range(210):
+        federation.admin.change_settings(federation.model, {"steps": number + 1})
+    until(lambda: facts_of(federation.admin, look=True).log_volumes, "the log's first volume")
+
+
+def test_a_restore_that_cannot_read_the_log_fails_and_its_repeat_adds_it(federation, folder, start_cluster, command):
+    fill_a_volume_of_the_log(federation)
+    head, other = federation.admin.verify_log().head, start_cluster(nodes=1)
+    back_up(federation.admin, folder)
+    spoil(volume := next(folder.glob("blobs/log.*")))
+    assert command(other, "restore", "--from", folder, "--json", code=4)["restored"] == [federation.model]
+    spoil(volume)  # The fault passes.
+    command(other, "restore", "--from", folder)
+    assert admin_of(other).verify_log(head)
+
+
+def test_a_restore_takes_no_more_lines_from_a_volume_than_its_ledger_counted(federation, folder, start_cluster):
+    fill_a_volume_of_the_log(federation)
+    back_up(federation.admin, folder)
+    ((name, taken),), other = snapshots(folder), admin_of(start_cluster(nodes=1))
+    assert [volume.rows for volume in taken.log_volumes] == [100]
+    recovered = replace(taken, log=[], log_volumes=(replace(taken.log_volumes[0], rows=60),))
+    Archive(Folder(folder)).add(recovered, name)
+    restore(other, folder)
+    restored = {line.hash for line in other.log()}
+    assert [line.number for line in federation.admin.log() if line.hash in restored] == list(range(1, 61))
+
+
+def test_a_model_that_cannot_be_read_stays_as_its_last_sound_snapshot_has_it(federation, folder):
+    admin, model = federation.admin, federation.model
+    spare = admin.create_model("spare", federation.base)
+    for _ in range(2):
+        back_up(admin, folder)
+        federation.advance()
+    admin.delete_model("spare", spare.id)
+    next(folder.glob(f"blobs/{spare.id}.*")).unlink()
+    versions = facts_of(admin, look=True).models[0].versions
+    for path in (*copies(federation, f"*.{versions[2].blob}"), *folder.glob(f"blobs/*.{versions[1].blob}")):
+        spoil(path)
+    with pytest.raises(Unavailable, match="all else that is new"):
+        back_up(hasty(federation), folder)
+    assert verify(folder, snapshots(folder)[-1].id).versions == {model: 0}
+
+
+def test_an_upload_that_was_copied_before_its_seal_is_in_no_later_snapshot(federation, folder):
+    push(federation, "a")
+    back_up(auditor(federation.admin), folder)
+    federation.admin.set_policy(federation.model, seal_uploads=True)
+    assert back_up(auditor(federation.admin), folder).lost == {federation.model: ["a"]}

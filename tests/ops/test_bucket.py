@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import secrets
 import subprocess
 import sys
@@ -11,7 +12,9 @@ from pathlib import Path
 import boto3
 import pytest
 from boto3.s3.transfer import TransferConfig
+from botocore.response import StreamingBody
 from botocore.retries.standard import ExponentialBackoff
+from urllib3.exceptions import SSLError
 
 from exactmerge import Admin, Site
 from exactmerge.client.admin.audit import audit
@@ -233,3 +236,37 @@ def test_each_mistake_is_named(cluster, url, store, command, monkeypatch):
     monkeypatch.delitem(sys.modules, bucket.__name__)
     monkeypatch.setitem(sys.modules, "boto3", None)
     assert "pip install '.[s3]'" in command(cluster, "backup", "--out", url, code=3)
+
+
+def test_a_delete_that_lands_after_its_prune_takes_nothing_from_a_later_backup(federation, url, store, relay):
+    taken, late = back_up(federation.admin, url), []
+
+    def hold_back_one(_, data):
+        if not late and (found := re.match(rb"DELETE \S+/(blobs/\S+)", data)):
+            return late.append(found[1].decode())
+        return data
+
+    relay.rule = hold_back_one
+    prune(url, drop=[taken.snapshot])
+    back_up(federation.admin, url)
+    store.delete(*late)
+    assert verify(url).blobs == taken.blobs
+
+
+def test_a_put_has_no_checksum_that_a_store_could_keep_as_data(store):
+    sent = []
+    store._client.meta.events.register("before-send.s3.PutObject", lambda request, **_: sent.extend(request.headers))
+    store.put("a", b"data")
+    assert sent and not [name for name in sent if "checksum" in name.lower() or "trailer" in name.lower()]
+
+
+def test_a_bad_record_of_tls_in_a_body_is_a_cut(store, monkeypatch):
+    store.put("a", b"data")
+
+    def bad_once(*_):
+        monkeypatch.setattr(StreamingBody, "read", read)
+        raise SSLError("bad record mac")
+
+    read = StreamingBody.read
+    monkeypatch.setattr(StreamingBody, "read", bad_once)
+    assert store.get("a") == b"data"

@@ -181,3 +181,13 @@ def test_a_changed_blob_is_found_and_copied_again_and_a_changed_snapshot_can_be_
     label.unlink()
     back_up(federation.admin, folder, key_file=key)
     assert label.exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the storage then holds, byte for byte, what it held before the last backup")
+def test_the_loss_of_the_newest_snapshot_is_noticed(federation, tmp_path):
+    folder, key = tmp_path / "backup", new_key(tmp_path / "key")
+    back_up(federation.admin, folder, key_file=key)
+    put_back = shutil.copytree(folder, tmp_path / "put back")
+    back_up(federation.admin, folder, key_file=key)
+    with pytest.raises(Refused):
+        verify(put_back, key_file=key)

@@ -1,5 +1,6 @@
 """A prune, a backup and a check share a folder, and each may be paused or killed before any of its calls to it."""
 
+import errno
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -7,12 +8,14 @@ from itertools import count, product
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.client import files
 from exactmerge.client.admin.backup import archive, back_up, prune, snapshots, taking, verify
 from tests.client.federation import Federation
 from tests.client.roles import auditor
 from tests.ops.test_backup import push
+from tests.rounds.test_restoring import Toy, snapshot
 
 
 class Memory:
@@ -169,3 +172,38 @@ def test_no_prune_relies_on_a_snapshot_that_may_not_last(scene, tmp_path, monkey
     with pytest.raises(ZeroDivisionError):
         back_up(auditor(scene.admin), tmp_path)
     assert verify(tmp_path, snapshots(tmp_path)[0].id).versions
+
+
+@pytest.mark.parametrize("beside", ["a prune", "another erasure"])
+def test_an_erasure_writes_back_nothing_that_was_deleted_meanwhile(beside):
+    taken, objects = snapshot(Toy()), {}
+    models = [replace(taken.models[0], blobs=[], round=replace(taken.models[0].round, model_id=name)) for name in "abc"]
+    other = archive.Archive(Memory(objects))
+    for at in count():
+        for name in ("first", "second"):
+            other.add(replace(taken, models=models), name)
+        with ThreadPoolExecutor(1) as threads:
+            erasing = threads.submit(archive.Archive(store := Memory(objects, at)).erase_models, ["a"])
+            erasing.add_done_callback(lambda _, store=store: store.stopped.set())
+            store.stopped.wait()
+            was_paused = not erasing.done()
+            try:
+                other.drop("first") if beside == "a prune" else other.erase_models(["b"])
+            finally:
+                store.may_go_on.set()
+            erasing.result()
+        left = {name: "".join(model.id for model in backup.models) for name, backup in other.read().only()}
+        assert left == ({"second": "bc"} if beside == "a prune" else {"first": "c", "second": "c"}), at
+        if not was_paused:
+            break
+
+
+def test_a_sweep_needs_only_one_free_block():
+    class Full(Memory):
+        def put(self, name, data):
+            if sum(map(len, self.objects.values())) + len(data) > 101 * 4096:
+                raise OSError(errno.ENOSPC, "No space left on device")
+            super().put(name, data)
+
+    objects = {f"blobs/a.0.{number:064}": bytes(4096) for number in range(100)}
+    assert archive.Archive(Full(objects)).sweep() == 100 * 4096 and not objects

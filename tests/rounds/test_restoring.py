@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, books
+from exactmerge.rounds import admin, backup, books, trail
 from exactmerge.rounds.facts import Copies, Enrolment, Placed, Volume
 from exactmerge.rounds.lineage import Lineage
 from exactmerge.rounds.seals import sealed
@@ -241,3 +243,16 @@ def test_a_volume_that_the_snapshot_lacks_leaves_no_hole_in_its_book():
             toy.put(f"blob/m1.1/records/{volume.hash}", Copies("records", 1, ("a", "b")))
     restore_in_place(toy, snapshot(toy))
     assert books.volumes(toy.view(), books.Title("m", "scores")) == [volumes[0], *volumes[2:]]
+
+
+@pytest.mark.parametrize("was_unchained", [False, True])
+def test_lines_that_differ_only_in_a_name_or_in_their_hashes_are_all_restored(was_unchained):
+    old, new = Toy(), Toy()
+    for toy in (old, new):
+        toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("log/")}
+    bare = [Action(1.0, "revoke_token", f"m: 'site {number}'") for number in range(45)]
+    assert old.act(trail.adding(bare))
+    chained = list(old.view().log.values())
+    for lines in backup.batches_of_lines(bare[:40] * was_unchained + chained):
+        assert new.act(backup.add_lines(new.view(), lines, 2.0))
+    assert chain.verify(new.view().log.values(), chained[-1].hash)

@@ -100,9 +100,10 @@ def _backup(args: argparse.Namespace) -> int:
     return EXIT_ERROR if "role" in causes else EXIT_UNAVAILABLE if None in causes else 0
 
 
-def _restore(args: argparse.Namespace) -> None:
+def _restore(args: argparse.Namespace) -> int:
     if args.check:
-        return _verify(args)
+        _verify(args)
+        return 0
     spare_blas_threads()
     from exactmerge.client.admin.backup import restore
     from exactmerge.rounds.tokens import how_to_unlock
@@ -118,8 +119,11 @@ def _restore(args: argparse.Namespace) -> None:
         f"To let them in, {how_to_unlock(name)}."
         for name in summary.locked
     ]
+    if summary.unread:
+        notes.append("A part of the log could not be read. Run the restore again, before any prune, to add it.")
     done = f"Restored {', '.join(summary.restored)} from" if summary.restored else "Nothing was restored from"
-    return _show(args, summary, done, *notes)
+    _show(args, summary, done, *notes)
+    return EXIT_UNAVAILABLE if summary.unread else 0
 
 
 def _verify(args: argparse.Namespace) -> None:

@@ -49,11 +49,12 @@ SOURCE = "source/"  # with a model's id: the position of the snapshot that it wa
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
 
-class SavedBlob(Struct, frozen=True):
+class SavedBlob(Struct, frozen=True, omit_defaults=True):
     round: int
     hash: Digest
     kind: BlobKind
     size: int
+    rows: int | None = None  # that count, of a volume of the log. After a recovery it may hold more.
 
 
 class Life(Struct, frozen=True):
@@ -247,7 +248,9 @@ def stamp(at: float) -> str:
 def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
     models = [_saved(view, model, with_uploads) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = sorted(view.log.values(), key=lambda line: line.number)
-    volumes = tuple(SavedBlob(each.round, each.hash, "records", each.size) for each in books.volumes(view, books.LOG))
+    volumes = tuple(
+        SavedBlob(each.round, each.hash, "records", each.size, each.rows) for each in books.volumes(view, books.LOG)
+    )
     return Backup(
         now,
         models,

@@ -1,17 +1,19 @@
 """What a snapshot can still hold when the cluster cannot read some blobs."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.facts import LOG_ID, BlobId
-from exactmerge.rounds.snapshots import Snapshot, builds_on, descends, includes, tips
+from exactmerge.rounds.snapshots import Snapshot, builds_on, includes, tips
 
 
 def lost_uploads(model: SavedModel) -> dict[str, BlobId]:
-    return {site: BlobId(model.id, model.round.number, model.entries[site].upload) for site in model.lost}
+    sites = () if model.withheld == "sealed" else model.lost
+    return {site: BlobId(model.id, model.round.number, model.entries[site].upload) for site in sites}
 
 
 def with_uploads(model: SavedModel, sizes: Mapping[BlobId, int]) -> SavedModel:
@@ -36,8 +38,17 @@ def _without(model: SavedModel, numbers: Collection[int], unreadable: Collection
     )
 
 
-def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Snapshot]) -> Backup:
-    """A model that cannot go on without one of these blobs is as its last snapshot has it."""
+def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedModel]:
+    """The states that it builds on, newest first."""
+    own = {each.id: each for each in snapshots if (was := each.backup.model(model.id)) and builds_on(model, was)}
+    while newest := tips(list(own.values())):
+        yield from filter(None, [own.pop(newest[-1].id).backup.model(model.id)])
+
+
+def all_but(
+    backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Snapshot], is_sound: Callable[[SavedModel], bool]
+) -> Backup:
+    """A model that cannot go on without one of these blobs is as its last sound snapshot has it."""
     models, gaps = [], []
     for model in backup.models:
         numbers = {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
@@ -52,8 +63,7 @@ def all_but(backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Sn
             models.append(_without(model, numbers, unreadable))
             gaps += [gap] if numbers else []
             continue
-        own = [each for each in earlier if (was := each.backup.model(model.id)) and builds_on(model, was)]
-        models += [was for each in tips(own)[-1:] if (was := each.backup.model(model.id))]
+        models += islice(filter(is_sound, _past(model, earlier)), 1)
         gaps.append(f"{gap}, and all else that is new in that model")
     volumes = tuple(blob for blob in backup.log_volumes if BlobId(LOG_ID, blob.round, blob.hash) not in unreadable)
     gaps += [f"a part of the log (file {blob.hash[:8]})" for blob in backup.log_volumes if blob not in volumes]
@@ -67,13 +77,8 @@ def _erased(model: SavedModel) -> set[int]:
 def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> SavedModel:
     """For each volume that it lacks, the rows that an earlier snapshot has, unless a site was erased since."""
     for key, lost in model.lacking_volumes.items():
-        own = [
-            each
-            for each in others
-            if (was := each.backup.model(model.id)) and descends(model, was)
-            if key not in was.lacking_volumes and _erased(was) == _erased(model)
-        ]
-        for was in filter(None, (each.backup.model(model.id) for each in tips(own)[-1:])):
+        own = (was for was in _past(model, others) if key not in was.lacking_volumes and _erased(was) == _erased(model))
+        for was in islice(own, 1):
             rows = Title(*key.split("/")[1:3]).rows
             found = {name: row for name, row in was.books.items() if rows + lost.first <= name <= rows + lost.last}
             model = replace(model, books=found | model.books)

@@ -20,7 +20,7 @@ from exactmerge.client.admin.changing import change, enrol_all
 from exactmerge.client.admin.erasing import Erasing
 from exactmerge.client.admin.exported import Exported
 from exactmerge.client.admin.scores import Scores
-from exactmerge.client.http.transport import route
+from exactmerge.client.http.transport import parse, route
 from exactmerge.client.http.versions import POLL_S, best_version, get_latest, get_origin, get_version
 from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
@@ -494,7 +494,9 @@ class Admin(Erasing, Scores):
 
     def check_copies(self, model: str, version: int) -> list[api.CopyCheck]:
         """Read and hash every copy of a version's blobs and of its kept uploads."""
-        return self._ask("POST", _model(model, "versions", version, "check"), list[api.CopyCheck], hold_s=CHECK_S)
+        path = _model(model, "versions", version, "check")  # As a read, so that a lost answer leaves nothing in doubt.
+        answer = self.run(self.transport.call(lambda attempt: attempt.read("POST", path), hold_s=CHECK_S))
+        return parse(answer, list[api.CopyCheck])
 
     def drain(self, node: str) -> None:
         """Move a node's copies and work to the others."""

@@ -6,6 +6,7 @@ blobs/BLOB[~N]      a pack
 damaged/BLOB        a check has found it damaged, so the next run copies it again
 unfinished          the blobs that the latest run is copying, so that a prune does not waste its work
 condemned/RANDOM    the objects that one sweep may delete
+erasing/RANDOM[.X]  a run that is writing snapshots anew, and what others have deleted meanwhile
 
 A sweep writes its list, then reads the snapshots, and spares what they need. A run writes its snapshot, then reads the
 lists, and is done only if each of its blobs has an object that is on none. So one of the two always sees the other.
@@ -14,13 +15,16 @@ A run copies a condemned blob under another name, and so never waits for a sweep
 
 import asyncio
 import contextlib
+import errno
 import secrets
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from itertools import chain, count
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from itertools import chain, count, product
 from pathlib import Path
 from typing import ClassVar, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from exactmerge.client import files
 from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
@@ -36,6 +40,8 @@ from exactmerge.rounds.snapshots import Snapshot
 
 LABEL, UNFINISHED = "backup.json", "unfinished"
 SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
+ERASING = "erasing/"
+NAMES_A_BLOCK = 30
 
 
 class _Label(Document, frozen=True):
@@ -253,6 +259,37 @@ class Archive:
         if snapshot == EARLIER:
             self._store.put(LABEL, _LABEL)
         self._store.delete(f"{SNAPSHOTS}{snapshot}.json")
+        self._tell_erasures(f"snapshot.{snapshot}")
+        self._store.delete(f"{SNAPSHOTS}{snapshot}.json")
+
+    def erase_models(self, ids: Collection[str]) -> None:
+        """The one change that a snapshot can undergo."""
+        self._write_without(ids)
+        self._tell_erasures(*(f"model.{model_id}" for model_id in ids))
+        self._write_without(ids)
+
+    def _tell_erasures(self, *notes: str) -> None:
+        """Of what one under way may write back. One that has just ended may have, so the caller does it once more."""
+        for erasure, note in product((name for name in self._store.list(ERASING) if "." not in name), notes):
+            self._store.put(f"{ERASING}{erasure}.{note}", b"")
+
+    def _write_without(self, ids: Collection[str]) -> None:
+        self._store.put(ERASING + (own := secrets.token_hex(8)), b"")
+        for name, backup in self.read().only():
+            if any(map(backup.model, ids)):
+                models = [model for model in backup.models if model.id not in ids]
+                deleted = tuple(model for model in backup.deleted_models if model.id not in ids)
+                self.add(replace(backup, models=models, deleted_models=deleted), name)
+        self._store.delete(ERASING + own)
+        for note in self._store.list(ERASING):
+            match note.split("."):
+                case [erasure, "snapshot", name] if erasure == own:
+                    self.drop(name)
+                case [erasure, "model", model_id] if erasure == own:
+                    self.erase_models([model_id])
+                case _:
+                    continue
+            self._store.delete(ERASING + note)
 
     def begin_run(self, blobs: Iterable[BlobId]) -> None:
         """What a cut run has left is deleted, since it may fill the disk."""
@@ -273,14 +310,28 @@ class Archive:
 
     def sweep(self) -> int:
         """Delete the blobs that no snapshot needs. Returns their bytes."""
-        if not (condemned := self._unneeded()):
+        unneeded = self._unneeded()
+        try:
+            return self._sweep(unneeded)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+        # A short list fits into the room that a dropped snapshot has left.
+        return self._sweep(dict(Counter(unneeded).most_common(NAMES_A_BLOCK))) + self._sweep(self._unneeded())
+
+    def _sweep(self, condemned: Mapping[str, int]) -> int:
+        if not condemned:
             return 0
         _put_lines(self._store, own := CONDEMNED + secrets.token_hex(8), condemned)
-        doomed = sorted(condemned.keys() & self._unneeded())
+        doomed, in_doubt = sorted(condemned.keys() & self._unneeded()), []
         for name in doomed:
-            self._store.delete(BLOBS + name)
+            if self._store.delete(BLOBS + name):
+                in_doubt.append(name)
             self._store.delete(DAMAGED + name)
-        self._store.delete(own)
+        if in_doubt:  # They stay condemned, so that no run uses these names again.
+            _put_lines(self._store, own, in_doubt)
+        else:
+            self._store.delete(own)
         return sum(condemned[name] for name in doomed)
 
 

@@ -8,6 +8,7 @@ import boto3
 from boto3.s3.transfer import TransferConfig
 from botocore import exceptions
 from botocore.config import Config
+from urllib3.exceptions import SSLError
 
 from exactmerge.errors import Damaged, ExactMergeError, Unavailable
 from exactmerge.formats.pack import Buffer
@@ -20,10 +21,11 @@ CLIENT = Config(
     max_pool_connections=16,
     # Blobs and snapshots have hashes of their own, and botocore crashes on an error that comes with a checksum.
     response_checksum_validation="when_required",
+    request_checksum_calculation="when_required",  # Some stores keep the frames that carry one as part of the object.
 )
 TRANSFER = TransferConfig(multipart_threshold=64 * MIB, multipart_chunksize=64 * MIB, use_threads=False)
 # boto3 repeats a request by itself, but not once it has handed over the body.
-CUT_BODY = (exceptions.ResponseStreamingError, exceptions.IncompleteReadError, exceptions.ReadTimeoutError)
+CUT_BODY = (exceptions.ResponseStreamingError, exceptions.IncompleteReadError, exceptions.ReadTimeoutError, SSLError)
 
 
 @contextlib.contextmanager
@@ -33,7 +35,9 @@ def _as_os_errors() -> Iterator[None]:
         yield
     except exceptions.ClientError as error:
         status = error.response["ResponseMetadata"]["HTTPStatusCode"]
-        raise (ConnectionError if status >= 500 or status == 429 else OSError)(str(error)) from error
+        # The repeat of a request that has completed an upload no longer finds it.
+        may_pass = status >= 500 or status == 429 or error.response["Error"].get("Code") == "NoSuchUpload"
+        raise (ConnectionError if may_pass else OSError)(str(error)) from error
     except (exceptions.ConnectionError, exceptions.HTTPClientError, *CUT_BODY) as error:
         raise ConnectionError(str(error)) from error
     except (exceptions.BotoCoreError, ValueError) as error:  # An endpoint that is no URL gives a ValueError.
@@ -99,5 +103,6 @@ class Bucket:
         return sizes
 
     @_as_os_errors()
-    def delete(self, name: str) -> None:
-        self._client.delete_object(Bucket=self._bucket, Key=self._prefix + name)
+    def delete(self, name: str) -> bool:
+        answer = self._client.delete_object(Bucket=self._bucket, Key=self._prefix + name)
+        return bool(answer["ResponseMetadata"]["RetryAttempts"])

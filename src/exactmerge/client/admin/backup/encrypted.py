@@ -112,5 +112,5 @@ class Encrypted:
                 sizes[stored] = size
         return sizes
 
-    def delete(self, name: str) -> None:
-        self._store.delete(name if name.endswith(DRAFT) else self._stored_name(name))
+    def delete(self, name: str) -> bool:
+        return self._store.delete(name if name.endswith(DRAFT) else self._stored_name(name))

@@ -1,12 +1,11 @@
 """Deleting snapshots, and the blobs that only they needed."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
-from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
+from exactmerge.client.admin.backup.archive import Blobs, archive_in
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.units import whole_number
@@ -19,16 +18,6 @@ class Pruned(msgspec.Struct, frozen=True):
     dropped: list[str]  # ids of snapshots
     kept: list[str]
     freed_bytes: int
-
-
-def erase_models(archive: Archive, ids: Collection[str]) -> None:
-    """The one change that a snapshot can undergo."""
-    for name, backup in archive.read().only():
-        if any(map(backup.model, ids)):
-            models = [model for model in backup.models if model.id not in ids]
-            deleted = tuple(model for model in backup.deleted_models if model.id not in ids)
-            archive.add(replace(backup, models=models, deleted_models=deleted), name)
-    archive.sweep()
 
 
 def _surplus(found: Sequence[Snapshot], blobs: Blobs, keep: int) -> list[Snapshot]:

@@ -118,12 +118,13 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     return replace(model, ended=model.ended.union(*others, *elsewhere))
 
 
-def _lines(blobs: Blobs, source: Backup) -> Iterator[Action]:
-    for blob in source.log_sizes:
+def _lines(blobs: Blobs, source: Backup, unread: list[str]) -> Iterator[Action]:
+    for blob, volume in zip(source.log_sizes, source.log_volumes, strict=True):
         if (data := blobs.get(blob)) is None:  # The models matter more.
-            log.warning("the backup's blob %s is missing or damaged, so the restored log lacks its lines", blob)
+            log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
+            unread.append(str(blob))
             continue
-        rows = books.rows_in(memoryview(data)[len(Header.parse(data, blob.hash).raw) :])
+        rows = books.rows_in(memoryview(data)[len(Header.parse(data, blob.hash).raw) :])[: volume.rows]
         yield from (decode(bytes(value), Action, "a line of the log") for _, value in rows)
     yield from source.log
 
@@ -135,8 +136,12 @@ def _without_erased(line: Action, erased: Collection[tuple[str, str]]) -> Action
     return line
 
 
-def _put_back_log(admin: Oversight, blobs: Blobs, sources: Sequence[Backup], cluster: Backup) -> None:
-    """The lines that the cluster lacks or has lost, without the names that it or the first source has erased since."""
+def _put_back_log(admin: Oversight, blobs: Blobs, sources: Sequence[Backup], cluster: Backup) -> list[str]:
+    """The lines that the cluster lacks or has lost, without the names that it or the first source has erased since.
+
+    Returns the blobs that could not be read.
+    """
+    unread = list[str]()
     erased = {
         (was.name, site)
         for source in sources
@@ -146,9 +151,10 @@ def _put_back_log(admin: Oversight, blobs: Blobs, sources: Sequence[Backup], clu
         for site in was.sites
         if tokens.any_in(since, [tokens.erased(site)])
     }
-    lacking = lacking_lines((line for source in sources for line in _lines(blobs, source)), admin.log_lines())
+    lacking = lacking_lines((line for source in sources for line in _lines(blobs, source, unread)), admin.log_lines())
     for lines in (*batches_of_lines(_without_erased(line, erased) for line in lacking), []):
         admin.run(admin.transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+    return unread
 
 
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
@@ -161,8 +167,8 @@ def _put_back_admins(admin: Oversight, source: Backup) -> None:
 
 def _put_back(
     admin: Oversight, archive: Archive, models: Sequence[SavedModel], sources: Sequence[Backup], cluster: Backup
-) -> int:
-    """Returns the bytes that were sent. The sources after the first only fill gaps in its log."""
+) -> tuple[int, list[str]]:
+    """Returns the bytes that were sent, and the log's unread blobs. Later sources only fill gaps in the first's log."""
     transport, moved_bytes = admin.transport, 0
 
     def begin(model: SavedModel) -> list[SavedBlob]:
@@ -171,7 +177,7 @@ def _put_back(
     check_blobs(archive, sizes_of(models))
     if models:
         begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-    _put_back_log(admin, archive.blobs(), sources, cluster)
+    unread = _put_back_log(admin, archive.blobs(), sources, cluster)
     if models or not sources[0].models:
         _put_back_admins(admin, sources[0])
     restored: list[str] = []
@@ -188,7 +194,7 @@ def _put_back(
             moved_bytes += sum(blob.size for blob in wanted)
             restored.append(model.name)
             _warn_of_restore(admin, model)
-    return moved_bytes
+    return moved_bytes, unread
 
 
 def restore(
@@ -220,7 +226,7 @@ def restore(
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
         cluster = facts_of(admin, look=True)
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        moved_bytes = _put_back(admin, archive, lacking, salvage.sources_of_log(taken.backup, whole), cluster)
+        moved_bytes, unread = _put_back(admin, archive, lacking, salvage.sources_of_log(taken.backup, whole), cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]
     for model in present:
@@ -231,5 +237,6 @@ def restore(
         moved_bytes=moved_bytes,
         deleted={model_id: name for model_id, name in snapshots.deleted(offered).items() if model_id not in ids},
         restored=restored,
+        unread=tuple(unread),
         locked=tuple(model.name for model in present if model.locked),
     )

@@ -27,8 +27,8 @@ class Store(Protocol):
     def list(self, area: str) -> dict[str, int]:
         """The names that are directly in an area such as `blobs/`, and their sizes."""
 
-    def delete(self, name: str) -> None:
-        """Durable, and harmless if there is none."""
+    def delete(self, name: str) -> bool:
+        """Durable, and harmless if there is none. True if an attempt without a clear answer may yet delete it again."""
 
 
 def place_of(place: str | Path) -> Path | str:
@@ -81,7 +81,8 @@ class Folder:
                 sizes[name] = os.stat(self._root / area / name).st_size
         return sizes
 
-    def delete(self, name: str) -> None:
+    def delete(self, name: str) -> bool:
         with contextlib.suppress(FileNotFoundError):
             (self._root / name).unlink()
             files.sync((self._root / name).parent)
+        return False

@@ -22,6 +22,7 @@ class Summary(msgspec.Struct, frozen=True):
     moved_bytes: int = 0  # by this run
     deleted: dict[str, str] = {}  # by id, the names of the deleted models that older snapshots keep
     restored: tuple[str, ...] = ()  # the models that this run put on a cluster
+    unread: tuple[str, ...] = ()  # the blobs of the log that it could not read; a repeat adds their lines
     locked: tuple[str, ...] = ()  # those whose sites are locked there until the admin confirms them
     withheld: dict[str, Withheld] = {}  # by model, why the `lost` are, unless no copy could be reached
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -12,7 +13,6 @@ from exactmerge import limits
 from exactmerge.client import files
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in, is_whole
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.pruning import erase_models
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.attempt import Attempt
@@ -21,7 +21,7 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.rounds import salvage, snapshots
-from exactmerge.rounds.backup import Backup
+from exactmerge.rounds.backup import Backup, SavedModel, sizes_of
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.snapshots import Snapshot
@@ -57,19 +57,21 @@ class _Run:
         self.moved_bytes = 0
 
     def take(self) -> Snapshot:
-        looks = 0
+        looks, cause = 0, ""
         while looks < LOOKS:
             try:
                 if snapshot := self._save(facts_of(self._admin)):
                     return snapshot
+                cause = f"{self._archive} does not list the files as they were written, or a prune keeps deleting them"
             except _Unreadable as error:  # By the next look, the cluster may know that it is lost.
                 self._failures[error.blob] += 1
                 continue
             except Refused as refusal:
                 if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired.
                     raise
+                cause = "versions expire faster than they can be copied; raise keep_versions, and try again"
             looks += 1
-        raise Unavailable("versions expire faster than they can be copied; raise keep_versions, and try again")
+        raise Unavailable(cause)
 
     def _save(self, backup: Backup) -> Snapshot | None:
         """None if a prune has come in between."""
@@ -81,8 +83,7 @@ class _Run:
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
         backup = replace(backup, models=[salvage.with_uploads(model, found) for model in backup.models])
         if unreadable := {blob for blob in offered if self._failures[blob] >= TRIES}:
-            whole = [each for each in archive.read().snapshots if blobs.has_all(each.backup)]
-            backup = salvage.all_but(backup, unreadable, whole)
+            backup = salvage.all_but(backup, unreadable, archive.read().snapshots, partial(self._is_sound, blobs))
         sizes = backup.sizes
         archive.begin_run(sizes)
         records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
@@ -103,6 +104,9 @@ class _Run:
             archive.drop(name)
         archive.end_run()
         return snapshot
+
+    def _is_sound(self, blobs: Blobs, model: SavedModel) -> bool:
+        return not self._admin.run(blobs.unsound(sizes_of([model])))
 
     def _add(self, blobs: Blobs, sizes: dict[BlobId, int]) -> None:
         self._check_room(sum(sizes.values()))
@@ -176,7 +180,8 @@ def back_up(
         _warn_of_withheld(snapshot.backup)
         if forget:
             with unless_landed(lambda: f"snapshot {snapshot.id} was taken"):
-                erase_models(archive, forget)
+                archive.erase_models(forget)
+                archive.sweep()
         if gaps := snapshot.backup.gaps:
             raise Unavailable(
                 f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {place} has all else, "
