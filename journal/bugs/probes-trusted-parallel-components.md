@@ -9,5 +9,6 @@
 **Fix:** [No update is multiplied in float32](../precision.md#float64-after-all). The same case now gives 4.2e-8, which is the residual's rounding.
 
 **Test:** `test_parallel_components_are_exact_whatever_the_probes` in `tests/arithmetic/test_tiles.py`, which gave 1.05e-6 before. The other tests of tiles now allow 1.01e-7, where they allowed up to 5e-7.
+A simulated fault that doubted one sum in ten now wastes that sum by a failed attempt, which also has it made again.
 
 **Cost:** About a fifth more CPU on the nodes for 2,000 lossless uploads, and up to an eighth more memory for some narrow matrices. The design's entry has the runs.

@@ -210,7 +210,7 @@ def every_upload_in_a_batch() -> None:
 
 
 def every_rare_path_of_a_merge() -> None:
-    """No two makings of a head agree, tiles give heads up, sums are doubted, and attempts to finish fail.
+    """No two makings of a head agree, tiles give heads up, and attempts to finish fail and waste their sums.
 
     A node has room for the sums of two shards, and keeps even the smallest results at hand.
     """
@@ -223,9 +223,9 @@ def every_rare_path_of_a_merge() -> None:
         return None if head.b.any() and is_unlucky() else finish_tile(original, residual, last, move, head, *args)
 
     def failing(earlier, totals, *args):
-        if is_unlucky():
+        if is_unlucky() or (totals and is_unlucky()):
             raise Unavailable("a worker has died")
-        return results.Doubt() if totals and is_unlucky() else make(earlier, totals, *args)
+        return make(earlier, totals, *args)
 
     random = Random(secrets.token_hex())
     summing.seed_for = lambda *args: seed_for(*args) + random.randrange(1000)

@@ -58,10 +58,10 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
         return [(item.version, item.manifest, item.pinned) for item in of.model_status(model).versions]
 
     assert versions(admin) == versions(federation.admin)
-    assert recorded_sites(admin, model) == recorded_sites(federation.admin, model)
     assert len(logged) > 8 and [line.hash for line in admin.log() if line.hash in logged] == logged
     assert admin.verify_log(logged[-1]).lines > len(logged)
     admin.confirm_sites(model)
+    assert recorded_sites(admin, model) == recorded_sites(federation.admin, model)
     with pytest.raises(Refused):
         Site(cluster.url, federation.tokens["gone"], ca=cluster.ca).whoami()
     assert federation.close() == admin.close_round(model, wait=True, timeout=120)
