@@ -190,6 +190,13 @@ def test_an_erased_site_that_is_enrolled_again_carries_nothing_from_before(feder
     assert close(federation) == [1]
 
 
+def test_work_for_a_model_of_other_shapes_is_dropped_after_a_take_over(federation, site, cluster):
+    trained, wider = step(site, 0), Federation(cluster, federation.folder, width=128)
+    wider.admin.take_over_sites(wider.model, federation.model)
+    for _ in range(2):
+        assert "another model" in federation.site().pull(4, carry=trained).carried.reason
+
+
 def test_a_repeat_gets_its_receipt_whatever_the_time_of_its_files(federation, site):
     receipt = site.push(pushed := step(site, 0), 1)
     close(federation)

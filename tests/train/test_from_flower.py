@@ -29,7 +29,7 @@ class FlowerClient(NumPyClient):
             (loss := self.model(input_ids=batch, labels=batch).loss).backward()
             optimizer.step()
             optimizer.zero_grad()
-        return self.get_parameters({}), len(self.data), {"train_loss": loss.item()}
+        return self.get_parameters({}), len(self.data), {"train loss": loss.item(), "is_slow": False, "cid": "a"}
 
 
 def test_a_ported_client_learns_from_verified_starts(real_default, federation, tmp_path, monkeypatch):

@@ -31,6 +31,11 @@ def test_train_goes_on_with_the_new_base(successor, command):
     assert successor.admin.sites(successor.model)[0].receipt.round == 2
 
 
+def test_the_rounds_are_counted_over_both_models(successor, command):
+    code, lines, _ = command("--rounds", 2, "--steps", 1, "--no-overlap")
+    assert (code, [line["round"] for line in lines]) == (0, [1, 1])
+
+
 def test_one_budget_pays_for_the_rounds_of_both_models(federation, successor, command, tmp_path):
     code, lines, _ = command(*PRIVATE)
     assert (code, [(line["round"], line["private_rounds"]) for line in lines]) == (0, [(1, 1), (1, 2), (2, 3)])

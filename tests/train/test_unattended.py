@@ -1,11 +1,15 @@
 """`train` outlasts the admin's mistakes, a pause, SIGTERM and the day."""
 
+import json
 import multiprocessing
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from functools import partial
+from pathlib import Path
 
 import pytest
 import torch
@@ -306,6 +310,36 @@ def test_hours_may_pass_midnight(text, inside, outside):
 def test_other_hours_are_refused(text):
     with pytest.raises(Refused):
         Hours.parse(text)
+
+
+def test_outside_its_hours_it_keeps_its_folder_and_fails_if_no_round_is_left(federation, command, monkeypatch):
+    def is_on(_):
+        while waiting and waiting.pop():
+            push_as(federation, "other")
+            federation.close()
+            second.extend(command("--until", 1, *hours)[2] for hours in ([], ["--hours", "20:00-06:00"]))
+        return False
+
+    waiting, second = [True], []
+    monkeypatch.setattr(shifts, "is_on", is_on)
+    code, _, said = command("--hours", "20:00-06:00", "--until", 1)
+    assert (code, "no round is left" in said) == (3, True)
+    assert ["another `train`" in each for each in second] == [True, True]
+
+
+@pytest.mark.long
+def test_several_processes_count_their_rounds_alike_over_days(federation, command, tmp_path):
+    federation.admin.set_policy(federation.model, close_at=1)
+    launcher = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node", 2]
+    words = ["train", tmp_path / "notes.txt", "--hours", "20:00-06:00", "--rounds", 2, "--json", "--no-overlap"]
+    words += ["--dir", tmp_path / "site", "--url", federation.url, "--token", federation.token("site")]
+    program = [*launcher, Path(__file__).with_name("short_days.py"), *words]
+    with subprocess.Popen(list(map(str, program)), stdout=subprocess.PIPE, text=True, cwd=tmp_path) as process:
+        try:
+            out, _ = process.communicate(timeout=600)
+        finally:
+            process.terminate()
+    assert (process.returncode, [json.loads(line)["round"] for line in out.splitlines()]) == (0, [1, 2])
 
 
 @pytest.mark.long

@@ -53,9 +53,13 @@ def _stamp_of_proof(folder: Path) -> Stamp | None:
     return None
 
 
-def stamp_of(folder: Path, layout: Layout) -> Stamp | None:
+def named_stamp(folder: Path) -> Stamp | None:
     """The start that an adapter names. A fresh one names it only in its proof."""
-    stamp = Stamp.parse(read_options(Path(folder)).revision) or _stamp_of_proof(Path(folder))
+    return Stamp.parse(read_options(Path(folder)).revision) or _stamp_of_proof(Path(folder))
+
+
+def stamp_of(folder: Path, layout: Layout) -> Stamp | None:
+    stamp = named_stamp(folder)
     if stamp and (stamp.rank > layout.max_rank or max(stamp.matrices, default=0) >= len(layout.matrices)):
         raise Refused("the adapter started from another model: its stamp does not fit this one", "wrong_start")
     return stamp

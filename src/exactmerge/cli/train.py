@@ -17,6 +17,7 @@ from exactmerge.cli.with_torch import METRIC_HELP, needing_torch, telling_progre
 from exactmerge.errors import Refused
 from exactmerge.train.hours import Hours
 from exactmerge.train.stopping import Terminated
+from exactmerge.train.tally import Tally
 
 if TYPE_CHECKING:
     from exactmerge.train.options import Options, Report
@@ -107,7 +108,7 @@ def run(args: argparse.Namespace) -> int | None:
         for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
             file.take(file.changed())
         if options.hours is None:
-            return work(options, report)
+            return work(options, report, Tally())
         with open_site(args, args.dir) as site:
             work_in_shifts(site, options.hours, options, work, report)
         return None
@@ -115,14 +116,19 @@ def run(args: argparse.Namespace) -> int | None:
 
 
 def _train(
-    args: argparse.Namespace, source: "Source", held_out: "Source | None", options: "Options", report: "Report"
+    args: argparse.Namespace,
+    source: "Source",
+    held_out: "Source | None",
+    options: "Options",
+    report: "Report",
+    tally: Tally,
 ) -> None:
     """With --hours, it is all that a new process does."""
     with open_site(args, args.dir) as site, telling_progress(), needing_torch():
         from exactmerge.train.job import run_job
 
         site.base = args.base
-        run_job(site, options, source, held_out, report)
+        run_job(site, options, source, held_out, report, tally)
 
 
 def _hours(text: str) -> Hours:

@@ -28,7 +28,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.presence import Trouble
 from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked_epsilon
-from exactmerge.train import payments, shifts, steps, troubles
+from exactmerge.train import locks, payments, shifts, steps, troubles
 from exactmerge.train.course import Course, weight
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
@@ -40,6 +40,7 @@ from exactmerge.train.records import Record
 from exactmerge.train.round import Round
 from exactmerge.train.source import Source, Withdrawn
 from exactmerge.train.stopping import Stop, Terminated
+from exactmerge.train.tally import Tally
 from exactmerge.train.tokens import Piece
 from exactmerge.train.troubles import Limits, Mendable, PaidRefusal, mendable
 from exactmerge.train.upload import MISSED, Answer
@@ -55,14 +56,20 @@ PLANNED_SHARE = 0.6
 UNLESS_NEW = "If none of these records was ever trained on, give --new-records"
 
 
-def run_job(site: Site, options: Options, source: Source, held_out: Source | None, report: Report) -> None:
-    folder = site.workspace.folder
-    busy = f"another `train` is running in {folder}; give each its own folder with --dir"
+def run_job(
+    site: Site, options: Options, source: Source, held_out: Source | None, report: Report, tally: Tally
+) -> None:
+    names = [locks.TRAINER] if options.hours else [locks.COMMAND, locks.TRAINER]
     stop, tell = Stop(), troubles.tell if own_group().leads else lambda *_: None
-    with stop.on_sigterm(), _alone(folder / ".train.lock", "this site", busy, create=True):
+    with stop.on_sigterm(), _held(*(locks.alone_in(site.workspace.folder, name) for name in names)):
         site.transport.presence.say("starting")
+        # The end of a day may have come before every process had heard the last answer.
+        tally.rounds, tally.counted = own_group().lead("tally", lambda: (tally.rounds, tally.counted))
         try:
-            while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report, stop).run()):
+            while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report, stop, tally).run()):
+                if options.has_had(tally.rounds):
+                    tally.check(site.latest)
+                    break
                 gc.collect()  # The old base must be gone before the new one is loaded.
         except KeyboardInterrupt:
             tell(site, "stopped")
@@ -92,18 +99,13 @@ def _to_tell(error: Exception, options: Options) -> Trouble:
 
 
 @contextlib.contextmanager
-def _alone(lock: Path, job: str, busy: str, create: bool = False) -> Iterator[None]:
-    """Keeps out other commands. The first process holds the lock for all."""
+def _held(*wanted: contextlib.AbstractContextManager[None]) -> Iterator[None]:
+    """The first process holds these locks for all."""
     with contextlib.ExitStack() as stack:
 
         def take() -> None:
-            with files.disk_errors(lock.parent, job):
-                if create:
-                    lock.parent.mkdir(parents=True, exist_ok=True)
-                try:
-                    stack.enter_context(files.locked(lock, wait=False))
-                except BlockingIOError:
-                    raise Refused(busy) from None
+            for lock in wanted:
+                stack.enter_context(lock)
 
         own_group().lead("lock", take)
         yield
@@ -111,8 +113,16 @@ def _alone(lock: Path, job: str, busy: str, create: bool = False) -> Iterator[No
 
 class Job:
     def __init__(
-        self, site: Site, options: Options, source: Source, held_out: Source | None, report: Report, stop: Stop
+        self,
+        site: Site,
+        options: Options,
+        source: Source,
+        held_out: Source | None,
+        report: Report,
+        stop: Stop,
+        tally: Tally,
     ) -> None:
+        self._tally, self._earlier = tally, Tally(tally.rounds, tally.counted)
         self._stop, self._paid_refusal = stop, PaidRefusal(site.workspace.folder)
         self._failures = 0  # since the last upload that was accepted
         self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
@@ -160,20 +170,14 @@ class Job:
         if rounds and not any(round.counted for round in rounds[:-1]):
             with contextlib.suppress(Unavailable):
                 rounds[-1].heed(self._group.lead("latest", self._site.latest))
-        if self._learner.has_ended:
-            return
-        if rounds and not any(round.counted for round in rounds):
-            raise Refused(f"this site's work counted in none of its {len(rounds)} rounds", "round_closed")
-        if rounds or (latest := self._latest()).sampled:  # A site whose turn never came has not failed.
-            return
-        if latest.receipt is None or latest.set_aside:
-            found = "its last upload was set aside" if latest.receipt else "it has no upload in any"
-            raise Refused(f"no round is left for this site, and {found}", "round_closed")
+        if not self._learner.has_ended:
+            counted = self._earlier.counted + sum(round.counted for round in rounds)
+            Tally(self._earlier.rounds + len(rounds), counted).check(self._latest)
 
     def _take_part(self, rounds: list[Round]) -> None:
         options, round = self._options, None
         # A private round counts once it is charged.
-        count = None if self._budget else options.rounds and options.rounds - len(rounds)
+        count = None if self._budget else options.rounds and options.rounds - self._earlier.rounds - len(rounds)
         # How many of a private round's steps came before its version would show, and tell of the records' lengths.
         overlap = options.overlap and not self._budget
         turns = self._learner.rounds(count, until=options.until, adjust=self._adjust, overlap=overlap)
@@ -422,6 +426,7 @@ class Job:
         if not self._budget:
             round.before_upload = self._check_privacy
         round.before_attempt, round.after_upload = self._source.guard(), report
+        round.after_answer = self._tally.add
         round.push(examples, metrics)
 
     def _steps_that_fit(self, batch_size: int) -> float:
@@ -474,7 +479,7 @@ class Job:
         own = follow(options.settings, {}, self._learner.layout, self._learner.live.names)
         goal = privacy.Goal(options.epsilon, options.delta, options.rounds, own.step_size, own.steps)
         busy = f"another `train` is spending the budget in {path}"
-        with _alone(path.with_name(path.name + ".lock"), "the privacy budget", busy):
+        with _held(locks.alone(path.with_name(path.name + ".lock"), "the privacy budget", busy)):
             most_steps = self._steps_that_fit(goal.batch_size)
 
             def take() -> "Budget":

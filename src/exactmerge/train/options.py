@@ -56,6 +56,10 @@ class Options:
         if (self.epsilon or self.delta or self.budget) and not (self.epsilon and self.delta and self.rounds):
             raise Refused("private training needs --epsilon, --delta and --rounds, over which the budget is spread")
 
+    def has_had(self, rounds: int) -> bool:
+        """Whether so many are all that it was to take part in. A private site's are counted in its budget."""
+        return self.epsilon is None and rounds == self.rounds
+
     def is_over(self, latest: Latest) -> bool:
         """Whether no round is left to take part in."""
         return self.until is not None and latest.version + (not latest.open) >= self.until

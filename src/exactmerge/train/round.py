@@ -11,7 +11,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactmerge.client.site.fates import Fate
-from exactmerge.client.site.notes import checked_metrics
+from exactmerge.client.site.notes import checked_metrics, figures_among
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
@@ -71,6 +71,7 @@ class Round:
         self.before_upload: Callable[[], object] = lambda: None
         self.before_attempt: Callable[[], object] = lambda: None
         self.after_upload: Callable[[Answer], None] = lambda _: None
+        self.after_answer: Callable[[bool], None] = lambda _: None  # in every process, with whether it counted
         # Brings the next version, if another round may begin ahead of that.
         self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
         self._learner, self._stamp, self._until, self._awaited = learner, learner.start, until, awaited
@@ -192,7 +193,7 @@ class Round:
         It also returns None, and at once, where the upload goes on beside the next round. `receipt` waits for that.
         """
         with self._learner.clock.counting(idle=True):
-            return self._push(examples, checked_metrics(metrics), assume_start)
+            return self._push(examples, figures_among(metrics), assume_start)
 
     def _push(self, examples: int, metrics: dict[str, float], assume_start: bool) -> Receipt | None:
         learner, stopped_at, called_at, self._stopped_at = self._learner, self._stopped_at, time.monotonic(), None
@@ -397,6 +398,7 @@ class Round:
             return answer
 
         self._answer = through.lead("push", deliver)
+        self.after_answer(self._answer.counted)
 
     def _follow(self) -> None:
         if self._deadline and self._learner.group.leads:

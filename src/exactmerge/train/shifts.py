@@ -14,22 +14,23 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 from multiprocessing.connection import Connection
-from typing import Any
 
 from exactmerge.client.site.site import Site
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
-from exactmerge.train import troubles
+from exactmerge.train import locks, troubles
 from exactmerge.train.hours import Hours
 from exactmerge.train.options import SHIFT, Options, Report
+from exactmerge.train.patience import patiently
 from exactmerge.train.stopping import GRACE_S, Stop, Terminated
+from exactmerge.train.tally import Tally
 
 log = logging.getLogger(__name__)
 
 LOOK_S = 0.5
 KILL_AFTER_S = GRACE_S + 8
 
-Work = Callable[[Options, Report], None]  # It is pickled.
+Work = Callable[[Options, Report, Tally], None]  # It is pickled.
 
 
 def is_on(hours: Hours) -> bool:
@@ -37,35 +38,37 @@ def is_on(hours: Hours) -> bool:
 
 
 def work_in_shifts(site: Site, hours: Hours, options: Options, work: Work, report: Report) -> None:
-    done, stop = 0, Stop()
-
-    def count(result: dict[str, Any]) -> None:
-        nonlocal done
-        done += options.epsilon is None  # A private site's rounds are counted in its budget.
-        report(result)
+    tally, stop, has_ended = Tally(), Stop(), False
 
     def rest() -> Latest:
         return troubles.watch(site, lambda now: is_on(hours) or options.is_over(now))
 
-    with stop.on_sigterm():
-        while done != options.rounds:
+    leads = int(os.environ.get("RANK", 0)) == 0
+    with stop.on_sigterm(), locks.alone_in(site.workspace.folder, locks.COMMAND) if leads else contextlib.nullcontext():
+        while not options.has_had(tally.rounds):
             if not is_on(hours):
                 log.info("waiting for the hours %s", hours)
                 site.transport.presence.say("off_hours")
-                if options.is_over(troubles.following(site, rest)):
+                if options.is_over(latest := troubles.following(site, rest)):
+                    has_ended = latest.ended
                     break
-            left = dataclasses.replace(options, rounds=options.rounds and options.rounds - done)
             with stop.deferred():
-                if _shift(work, left, hours, count, stop):
+                if _shift(work, options, hours, report, tally, stop):
                     return
+        try:
+            if not has_ended:
+                tally.check(lambda: patiently(site.latest))
+        except Refused:
+            troubles.tell(site, "stopped", "failed")
+            raise
         troubles.tell(site, "finished")
 
 
-def _shift(work: Work, options: Options, hours: Hours, report: Report, stop: Stop) -> bool:
+def _shift(work: Work, options: Options, hours: Hours, report: Report, tally: Tally, stop: Stop) -> bool:
     """True if the work has come to its own end."""
     context = multiprocessing.get_context("spawn")
     ours, theirs = context.Pipe(duplex=False)
-    process = context.Process(target=_work, args=(work, options, hours.day_of(datetime.now()), theirs))
+    process = context.Process(target=_work, args=(work, options, tally, hours.day_of(datetime.now()), theirs))
     process.start()
     theirs.close()
 
@@ -76,7 +79,10 @@ def _shift(work: Work, options: Options, hours: Hours, report: Report, stop: Sto
                 if ours.poll(LOOK_S):
                     if isinstance(told := ours.recv(), Exception):
                         raise told
-                    report(told)
+                    if isinstance(told, bool):
+                        tally.add(told)
+                    else:
+                        report(told)
             return True
         return False
 
@@ -99,11 +105,11 @@ def _shift(work: Work, options: Options, hours: Hours, report: Report, stop: Sto
     return process.exitcode == 0
 
 
-def _work(work: Work, options: Options, day: str, parent: Connection) -> None:
+def _work(work: Work, options: Options, tally: Tally, day: str, parent: Connection) -> None:
     os.environ[SHIFT] = day
     threading.Thread(target=_end_with_parent, daemon=True).start()
     try:
-        work(options, parent.send)
+        work(options, parent.send, dataclasses.replace(tally, tell=parent.send))
     except KeyboardInterrupt as interruption:
         raise SystemExit(143 if isinstance(interruption, Terminated) else 130) from None
     except (ExactMergeError, OSError) as error:

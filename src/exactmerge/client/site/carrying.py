@@ -11,7 +11,7 @@ from exactmerge.arithmetic.carry import Trail, carry, carry_whole
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.adapter import stamp_of, trained_keys
+from exactmerge.checkpoints.adapter import named_stamp, stamp_of, trained_keys
 from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
@@ -96,6 +96,8 @@ class Carrier:
 
     def judge(self, folder: Path, version: Unfolded, onto: Stamp, latest: Latest) -> tuple[Fate, Late | None]:
         """Before the pull changes anything. Only work that would be carried needs a proof."""
+        if (named := named_stamp(folder)) and named.model_id != onto.model_id:  # Its shapes may not fit this one.
+            return self.fate(Work(named, named.version), onto), None
         layout = version.layout
         trained = judging.read_trained(folder, layout)
         proof, verdict = judging.logged_for(trained, self.workspace.folder)

@@ -1,6 +1,7 @@
 """What a site says with a push, and what it is told while it waits."""
 
 import logging
+import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,21 @@ def checked_metrics(metrics: Mapping[str, Any] | None) -> Metrics:
             f"name of up to 40 ASCII letters, digits and _./- that starts with a letter ({str(error)[:200]})"
         ) from error
     return checked
+
+
+def figures_among(metrics: Mapping[str, Any] | None) -> Metrics:
+    """A trainer's results, such as those of Flower's `fit`, may also hold flags and texts, under any names."""
+    if not isinstance(metrics, Mapping):
+        return checked_metrics(metrics)
+    figures: dict[str, Any] = {}
+    for name, value in metrics.items():
+        if isinstance(value, str | bytes) and name != EPSILON:
+            log.warning("the metric %s is not a number, so it is not sent", quote(name))
+            continue
+        plain = re.sub(r"[^\w./-]", "_", str(name))
+        is_taken = plain in metrics or plain in figures
+        figures[name if is_taken else plain] = float(value) if isinstance(value, bool) else value
+    return checked_metrics(figures)
 
 
 def objection_to_plain(latest: Latest, metrics: Metrics) -> str | None:
