@@ -30,7 +30,7 @@ The price is that doubt drops work. A plain script that pushes a checkpoint and 
 ## What we nearly got wrong
 
 - **The list of restores that sites got left out one at the newest version.** Such a restore may have undone a rollback of the very rounds that the work was trained on.
-  So `latest` now names the last restore, and no work from that version or before is carried. That also drops the first round's work after a restore.
+  So `latest` now names the last restore, and no work from that version or before is carried. Only work that [began after that restore](bugs/late-work-after-restore.md) is.
 - **A proof beside an adapter does not say whose training it is.** A neighbour's folder that had counted would pass for late work. So the proof must be in this
   workspace's own log, which now keeps the last four versions. A folder that has since pushed under another site's name carries nothing.
 - **A late push is refused before anyone looks at it.** So the pull applies the push's checks first, against the old version.

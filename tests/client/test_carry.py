@@ -197,6 +197,34 @@ def test_work_for_a_model_of_other_shapes_is_dropped_after_a_take_over(federatio
         assert "another model" in federation.site().pull(4, carry=trained).carried.reason
 
 
+def test_work_that_began_after_a_restore_is_carried(federation):
+    back_up(admin := federation.admin, federation.folder / "backup")
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, federation.folder / "backup", [federation.model])
+    (site := federation.site()).pull(4)
+    late = step(site, 0)
+    close(federation)
+    site.push(site.pull(4, carry=late).adapter, 1)
+    assert close(federation) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing keeps the exact values that were pushed; see journal/carried-once.md")
+def test_the_steps_after_a_pushed_checkpoint_are_carried(federation, site):
+    site.push(pushed := step(site, 0), 1)
+    later = step(site, 1, pushed)
+    close(federation)
+    assert site.pull(4, carry=later).carried.state != "dropped"
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a copy of it equals new training, byte for byte")
+def test_a_copy_of_an_adapter_that_names_no_start_gets_its_receipt_after_a_pull(federation, site):
+    receipt = site.push(pushed := federation.train(site.pull(0), fresh_rank=4), 1, assume_start=True)
+    close(federation)
+    site.pull(0)
+    copy = shutil.copytree(pushed, federation.folder / "copy", copy_function=shutil.copy)
+    assert site.push(copy, 1, assume_start=True) == receipt
+
+
 def test_a_repeat_gets_its_receipt_whatever_the_time_of_its_files(federation, site):
     receipt = site.push(pushed := step(site, 0), 1)
     close(federation)

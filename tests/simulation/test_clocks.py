@@ -34,6 +34,21 @@ def test_a_round_lasts_its_time_through_restarts(restarted, skew_s):
     assert EVERY_S <= simulate(round_through_restarts, restarted, skew_s) < EVERY_S + 10
 
 
+def seconds_left_around_a_jump(cluster, skew_s):
+    node, *_ = cluster.add_nodes(1, copies=1)
+    load, _ = create(cluster, round_every_s=EVERY_S)
+    first = cluster.admin().latest(load.shape.model)
+    node.machine.skew_s = skew_s
+    time.sleep(40)
+    return [latest.deadline - latest.now for latest in (first, cluster.admin().latest(load.shape.model))]
+
+
+@pytest.mark.parametrize("skew_s", [3600, -3600])
+def test_a_site_is_told_the_time_that_its_round_has_left(skew_s):
+    before_s, after_s = simulate(seconds_left_around_a_jump, skew_s)
+    assert 40 < before_s <= EVERY_S and after_s == pytest.approx(before_s - 40, abs=1)
+
+
 def round_through_an_outage(cluster, before_s, after_s):
     """Each node's clock is off by so much, before and after all were down. They start in their order."""
     nodes = cluster.add_nodes(len(before_s), copies=len(before_s))

@@ -194,6 +194,7 @@ class Latest(Struct, frozen=True):
     allow_unverified: bool = True  # in force; a cluster before 0.7.0 does not say, and asks for no proof
     factors: str = ""  # the digest of the adapter that `receipt` is for, however it was coded
     restored_to: int | None = None  # the version that the last restore put the model back to, even if it is the newest
+    restored_at: float | None = None  # which tells that restore from another to the same version
     sampled: bool = False  # this round or the next asks only some of the sites to train
     drawn: bool = True  # this round asks the calling site. Any other need not pull, though its upload would count.
     ended: bool = False  # this version is the programme's last, so the round after it is not `open`

@@ -136,10 +136,12 @@ class Job:
             logging.getLogger("exactmerge.train").setLevel(logging.ERROR)
         self._read()
         self._metrics = named(name for name in options.metrics or () if name != "loss")  # beside the held-out loss
+        self._folder_mark = FolderMark(site.workspace.folder)
+        if options.epsilon is None:  # before the cluster hears of it
+            self._group.lead("folder", lambda: self._check_folder(options.new_records))
         latest, standing = self._latest(), self._standing()
         self._admins, self._limits = latest.settings, Limits.of(latest, standing)
         self._payments = payments.Payments(latest, standing, options.new_records)
-        self._folder_mark = FolderMark(site.workspace.folder)
         self._machine_mark = MachineMark(latest.model_id, site.name)
         paid_here = self._group.lead("marks", self._read_marks)
         self._rounds_charged = max(paid_here, self._payments.rounds(latest, standing))
@@ -264,12 +266,19 @@ class Job:
     def _standing(self) -> Standing:
         return self._group.lead("standing", lambda: payments.standing(self._site, self._options.epsilon is not None))
 
+    def _check_folder(self, has_new_records: bool = False) -> None:
+        """For a run without noise."""
+        advice = "shows that this site trains privately; give --epsilon, --delta and --rounds"
+        if self._has_budget():
+            raise Refused(f"{self._budget_path} {advice}")
+        if self._folder_mark.shows_budget() and not has_new_records:
+            raise Refused(f"{self._folder_mark.path} {advice}. {UNLESS_NEW}")
+        self._folder_mark.path.unlink(missing_ok=True)
+
     def _read_marks(self) -> int:
         """The rounds that this machine has seen the site pay for, on these records."""
         if self._options.new_records:
             self._machine_mark.note(0)
-            if self._options.epsilon is None:
-                self._folder_mark.path.unlink(missing_ok=True)
         return self._machine_mark.rounds()
 
     def _mark(self, budget: "Budget") -> "Budget":
@@ -452,19 +461,12 @@ class Job:
             paid = self._payments.rounds(latest, standing, budget.id)
             privacy.check_newest(path, budget, max(paid, self._machine_mark.rounds()))
         elif self._options.epsilon is None:
-            if self._has_budget():
-                raise Refused(f"{path} shows that this site trains privately; give --epsilon, --delta and --rounds")
+            self._check_folder()
             if self._payments.rounds(latest, standing) or self._machine_mark.rounds():
                 raise Refused(
                     f"this site's last round was trained privately; give --epsilon, --delta and --rounds. {UNLESS_NEW}"
                 )
-            if self._folder_mark.shows_budget():
-                raise Refused(
-                    f"{self._folder_mark.path} shows that this site trains privately; give --epsilon, --delta and "
-                    f"--rounds. {UNLESS_NEW}"
-                )
             check_privacy(None, latest.settings)
-            self._folder_mark.path.unlink(missing_ok=True)
         return latest
 
     @contextlib.contextmanager

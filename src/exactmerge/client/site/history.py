@@ -16,6 +16,7 @@ class Pulled(Struct, frozen=True):
     version: int
     at_ns: int  # when it was first pulled so, by the file system's clock
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
+    restored_at: float | None = None  # of the last restore before it
 
 
 class Accepted(Struct, frozen=True):
@@ -70,8 +71,13 @@ class History(Document, frozen=True):
         """What `base` has held, in turn."""
         return [pull for pull in self.pulls if pull.rank is not None]
 
-    def pulled(self, version: int, at_ns: int, rank: int | None = 0) -> "History":
+    def pulled(self, version: int, at_ns: int, rank: int | None = 0, restored_at: float | None = None) -> "History":
         held = [(pull.version, pull.rank) for pull in self._starts[-1:]]
         if version == self.last_pulled and (rank is None or held == [(version, rank)]):
             return self
-        return replace(self.saw(version), pulls=(*self.pulls, Pulled(version, at_ns, rank))[-PULLS_KEPT:])
+        pulls = (*self.pulls, Pulled(version, at_ns, rank, restored_at))
+        return replace(self.saw(version), pulls=pulls[-PULLS_KEPT:])
+
+    def pulled_only_since_restore(self, version: int, latest: Latest) -> bool:
+        restores = {pull.restored_at for pull in self.pulls if pull.version == version}
+        return latest.restored_at is not None and restores == {latest.restored_at}

@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
+from msgspec.structs import replace
+
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.adapter import stamp_of, weights_path
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
@@ -345,7 +347,10 @@ class Site(Client):
 
     def fate(self, work: Work, onto: Stamp) -> Fate:
         """What of `work` may be carried onto the start `onto`. If this raises Unavailable, keep it and ask again."""
-        return decide(work, onto, self.latest(), self._lineage(onto), self._refused(onto.model_id))
+        latest = self.latest()
+        if self.workspace.history().pulled_only_since_restore(work.stamp.version, latest):
+            latest = replace(latest, restored_to=None)  # That one can have forgotten nothing about this work.
+        return decide(work, onto, latest, self._lineage(onto), self._refused(onto.model_id))
 
     def _lineage(self, newest: Stamp) -> Iterator[Manifest]:
         number, digest = newest.version, newest.manifest
@@ -424,7 +429,7 @@ class Site(Client):
                         raise
                     latest = newer
                 else:
-                    self.workspace.note_pull(version.published.manifest.origin, latest.version, rank, not latest.drawn)
+                    self.workspace.note_pull(version.published.manifest.origin, latest, rank)
                     return result
 
     def _pull_to_score(self, which: Which, rank: int, targets: Sequence[str] | None, scaling: Scaling) -> Start:

@@ -30,6 +30,7 @@ from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pieces import Pieces
 from exactmerge.client.site.pushes import Pushes
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import token_hash
 
@@ -112,12 +113,17 @@ class Workspace:
             return self._private / "history.json"
         return self._private / f"history.{origin}.json"
 
-    def note_pull(self, origin: str, version: int, rank: int | None, out_of_turn: bool) -> None:
+    def note_pull(self, origin: str, latest: Latest, rank: int | None) -> None:
         """`rank` is None for a version that was only fetched."""
         # This is compared with the times of saved files, and a network disk's clock is not this machine's.
         (self._private / "pull.lock").touch()
         now_ns = (self._private / "pull.lock").stat().st_mtime_ns
-        self.remember(lambda history: replace(history.pulled(version, now_ns, rank), out_of_turn=out_of_turn), origin)
+
+        def noted(history: History) -> History:
+            history = history.pulled(latest.version, now_ns, rank, latest.restored_at)
+            return replace(history, out_of_turn=not latest.drawn)
+
+        self.remember(noted, origin)
 
     def stamp(self) -> Stamp | None:
         """Of what `base` and `adapter` now hold."""

@@ -92,12 +92,14 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
     if placement.lack_of_quorum(services.view, placement.serving(services.view)):
         waiting_for = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up and can take uploads"
         stalled = True
+    # As the round's close goes by it. This node's time of day may be wrong.
+    age_s = mirror.age(model.name).believed_s(host.now(), services.view, services.store.holdings.incarnation)
     answer = Latest(
         version=model.version,
         manifest=model.versions[model.version].manifest,
         open=model.round.open and not model.has_ended,
         deadline=model.deadline,
-        now=max(host.wall(), model.round.opened_at + mirror.seen_open_s(model.name)),  # This clock may be slow.
+        now=model.round.opened_at + age_s,
         round_s=model.policy.round_every_s,
         kept=sorted(model.versions),
         receipt=model.receipt(call.site) if call.site else None,
@@ -117,6 +119,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         forks=tuple(fork for fork in model.round.forks if fork[0] < model.version),
         factors=model.entries[call.site].recent[0] if call.site in model.entries else "",
         restored_to=model.round.forks[-1][0] if model.round.forks else None,
+        restored_at=model.round.forks[-1][1] if model.round.forks else None,
         sampled=sampling.takes_turns(model),
         drawn=call.site is None or sampling.is_drawn(model, call.site),
         ended=model.has_ended,
