@@ -15,6 +15,7 @@ import pytest
 
 from exactmerge.cli.main import run
 from exactmerge.deploy import processes
+from exactmerge.deploy.files import read_settings, update_settings
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
@@ -213,3 +214,11 @@ def test_up_says_what_its_cluster_does_not_survive(start_cluster, capsys):
     said = capsys.readouterr().out
     assert all(words in said for words in ("one machine", "SQLite ledger has one copy", "single node"))
     assert all(line.startswith(("# ", "export ")) for line in said.splitlines())
+
+
+def test_more_nodes_change_only_the_shares_that_were_not_edited(start_cluster):
+    cluster = start_cluster(nodes=1)
+    file = Path(cluster.nodes[0].dir, "node.toml")
+    update_settings(file, {}, {"memory_bytes": 1_500_000_000})
+    up(cluster.dir, nodes=2)
+    assert read_settings(file)["memory_bytes"] == 1_500_000_000

@@ -26,7 +26,7 @@ DATABASE = "member/snap/db"
 
 
 def read(scene, data):
-    snapshot = asyncio.run(read_facts(scene.config(0), data, data.parent / "scratch", nullcontext()))
+    snapshot = asyncio.run(read_facts(scene.config(0), data, data.parent / "scratch", nullcontext))
     return {entry.key: entry.revision for entry in snapshot.entries}
 
 

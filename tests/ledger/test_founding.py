@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,9 +13,11 @@ import pytest
 from exactmerge import failpoints
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.member.log import LogReader
+from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.ledger import Delete, Is, NotWritten, Put, Transaction
 from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log, steady
+from tests.ops import tools
 
 # Runs the command, and stays a learner.
 HELD = """
@@ -25,6 +28,15 @@ def hold(step):
     if step == "before_member_promoted":
         raise CallFailed("", "held")
 failpoints.hooks.append(hold)
+main()
+"""
+# Runs the command, and stalls once as it begins to replay a log, for longer than a lease lasts.
+STALLING = """
+import time
+from exactmerge import failpoints
+from exactmerge.cli.main import main
+stalls = [8]
+failpoints.hooks.append(lambda step: step == "after_copy_started" and stalls and time.sleep(stalls.pop()))
 main()
 """
 
@@ -176,6 +188,59 @@ def test_writes_that_neither_the_database_nor_the_commit_mark_has_are_read(scene
         "kept": last + 1,
         "kept too": last + 2,
     }
+
+
+@pytest.fixture
+def sole(tmp_path):
+    with Scene(tmp_path, count=1) as scene:
+        scene.found()
+        yield scene
+
+
+@pytest.mark.parametrize("obstacle", ["a lease runs out", "an alarm was raised"])
+def test_a_replay_gives_each_write_its_revision(sole, obstacle):
+    """The database is put back, so that the last writes are only in the log, as after a power cut."""
+    scene, database = sole, sole.data(0) / "etcd/member/snap/db"
+
+    async def write():
+        async def renew():
+            while await ledger.renew(lease):
+                await asyncio.sleep(0.2)
+
+        def copy_database():
+            if obstacle == "an alarm was raised":
+                alarm = json.dumps({"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}).encode()
+                assert tools.request(scene.urls[0], "POST", "/v3/maintenance/alarm", body=alarm).status == 200
+            eventually(lambda: scene.etcdctl(0, "snapshot", "save", scene.folder / "db") is not None)
+            eventually(lambda: scene.etcdctl(0, "alarm", "disarm") is not None)
+
+        ledger = scene.ledger(0)
+        lease = await ledger.grant(3)
+        renewing = asyncio.create_task(renew())
+        await ledger.commit(Transaction((), (Put("alive/a", b"1", lease),)))
+        await asyncio.to_thread(copy_database)
+        first = scene.written["kept"] = await ledger.commit(Transaction((), (Put("kept", b"1"),)))
+        scene.written["kept too"] = await ledger.commit(Transaction((Is("kept", first),), (Put("kept too", b"1"),)))
+        renewing.cancel()
+        await ledger.close()
+
+    asyncio.run(write())
+    scene.cut_power(0, 1, 2)
+    database.write_bytes((scene.folder / "db").read_bytes()[:-32])  # without etcdctl's hash
+    scene.start(0, program=("-c", STALLING) if obstacle == "a lease runs out" else ("-m", "exactmerge"))
+    scene.await_answers(0)
+    assert scene.read(0, *scene.ask(0, "survey").copies) == scene.written
+
+
+def test_retired_data_is_read_beside_an_etcd_that_has_a_port_for_metrics(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_LISTEN_METRICS_URLS", metrics := f"http://127.0.0.1:{take_ports(1)[0]}")
+    with Scene(tmp_path, count=1) as scene:
+        scene.found()
+        scene.write()
+        written = scene.written
+        scene.recover(0)
+        assert tools.request(metrics, "GET", "/metrics").status == 200
+        assert scene.read(0, *(copy for copy in scene.ask(0, "survey").copies if copy.retired)) == written
 
 
 def test_a_damaged_database_is_not_read_and_nothing_changes(scene):

@@ -58,6 +58,18 @@ def test_a_member_that_is_rolled_back_to_before_the_removal_waits_for_the_remove
     scene.check_whole()
 
 
+def test_a_seat_without_a_vote_does_not_help_to_retire_the_ledger(scene):
+    """One rollback would let the two voters serve it again."""
+    scene.kill(1)
+    scene.start(2)
+    scene.await_answers(0, 2)
+    [ledger] = scene.ask(0, "survey").ledger_ids
+    assert not scene.ask(0, "retire", ledger)
+    scene.start(1)
+    scene.await_answers(1)
+    assert scene.ask(0, "retire", ledger)
+
+
 @pytest.mark.parametrize("step", ["after_member_wiped", "after_member_added", "before_member_promoted"])
 def test_a_power_cut_during_its_rejoin_needs_no_operator(scene, step):
     scene.start(2, program=("-c", CRASHING, step))

@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, ended_tokens, lineage, tokens
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
-from exactmerge.rounds.ledger import Put, Snapshot, Transaction
+from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
@@ -67,13 +67,73 @@ def test_nothing_is_chosen_while_there_is_a_doubt(doubt):
         assert "version 1 of m" in survey.given_up(survey.candidates[1])
     with pytest.raises(Refused, match="--from"):
         survey.choose(None)
-    assert survey.is_lossless(survey.choose("note:n0")) == (doubt == "member")
+    assert survey.is_lossless(survey.candidates[0]) == (doubt == "member")
 
 
 def test_a_member_that_fell_behind_after_it_was_chosen_as_the_furthest_costs_nothing():
     views = three_moments()
-    assert survey_of(*views).choose("note:n1", was_furthest=True).view is views[2]
-    assert survey_of(*views).choose("note:n1").view is views[1]
+    first, later = survey_of(*views[:2]), survey_of(*views)
+    assert first.label(first.candidates[1]) == "note:n1"
+    assert later.choose_again(first.choose("note:n1"), was_furthest=True).view is views[2]
+    assert later.choose("note:n1").view is views[2]  # as when the command is cut, and repeated
+    assert later.choose(later.label(later.candidates[1])).view is views[1]
+
+
+def test_the_word_for_a_loss_does_not_cover_a_host_that_answers_later():
+    views = three_moments()
+    first = survey_of(*views[:2], unreachable_nodes={"n2": "it does not answer"})
+    word = first.label(first.candidates[0])
+    assert first.choose(word).view is views[0]
+    with pytest.raises(Refused, match="give up more"):
+        survey_of(*views).choose(word)
+
+
+@pytest.mark.parametrize("name", ["ledger:a/id", "copy:a+b.db"])
+def test_the_word_for_a_loss_is_used_up_by_its_ledger_whether_or_not_that_works(name):
+    views = three_moments()
+    (survey := survey_of(views[2])).add(older := Candidate(name, views[0]))
+    new = first_view(survey, survey.choose(word := survey.label(older)), NEW, 0)
+    survey.add(Candidate("ledger:a/new", new))
+    with pytest.raises(Unavailable, match="founded from that candidate already"):
+        survey.choose(word)
+    assert not survey.is_done(again := survey.label(older)) and survey.choose(again).view is views[0]
+
+
+def test_what_a_recovery_never_saw_is_not_settled_by_it():
+    views = three_moments()
+    survey = survey_of(*views[:2])
+    new = Candidate("ledger:a/new", first_view(survey, survey.candidates[0], NEW, 0))
+    assert [Witness.of(view).was_missed(new.view) for view in views] == [False, False, True]
+    survey.add(new)
+    assert survey.choose(None) is new
+    survey.add(Candidate("note:late", views[2]))
+    assert not survey.descends_from_all(new) and "versions 2 to 3 of m" in survey.given_up(new)
+
+
+def test_only_a_recovery_that_may_lose_something_tells_sites_of_a_fork():
+    survey = survey_of(*three_moments()[:2])
+    forks = [first_view(survey, each, NEW, 7).models["m"].round.forks for each in survey.candidates]
+    assert forks == [((1, 7),), ()]
+
+
+@pytest.mark.parametrize("node, is_lossless", [("newcomer", True), ("b", False)])
+def test_a_node_that_has_yet_to_join_casts_no_doubt_as_an_emptied_one_does(node, is_lossless):
+    survey = survey_of(view := Toy().view())
+    survey.witnesses[node] = Witness()
+    survey.add(Candidate("ledger:a", view, is_quorate=True))
+    assert survey.is_lossless(survey.choose(None)) == is_lossless
+
+
+async def test_facts_of_one_revision_that_outgrow_a_transaction_are_copied(tmp_path):
+    toy = Toy()
+    many = [Change(f"inherited/{number}", b"1", toy.revision) for number in range(300)]
+    survey = survey_of(View.of(Snapshot(toy.revision, [*toy.keys.values(), *many])))
+    ledger = SqliteLedger(tmp_path / "ledger.db")
+    try:
+        await fill(ledger, first_view(survey, survey.choose(None), NEW, now=0))
+        assert {fact.key for fact in many} <= View.of(await ledger.snapshot()).raw.keys()
+    finally:
+        await ledger.close()
 
 
 def test_notes_of_nodes_that_were_killed_do_not_show_that_nothing_is_lost():
@@ -95,7 +155,7 @@ def test_tokens_that_ended_in_any_candidate_stay_ended(is_deleted):
     if is_deleted:
         assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
     survey = survey_of(older, toy.view())
-    view = first_view(survey, survey.choose("note:n0"), NEW, 0)
+    view = first_view(survey, survey.candidates[0], NEW, 0)
     assert view.models["m"].valid_tokens == 1 and ended_tokens.marks(view) >= ended_tokens.marks(toy.view())
 
 
@@ -113,7 +173,7 @@ async def test_the_new_ledger_has_the_same_facts_in_the_same_order_and_the_round
     await ledger.close()
     was, model = old.models["m"], new.models["m"]
     assert (model.inputs, model.versions, model.sites, new.blobs) == (was.inputs, was.versions, was.sites, old.blobs)
-    assert model.round == replace(was.round, opened_at=500, forks=((1, 500),)) and list(new.log)[:-1] == list(old.log)
+    assert model.round == replace(was.round, opened_at=500) and list(new.log)[:-1] == list(old.log)
     assert Witness.of(old).is_in(new) and not Witness.of(new).is_settled_by(old) and not new.live
 
 
@@ -151,7 +211,7 @@ def test_carrying_over_many_revocations_looks_at_each_token_only_a_few_times(mon
     assert toy.commit(Transaction((), tuple(tokens.ended("m1", name) for name in names[150:])))
     survey, ended = survey_of(older, toy.view()), tokens.ended
     monkeypatch.setattr(tokens, "ended", lambda *token: looks.append(token) or ended(*token))
-    assert first_view(survey, survey.choose("note:n0"), NEW, 0).models["m"].valid_tokens == 151
+    assert first_view(survey, survey.candidates[0], NEW, 0).models["m"].valid_tokens == 151
     assert len(looks) < 3 * len(names)
 
 
@@ -192,11 +252,11 @@ async def test_the_file_that_was_last_replaced_keeps_its_name_among_copies_of_on
         await ledger.commit(Transaction((), (Put(f"stretch/{ledger_id}", b"1"),)))
         await ledger.close()
         await home.survey(before := Survey(witnesses={"n": earlier}))
-        chosen = before.choose("ledger:ledger.db/id")
+        chosen = before.candidates[0]
         await home.found(view := first_view(before, chosen, Cluster(ledger_id, 3), 0))
         earlier = Witness(retired=(ledger_id, *view.founding.replaces))
         await home.survey(after := Survey())
-        assert after.choose(chosen.name).source == view.founding.source
+        assert [each.seen for each in after.candidates if each.name == chosen.name] == [chosen.seen]
 
 
 def test_a_prune_names_left_versions_however_far_the_ledger_has_gone_and_its_id_covers_no_later_find():

@@ -3,7 +3,9 @@
 import os
 import shutil
 import signal
+import sqlite3
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -49,7 +51,7 @@ def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_
     assert not list(Path(scene.cluster.dir).glob("node*/data/left")) and "Traceback" not in logs_of(scene.cluster)
 
 
-@pytest.mark.parametrize("damage", ["deleted", "overwritten", "one flipped bit"])
+@pytest.mark.parametrize("damage", ["deleted", "overwritten", "one flipped bit", "its history"])
 def test_a_lost_file_costs_nothing(one_machine, damage):
     scene = one_machine()
     scene.advance()
@@ -62,6 +64,12 @@ def test_a_lost_file_costs_nothing(one_machine, damage):
         scene.ledger.parent.mkdir()
         flipped = whole.read_bytes().replace(b'"keep_versions":2', b'"keep_versions":3')
         scene.ledger.write_bytes(b"x" * 9000 if damage == "overwritten" else flipped)
+    if damage == "its history":  # All the facts can still be read.
+        with closing(sqlite3.connect(shutil.copy(whole, scene.ledger))) as database:
+            place = "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = 'history'"
+            [offset] = database.execute(place).fetchone()
+        with scene.ledger.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(512), offset)
     done = scene.recover()
     assert done["is_lossless"] and done["unreadable"] and scene.state() == before
 
@@ -204,14 +212,18 @@ def test_a_node_that_was_away_keeps_what_only_it_knows_and_undoes_nothing(one_ma
         assert "running" in recover(*two, "--copy", copy, "--from", "copy:copy.db", code=3)["message"]
         receipt, fresh = scene.push("a"), scene.admin.rotate_token(scene.model, "other")
         nodes[2].start()
-        scene.wait_for('"ready"')
+        scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
         assert (scene.site("a").latest().version, scene.site("a").latest().receipt) == (0, receipt)
         assert scene.works(fresh) and not scene.works(leaver)
     finally:
         programs.kill([node for node in nodes if node.running])
+    assert scene.recover(code=3)["code"] == "undecided"
+    assert f"versions 1 to 3 of {scene.model}" in scene.candidates()[scene.candidate(0, uploads=1)]["gives_up"]
     for confirmation in ([], ["--id", "another"]):
         refusal = scene.recover("--prune", *confirmation, code=3)["message"]
         assert f"versions 1 to 3 of {scene.model}" in refusal and "note:node2" in refusal
+    scene.recover("--from", scene.candidate(0, uploads=1))
+    scene.wait_for('"ready"')
     scene.recover("--from", scene.candidate(3, kind="note:node2"))
     assert scene.state()[:4] == lost[:4]
 

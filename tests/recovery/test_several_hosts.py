@@ -14,7 +14,7 @@ from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
 from tests.client.roles import auditor
 from tests.drivers import programs
-from tests.ops.tools import until
+from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts, recover, recovering
 
 MEMBERS = ("ma", "mb", "mc")
@@ -83,8 +83,13 @@ def test_two_hosts_of_three_come_back_with_empty_disks(hosts, steps):
     hosts.wait_until_reachable()
     for step in steps:
         hosts.recover(killed_at=step)
-        if step == "after_founding":  # The two empty nodes take the empty ledger for a new cluster's.
-            hosts.wait_for('"ready"', hosts.urls[1:])
+        if step == "after_founding":  # The empty ledger is no new cluster's, even to a node that was not told.
+            hosts.lose("c")
+            hosts.start("c")
+            hosts.wait_for("a recovery of the ledger has begun", hosts.urls[1:])
+            assert {
+                request(url, "GET", "/v1/me", hosts.tokens["a"], ca=hosts.cluster.ca).status for url in hosts.urls
+            } == {503}
     done = hosts.recover()
     assert not done["is_lossless"] and not done["nodes_behind"]  # The two may have confirmed a write by themselves.
     hosts.unlock()
@@ -161,6 +166,20 @@ def test_a_host_is_replaced_under_a_new_name_with_no_loss_while_it_or_another_is
     hosts.wait_for('"ready"')
     hosts.start(*{"mb"} & {dead})
     assert_whole(hosts, before)
+
+
+def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_seats(hosts):
+    before = busy(hosts)
+    shutil.copytree(hosts.cluster.dir, outdated := hosts.folder / "outdated")
+    for old, new in zip(MEMBERS, ("md", "me", "mf"), strict=True):
+        bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
+    hosts.start("md", "me", "mf")
+    hosts.wait_until_reachable()
+    done = hosts.recover()
+    assert done["is_lossless"] and not done["nodes_behind"]
+    assert "would move it back" in recover("--dir", outdated, code=3)["message"]
+    hosts.wait_for('"ready"')
+    assert hosts.state() == before
 
 
 @pytest.mark.long

@@ -16,6 +16,7 @@ from exactmerge.formats.text import printable
 if TYPE_CHECKING:
     from exactmerge.recovery.command import Founded
     from exactmerge.recovery.survey import Survey
+    from exactmerge.rounds.view import View
 
 
 def register(commands: Commands) -> None:
@@ -46,8 +47,10 @@ def _recover(args: argparse.Namespace) -> None:
     if args.id is not None and not args.prune:
         raise Refused("--id confirms a prune, so give it with --prune")
     result: dict[str, Any] = {}
+    left_to_do: list[str] = []  # by an earlier run, which may have been cut before it said so
 
     def show_survey(survey: "Survey") -> None:
+        left_to_do.extend(_left_to_do(args, survey.in_use.view) if survey.in_use else ())
         result.update(_findings(survey))
         if not (args.json or args.prune):
             print("\n".join(map(printable, _listing(result))), flush=True)
@@ -62,13 +65,14 @@ def _recover(args: argparse.Namespace) -> None:
         show(args, result, "The histories that earlier recoveries left are deleted.")
     else:
         state = "was founded from that candidate already" if args.source else "works and the nodes accept it"
-        show(args, result, "" if args.list else f"The ledger {state}, so nothing was changed.")
+        lines = [] if args.list else [f"The ledger {state}, so nothing was changed.", *left_to_do]
+        show(args, result, "\n".join(lines))
 
 
 def _findings(survey: "Survey") -> dict[str, Any]:
     candidates = [
         {
-            "name": candidate.name,
+            "name": survey.label(candidate),
             "models": {
                 name: {"version": model.version, "uploads": len(model.accepted)}
                 for name, model in sorted(candidate.view.models.items())
@@ -101,11 +105,20 @@ def _next_steps(args: argparse.Namespace, founded: "Founded") -> Iterator[str]:
     yield from (printable(f"  It gave up {loss}.") for loss in founded.losses)
     if founded.behind:
         yield f"Not using it yet: {', '.join(founded.behind)}. Give each its current node.toml, and restart it."
-    if chosen.is_snapshot:
-        command = ["exactmerge", "restore", "--from", str(args.backup), "--snapshot", chosen.name.partition(":")[2]]
+    yield from _left_to_do(args, founded.view)
+    if not is_lossless and chosen.view.admins:
+        yield "Every named admin's token is revoked. Let each back in with `exactmerge admin rotate NAME`."
+    yield "The old history stays on the disks. Once you are sure of this one, run the command again with --prune."
+
+
+def _left_to_do(args: argparse.Namespace, view: "View") -> Iterator[str]:
+    from exactmerge.recovery.survey import without_mark
+
+    kind, _, snapshot = without_mark(view.founding.source).partition(":")
+    if kind == "snapshot" and args.backup and not view.models:
+        command = ["exactmerge", "restore", "--from", str(args.backup), "--snapshot", snapshot]
         command += ["--key-file", args.key_file] if args.key_file else []
         yield f"It has no models yet. Put them back with: {shlex.join(command)}"
-    if not is_lossless and chosen.view.models:
+    if locked := sorted(name for name, model in view.models.items() if model.round.model_id in view.locked):
         yield "A revocation may have been lost, so the sites are locked out. Check each model's sites, and then run:"
-        yield from (f"  exactmerge site confirm {name}" for name in sorted(chosen.view.models))
-    yield "The old history stays on the disks. Once you are sure of this one, run the command again with --prune."
+        yield from (f"  exactmerge site confirm {name}" for name in locked)

@@ -20,12 +20,19 @@ def read_settings(path: Path) -> dict[str, object]:
         raise Refused(f"cannot read {path}: {error}") from error
 
 
-def update_settings(path: Path, old: Mapping[str, object] | None, new: Mapping[str, object]) -> bool:
-    """Changes only the settings that must change, so that an operator's own stay. Returns whether any did."""
+def update_settings(
+    path: Path, old: Mapping[str, object] | None, new: Mapping[str, object], defaults: Iterable[str] = ()
+) -> bool:
+    """Changes only the settings that must change, so that an operator's own stay. Returns whether any did.
+
+    Those that are only `defaults` change where the file still has the old one.
+    """
     if old is not None and exists(path):
         if old == new:
             return False
-        new = read_settings(path) | {key: value for key, value in new.items() if value != old.get(key)}
+        found = read_settings(path)
+        edited = {key for key in defaults if found.get(key) != old.get(key)}
+        new = found | {key: value for key, value in new.items() if value != old.get(key) and key not in edited}
     write_private(path, toml_text(new))
     return True
 

@@ -24,6 +24,7 @@ from exactmerge.deploy.files import TLS_FILES, admin_hash_in, update_settings
 from exactmerge.deploy.local_plan import (
     HOST,
     PLAN_FILE,
+    SHARES,
     LedgerKind,
     Plan,
     member_settings,
@@ -138,7 +139,8 @@ def up(
             processes.stop([service.pid_file for service in stale])
             for service in stale:
                 if service not in unwritten:
-                    update_settings(service.config, service.settings(before), service.settings(plan))
+                    shares = [name for name in SHARES if name not in plan.settings]
+                    update_settings(service.config, service.settings(before), service.settings(plan), shares)
         if plan != before:
             write_plan(dir, plan)
         for service in unwritten:

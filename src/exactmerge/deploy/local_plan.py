@@ -25,6 +25,7 @@ HOST = "127.0.0.1"
 DEFAULT_NODES = 3
 MOST_NODES = 256
 MEMBERS = 3
+SHARES = ("memory_bytes", "threads")  # Their defaults follow the number of nodes.
 
 LedgerKind = Literal["sqlite", "etcd"]
 

@@ -1,7 +1,7 @@
 """The steps of a recovery: survey, choose, retire the old ledger, survey again, and found the new one.
 
 Nothing is deleted, and the new ledger opens with its last write. So a recovery that is cut at any step is simply run
-again. See journal/named-history.md.
+again. See journal/named-history.md, and journal/word-for-a-loss.md for why a repeat gives up no more than was chosen.
 """
 
 import asyncio
@@ -23,7 +23,7 @@ from exactmerge.recovery.etcd import EtcdHome
 from exactmerge.recovery.nodes import Nodes, RunningNode, StoppedNode
 from exactmerge.recovery.settings import Settings
 from exactmerge.recovery.sqlite import SqliteHome
-from exactmerge.recovery.survey import Candidate, Survey, name_of
+from exactmerge.recovery.survey import Candidate, Survey, name_of, without_mark
 from exactmerge.rounds.facts import Cluster
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.view import View
@@ -83,7 +83,7 @@ class _Recovery:
             await self._prune(survey)
         if request.prune or request.only_list or self._is_needless(survey):
             return None
-        was_furthest = survey.descends_from_all(survey.choose(request.source))
+        was_furthest = survey.descends_from_all(chosen := survey.choose(request.source))
         self.home.check(survey, request.lost)
         self._stop_nodes()
         with unless_landed(lambda: "the old ledger is retired, so the cluster waits for `exactmerge recover`"):
@@ -91,7 +91,7 @@ class _Recovery:
             retired, survey = survey.ledgers, await self._survey()  # It may have taken writes until it was retired.
             if survey.ledgers - retired:
                 raise Unavailable("another recovery has founded a ledger meanwhile; run this again", "conflict")
-            chosen = survey.choose(request.source, was_furthest)
+            chosen = survey.choose_again(chosen, was_furthest) if request.source else survey.choose(None)
             new = Cluster(secrets.token_hex(8), self.settings.nodes[0].copies, format=Cluster.NEWEST)
             view = founding.first_view(survey, chosen, new, time.time())
             await self.home.found(view)
@@ -99,12 +99,10 @@ class _Recovery:
         return Founded(chosen, view, survey.given_up(chosen), await self._wait_for_nodes(survey.witnesses, view))
 
     def _is_needless(self, survey: Survey) -> bool:
-        """Also if this very recovery is done, since to repeat it would give up all that came after."""
         if survey.in_use is None or not survey.is_accepted:
             return False
         if self.request.source:
-            named = (each.source for each in survey.candidates if each.name == self.request.source)
-            return survey.in_use.view.founding.source == next(named, self.request.source)
+            return survey.is_done(self.request.source)
         return not survey.has_stuck_node and survey.descends_from_all(survey.in_use)
 
     async def _each(
@@ -151,7 +149,8 @@ class _Recovery:
         for seen, name, which in sorted(notes, key=lambda each: -each[0].position.revision):
             views = (each.view for each in survey.candidates if each.view.founding.id == seen.ledger)
             is_included = seen.position != NOWHERE and any(map(seen.is_in, views))
-            if (source := name_of("note", name, seen.ledger)) == self.request.source or not is_included:
+            source = name_of("note", name, seen.ledger)
+            if source == without_mark(self.request.source or "") or not is_included:
                 fetched = await self._each([name], lambda node: node.note(which), survey.unreachable_nodes)  # noqa: B023
                 if note := fetched.get(name):
                     survey.add(Candidate(source, note.view()))

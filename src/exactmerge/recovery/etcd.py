@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import replace
 
 from exactmerge import failpoints
 from exactmerge.deploy.member.config import MemberConfig
@@ -44,24 +45,40 @@ class EtcdHome:
             voters = len(copies[0].log.voters)
             needed = voters // 2 + 1 if copies[0].ledger_id in self._worked else max(voters, 1)
             is_quorate = len({copy.name for copy, _ in readable if copy.log.votes}) >= needed
-            for copy, view in readable:
-                survey.add(candidate := Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate))
+            own = [
+                Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate) for copy, view in readable
+            ]
+            for (copy, _), mine in zip(readable, own, strict=True):
+                # One that only lags stands for its ledger, as it does while that works.
+                candidate = replace(next(filter(mine.is_behind, own), mine), name=mine.name)
+                survey.add(candidate)
                 if is_working and copy.seats == self._config.members and candidate in survey.candidates:
                     survey.in_use = candidate
 
     async def _commits(self, copies: list[Copy]) -> bool:
-        ledger = EtcdLedger([copy.seat.client_url for copy in copies if copy.running], self._seats.tls)
-        try:
-            with suppress(Unavailable):
-                return bool(await ledger.commit(Transaction((), ())))
-            return False
-        finally:
-            await ledger.close()
+        """Through any member, since one may be slow or cut off."""
+
+        async def commits(copy: Copy) -> bool:
+            ledger = EtcdLedger([copy.seat.client_url], self._seats.tls)
+            try:
+                with suppress(Unavailable):
+                    return bool(await ledger.commit(Transaction((), ())))
+                return False
+            finally:
+                await ledger.close()
+
+        return any(await asyncio.gather(*(commits(copy) for copy in copies if copy.running)))
 
     def check(self, survey: Survey, lost: Collection[str]) -> None:
         """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
         found, seats = self._found, self._config.members
         known = {name: seat for copy in found.copies for name, seat in copy.seats.items()} | seats
+        if found.reseated > self._config.reseated:
+            raise Refused(
+                "these settings are from before the ledger's seats were last changed, and would move it back. "
+                "Use the current folder, or run this with --config on a host that has a member",
+                "conflict",
+            )
         for name in lost:
             if name not in found.silent:
                 raise Refused(f"--lost names {quote(name)}, which is not a member that is unreachable")
@@ -76,15 +93,15 @@ class EtcdHome:
         if survey.may_run_elsewhere and found.silent and (doubt := self._doubt(lost)):
             raise Refused(doubt, "no_quorum")
         reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
-        for old in (copy.seats for copy in found.copies if copy.seats):
-            if sum(seat in reached for seat in old.values()) * 2 <= len(old) and (doubt := self._doubt(lost)):
+        for old in (copy for copy in found.copies if copy.seats):
+            if not found.is_stopped_by(reached, old.ledger_id, old.seats) and (doubt := self._doubt(lost)):
                 raise Refused(doubt, "no_quorum")
 
     def _doubt(self, lost: Collection[str]) -> str | None:
         if set(self._found.silent) <= set(lost) and lost:
             return None
         return (
-            "most members of the old ledger are unreachable, so it could go on beside the new one. Bring them back. "
+            "too few voting members of the old ledger answer, so it could go on beside the new one. Bring more back. "
             f"If they are switched off for good, say so with --lost {' '.join(self._found.silent) or 'NAME'}"
         )
 

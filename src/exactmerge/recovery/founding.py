@@ -15,14 +15,16 @@ from exactmerge.formats.documents import encode
 from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, ended_tokens, erasure, lineage, people, tokens, trail
+from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import Cluster, Founding
-from exactmerge.rounds.ledger import Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
+from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.seals import sealed
 from exactmerge.rounds.view import Model, View
 
 ATTEMPTS = 20
-BLOB, BLOBS_AT_ONCE = "blob/", 100
+BLOB = "blob/"
+AT_ONCE = MOST_OPERATIONS - 1  # beside the mark
 
 
 class NewLedger(Protocol):
@@ -58,7 +60,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         if without:
             _withdraw_merge(view, model)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
-        put(Put(f"model/{model.name}", encode(lineage.forked(current, now))))
+        put(Put(f"model/{model.name}", encode(current if is_lossless else lineage.forked(current, now))))
     if not is_lossless:  # A revocation may be among the losses.
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):
@@ -67,7 +69,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
             apply(people.set_token(view, name, None, trail.RECOVERY, now))
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
-    put(Put("founding", encode(Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.source))))
+    founding = Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.word or chosen.source)
+    put(Put("founding", encode(replace(founding, known=survey.known_beside(view)))))
     return view
 
 
@@ -111,11 +114,12 @@ async def fill(ledger: NewLedger, view: View) -> None:
 
 def _by_revision(view: View) -> Iterator[Sequence[Put]]:
     """The order of most facts has a meaning. That of blobs, which are the most numerous, has none."""
-    ordered = sorted((fact for key, fact in view.raw.items() if not key.startswith(BLOB)), key=attrgetter("revision"))
+    others = (fact for key, fact in view.raw.items() if not key.startswith(BLOB))
+    ordered = sorted(others, key=attrgetter("revision", "key"))
     blobs = [Put(key, fact.value or b"") for key, fact in view.raw.items() if key.startswith(BLOB)]
-    yield from (blobs[at : at + BLOBS_AT_ONCE] for at in range(0, len(blobs), BLOBS_AT_ONCE))
+    yield from cut(blobs, write_bytes, AT_ONCE)
     for _, facts in groupby(ordered, attrgetter("revision")):
-        yield [Put(fact.key, fact.value or b"") for fact in facts]
+        yield from cut((Put(fact.key, fact.value or b"") for fact in facts), write_bytes, AT_ONCE)
 
 
 async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
@@ -130,7 +134,8 @@ async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
         writes: tuple[Write, ...] = (closed, Put("cluster", encode(view.cluster)), mark, *deletes)
         if (revision := await ledger.commit(sealed(Transaction(guards, writes)))) is not None:
             if found.cluster:
-                founding = replace(view.founding, replaces=(*view.founding.replaces, found.cluster.id))
+                known = (view.founding.known or {}) | dict.fromkeys(found.lineage.ends, revision)
+                founding = replace(view.founding, replaces=(*view.founding.replaces, found.cluster.id), known=known)
                 view.apply([Change("founding", encode(founding), view.revision + 1)])
             return revision
     raise Unavailable("the new ledger is in use already; run `exactmerge recover` again", "conflict")

@@ -24,9 +24,16 @@ def read(path: Path) -> View:
         raise Refused(f"there is no file {path}", "not_found")
     try:
         with closing(Tables(path)) as tables:
+            if damage := tables.damage("entries"):  # An index that lacks a row would only hide it.
+                raise Refused(damage)
             return View.of(tables.snapshot())
     except (sqlite3.Error, UnicodeDecodeError, ExactMergeError) as error:
         raise Refused(f"{path} cannot be read as a SQLite ledger: {error}") from error
+
+
+def _damage(path: Path) -> str | None:
+    with closing(Tables(path)) as tables:
+        return tables.damage()
 
 
 class _Unfinished:
@@ -58,7 +65,9 @@ class SqliteHome:
                 continue
             candidate = Candidate(name_of("ledger", path.name, view.founding.id), view, is_quorate=path == self._path)
             survey.add(candidate)
-            if candidate.is_quorate and candidate in survey.candidates:
+            if candidate.is_quorate and (damage := await asyncio.to_thread(_damage, path)):
+                survey.unreadable.append(f"{path} has all its facts, but nodes cannot use it: {damage}")
+            elif candidate.is_quorate and candidate in survey.candidates:
                 survey.in_use = candidate
 
     def check(self, survey: Survey, lost: Collection[str]) -> None:

@@ -1,12 +1,13 @@
 """What a recovery has found, and what follows from that. No I/O."""
 
 import math
+import re
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
-from exactmerge.errors import Refused, quote
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
@@ -29,12 +30,16 @@ def name_of(kind: Kind, source: str, ledger: str) -> str:
     return f"{kind}:{source}/{ledger[:ID_DIGITS]}"
 
 
+def without_mark(label: str) -> str:
+    return re.sub(rf"\+[0-9a-f]{{{ID_DIGITS}}}\Z", "", label)
+
+
 @dataclass(frozen=True, eq=False)
 class Candidate:
     name: str
     view: View
     is_quorate: bool = False  # It is the ledger's own data, and enough of its members were read to miss no write.
-    stands_for: "Candidate | None" = None  # the one that was asked for, if that has fallen behind this
+    word: str = ""  # Once it is chosen with --from, this is what the new ledger records of that.
 
     @property
     def is_snapshot(self) -> bool:
@@ -53,12 +58,24 @@ class Candidate:
         return Witness(ledger=self.view.founding.id if self.is_whole else "", old=OldWitness.of(self.view))
 
     @property
+    def is_offered(self) -> bool:
+        """Whether the operator has brought it. Then its name alone says which state is meant."""
+        return self.name.startswith(("copy:", "snapshot:"))
+
+    @property
     def source(self) -> str:
-        """For the ledger that is founded from it. A file may be replaced by another of its name, and a note is not."""
-        view = (self.stands_for or self).view
-        last = max((fact.revision for key, fact in view.raw.items() if is_fact(key)), default=0)
-        is_file = self.name.startswith(("ledger:", "copy:"))
-        return f"{self.name} {Position(view.position.stretch, last)}" if is_file else self.name
+        """For the ledger that is founded from it. A copy may be replaced by another of its name."""
+        last = max((fact.revision for key, fact in self.view.raw.items() if is_fact(key)), default=0)
+        is_copy = self.name.startswith("copy:")
+        return f"{self.name} {Position(self.view.position.stretch, last)}" if is_copy else self.name
+
+    def is_settled_by(self, view: View) -> bool:
+        """A member's log may end in writes that were never confirmed, which a lossless recovery need not have seen."""
+        is_continued = self.name.startswith("ledger:") and self.seen.ledger in view.founding.continues
+        return is_continued or self.seen.is_settled_by(view)
+
+    def is_behind(self, other: "Candidate") -> bool:
+        return self.seen.is_in(other.view) and not other.seen.is_in(self.view)
 
 
 @dataclass(frozen=True)
@@ -117,20 +134,27 @@ class Survey:
     def descends_from_all(self, candidate: Candidate) -> bool:
         """Not counting ledgers in which nobody did anything, as nodes with empty disks make of an empty one."""
         whole = [other for other in self.candidates if other.is_whole]
-        seen = (*self.witnesses.values(), self.newest_backup, *(other.seen for other in whole))
         unused = [other.view for other in whole if not (other.view.log or other.view.models)]
-        return candidate.is_whole and all(
-            each.is_settled_by(candidate.view) or any(map(each.is_in, unused)) for each in seen
-        )
+        seen = [
+            each for each in (*self.witnesses.values(), self.newest_backup) if not each.is_settled_by(candidate.view)
+        ]
+        seen += [other.seen for other in whole if not other.is_settled_by(candidate.view)]
+        return candidate.is_whole and all(any(map(each.is_in, unused)) for each in seen)
 
     def tips(self) -> list[Candidate]:
         """Those that no other has gone on from."""
-        seen = {each: each.seen for each in self.candidates if each.is_whole}
-        return [
-            each
-            for each in seen
-            if not any(seen[other] != seen[each] and seen[each].is_settled_by(other.view) for other in seen)
-        ]
+        whole = [each for each in self.candidates if each.is_whole]
+        return [each for each in whole if not any(o.seen != each.seen and each.is_settled_by(o.view) for o in whole)]
+
+    def known_beside(self, view: View) -> dict[str, int]:
+        """For `Founding.known` of a ledger that begins with this view."""
+        views = [each.view for each in self.candidates]
+        ends = [Position(*end) for each in views for end in each.lineage.ends.items()]
+        known = [end for end in ends if not view.lineage.includes(end)]
+        known += [Position(*end) for each in views for end in (each.founding.known or {}).items()]
+        known += [each.position for each in views]  # Even if the view has them, since its lineage is trimmed in time.
+        known += [end for seen in self.witnesses.values() for end in (seen.position, seen.written)]
+        return {end.stretch: end.revision for end in sorted(known) if end != NOWHERE}
 
     def later_than(self, candidate: Candidate) -> list[Candidate]:
         """The furthest of each history that has gone on from it."""
@@ -142,15 +166,64 @@ class Survey:
         best = filter(self.descends_from_all, self.candidates)
         return max(best, key=lambda each: (each.is_quorate, each.view.revision), default=None)
 
-    def choose(self, name: str | None, was_furthest: bool = False) -> Candidate:
-        """One that gave up nothing when it was chosen also gets the writes that the old ledger has taken since."""
+    @property
+    def _mark(self) -> str:
+        """It changes once another ledger is founded, or a host answers that did not: each may add to the loss."""
+        ledgers = {each.view.founding.id for each in self.candidates if not each.is_offered}
+        return "+" + digest(encode([sorted(ledgers), sorted(self.unreachable)]))[-ID_DIGITS:]
+
+    def label(self, candidate: Candidate) -> str:
+        """What --from takes for it. With the mark, that is the operator's word for the loss that is listed."""
+        sources = (other.view.founding.source for other in self.candidates)
+        is_used = any(f"{source}+".startswith(f"{candidate.source}+") for source in sources)
+        needs_mark = is_used if candidate.is_offered else not self.descends_from_all(candidate)
+        return candidate.name + self._mark * needs_mark
+
+    def _named(self, label: str) -> Candidate | None:
+        return next((each for each in self.candidates if each.name in (label, without_mark(label))), None)
+
+    def _word(self, label: str) -> str:
+        return named.source + label.removeprefix(named.name) if (named := self._named(label)) else label
+
+    def is_done(self, label: str) -> bool:
+        """Whether the newest ledger was founded on this very word."""
+        return any(tip.view.founding.source == self._word(label) for tip in self.tips())
+
+    def _labelled(self, label: str) -> Candidate:
+        """A name that was listed as giving up nothing never does: it also gets all that has turned up since."""
+        if named := self._named(label):
+            if label in (self.label(named), named.name + self._mark) or self.descends_from_all(named):
+                return named
+            if label == named.name and not named.is_offered and (best := self.furthest()) and named.is_behind(best):
+                return best
+        if self.is_done(label):
+            raise Unavailable(
+                "the ledger was founded from that candidate already, and does not work just now. Nothing was changed. "
+                "If that lasts, run this without --from",
+                "no_quorum",
+            )
+        if named is None:
+            raise Refused(f"there is no candidate {quote(label)}; `exactmerge recover --list` names them", "not_found")
+        raise Refused(
+            f"{named.name} may now give up more than when it was listed as {quote(label)}. Check that with --list, "
+            f"and to go ahead, give --from {self.label(named)}",
+            "undecided",
+        )
+
+    def choose_again(self, chosen: Candidate, was_furthest: bool) -> Candidate:
+        """Once the old ledger is retired. It took writes until then, and `chosen` is from before."""
+        named = self._named(chosen.name)
+        if was_furthest and not (named and self.descends_from_all(named)):
+            named = self.furthest()
+        if named is None or not (chosen.is_offered or chosen.seen.is_in(named.view)):
+            raise Unavailable(f"the candidates have changed since {chosen.name} was chosen; run this again", "conflict")
+        return replace(named, word=chosen.word)
+
+    def choose(self, label: str | None) -> Candidate:
         if not self.candidates:
             raise Refused("there is nothing to recover from; give a backup with --backup, or a copy with --copy")
-        if name is not None:
-            for candidate in (each for each in self.candidates if each.name == name):
-                best = self.furthest() if was_furthest and not self.descends_from_all(candidate) else None
-                return replace(best, name=name, stands_for=candidate) if best else candidate
-            raise Refused(f"there is no candidate {quote(name)}; `exactmerge recover --list` names them", "not_found")
+        if label is not None:
+            return replace(self._labelled(label), word=self._word(label))
         if self.unreachable:
             cause = f"{listed(self.unreachable, MOST_NAMED)} did not answer, and may know of more. Start them, or"
             raise Refused(f"{cause} choose a candidate with --from", "undecided")
@@ -161,19 +234,21 @@ class Survey:
     def is_lossless(self, candidate: Candidate) -> bool:
         """Whether no write can have been confirmed that it lacks.
 
-        All the nodes show that, if each knows the last that it saw. So do most members together with most nodes.
+        All the nodes show that, if each knows the last that it saw. So do most members together with most nodes,
+        not counting those that have yet to join.
         """
         seen = [each for each in self.witnesses.values() if each.ledger and each.is_settled_by(candidate.view)]
         nodes = len(self.witnesses.keys() | self.unreachable_nodes.keys())
         by_members = any(other.is_quorate and self.descends_from_all(other) for other in self.candidates)
-        is_shown = sum(each.is_final for each in seen) == nodes or (by_members and 2 * len(seen) > nodes)
+        new = sum(not each.ledger and node not in candidate.view.members for node, each in self.witnesses.items())
+        is_shown = sum(each.is_final for each in seen) == nodes or (by_members and 2 * len(seen) > nodes - new)
         return is_shown and self.descends_from_all(candidate)
 
     def given_up(self, candidate: Candidate) -> list[str]:
         """In words."""
         view, losses = candidate.view, list[str]()
         others = (other for other in self.candidates if not other.is_snapshot)
-        ends = _ends(other for other in others if candidate.is_snapshot or not other.seen.is_settled_by(view))
+        ends = _ends(other for other in others if candidate.is_snapshot or not other.is_settled_by(view))
         losses += (loss for end in ends for loss in _lacking(view, end.view))
         for node, seen in self.witnesses.items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):

@@ -86,6 +86,8 @@ class Founding(Struct, frozen=True):
     continues: tuple[str, ...] = ()  # those of them of which it is known to lack nothing
     source: str = ""  # the candidate that it was made from
     is_open: bool = True  # False while its facts are being copied in
+    # By stretch, the last write that it or an earlier recovery knew of, beside its own lineage. 0.7.0 did not say.
+    known: dict[str, int] | None = None
 
 
 class Member(Struct, frozen=True):

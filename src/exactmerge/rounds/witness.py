@@ -14,6 +14,7 @@ from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.view import View
 
 PAGE_FACTS = 1000
+RECOVERY_HAS_BEGUN = "a recovery of the ledger has begun. If it was cut short, run `exactmerge recover` again"
 
 
 class Witness(Document, frozen=True, kw_only=True):
@@ -51,13 +52,21 @@ class Witness(Document, frozen=True, kw_only=True):
         An old disk's witness is settled too, if the ledger records that its node has saved a later one.
         """
         is_outdated = view.saved.get(self.node, 0) > self.position.revision and self._is_past_checking(view)
-        return self.is_in(view) or is_outdated or self.ledger in view.founding.replaces
+        return self.is_in(view) or is_outdated or (self.ledger in view.founding.replaces and not self.was_missed(view))
+
+    def was_missed(self, view: View) -> bool:
+        """Whether a recovery has replaced its ledger without knowing of all that it saw."""
+        known, ends = view.founding.known, (self.position, self.written)
+        if known is None or self.ledger not in view.founding.replaces:
+            return False
+        return any(not view.lineage.includes(end) and end.revision > known.get(end.stretch, 0) for end in ends)
 
     def objection(self, view: View) -> str | None:
         """Why the node must not use this ledger."""
-        if not view.founding.is_open or view.founding.id in self.retired:
-            return "a recovery of the ledger has begun. If it was cut short, run `exactmerge recover` again"
-        if self.is_settled_by(view):
+        is_unfilled = self.retired and not self.ledger and not view.founding.replaces
+        if is_unfilled or not view.founding.is_open or view.founding.id in self.retired:
+            return RECOVERY_HAS_BEGUN
+        if self.is_settled_by(view) or self.was_missed(view):  # Then it passes on its revocations, but does not join.
             return None
         if self.node and self.node not in view.members and self._is_past_checking(view):
             return (

@@ -31,6 +31,7 @@ class Charter(Struct, frozen=True):
     seats: dict[str, Seat]
     replaces: frozenset[LedgerId] = frozenset()  # A member that hears of this retires those ledgers.
     reseated: int = 0  # as in the settings that it was founded from
+    is_recovered: bool = False  # A recovery gives it its facts, so no node may take it for a new cluster's.
 
     def succeeds(self, other: "Charter") -> bool:
         """Its founders may never have learned the other's id, if all who had it were unreachable or emptied."""

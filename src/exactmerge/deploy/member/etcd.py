@@ -63,7 +63,8 @@ def member_environment(config: MemberConfig, data: Path, peers: Mapping[str, str
     }
     # A peer is trusted for its certificate. The address that it calls from may be a NAT's or a second card's.
     settings["experimental-peer-skip-client-san-verification"] = "true"
-    return environment(settings | tls_settings(config.tls) | tls_settings(config.tls, "peer-"))
+    operators = {name: os.environ[name] for name in os.environ.keys() - NEVER_INHERITED if name.startswith("ETCD_")}
+    return operators | environment(settings | tls_settings(config.tls) | tls_settings(config.tls, "peer-"))
 
 
 def tls_settings(tls: Tls | None, side: str = "") -> dict[str, object]:
@@ -76,11 +77,11 @@ def tls_settings(tls: Tls | None, side: str = "") -> dict[str, object]:
 def environment(settings: Mapping[str, object]) -> dict[str, str]:
     """Settings go in variables, since a release warns of one that it does not know but stops at such a flag."""
     # etcd would send its calls to peers, and even its gateway's calls to itself, through the machine's web proxy.
-    # And what an operator has set for etcdctl would clash with the flags that it is given here.
+    # And what an operator has set for etcdctl, or for the member's etcd, would clash in any other: a port, say.
     inherited = {
         name: value
         for name, value in os.environ.items()
-        if not name.lower().endswith("_proxy") and not name.startswith("ETCDCTL_") and name not in NEVER_INHERITED
+        if not name.lower().endswith("_proxy") and not name.startswith(("ETCDCTL_", "ETCD_"))
     }
     own = {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in {**LOGGING, **settings}.items()}
     return inherited | ON_ARM | own

@@ -6,6 +6,7 @@ Each call can be repeated after a cut.
 import asyncio
 import secrets
 import time
+from collections.abc import Collection
 from contextlib import aclosing
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
@@ -53,12 +54,14 @@ class Holding(Struct, frozen=True):
     seat: Seat
     copies: list[Copy]
     retired: dict[str, dict[str, Seat]]  # each ledger that it has retired, with its seats if it knew them
+    reseated: int = 0  # the highest in its settings, and in any charter that it has heard of
 
 
 class Holdings(Struct, frozen=True):
     answered: list[str]
     silent: list[str]
     copies: list[Copy]
+    reseated: int = 0
 
     @property
     def ledger_ids(self) -> list[str]:
@@ -67,6 +70,17 @@ class Holdings(Struct, frozen=True):
     def furthest(self, ledger_id: str) -> list[Copy]:
         copies = (copy for copy in self.copies if copy.ledger_id == ledger_id)
         return sorted(copies, key=lambda copy: (copy.position, copy.log.votes), reverse=True)
+
+    def is_stopped_by(self, retiring: Collection[Seat], ledger_id: str, seats: dict[str, Seat]) -> bool:
+        """Whether a retirement at these seats outlasts the rollbacks that the ledger survives.
+
+        A seat without a vote is no help, since a member that has forgotten the retirement does not wait for it.
+        """
+        copies, counted = self.furthest(ledger_id), {seat for seat in seats.values() if seat in retiring}
+        voters = copies[0].log.voters & copies[0].log.next_voters if copies else frozenset()
+        voting = {copy.seat for copy in copies if copy.log.member_id in voters}
+        may_lack_a_vote = len(voters) == len(seats) - 1 > 0 and not counted <= voting
+        return len(counted) - may_lack_a_vote > len(seats) // 2
 
 
 class Seats:
@@ -89,7 +103,8 @@ class Seats:
         is_accounted_for = any(copy.seats for copy in copies) or any(each.retired for each in holdings.values())
         if not is_accounted_for and len(replaced) > len(self._config.members) // 2:  # They may still have the ledger.
             silent += replaced
-        return Holdings([name for seat, name in self._names.items() if seat in holdings], silent, copies)
+        answered = [name for seat, name in self._names.items() if seat in holdings]
+        return Holdings(answered, silent, copies, max((each.reseated for each in holdings.values()), default=0))
 
     async def _holdings(self) -> dict[Seat, Holding]:
         holdings: dict[Seat, Holding] = {}
@@ -125,15 +140,13 @@ class Seats:
         """Stop it for good at every seat that answers. Returns whether it can no longer commit a write."""
         reached = await self._holdings()
         await answers_of(reached, lambda seat: self._calls.ask(seat, "retire", bool, SLOW_CALL_S, ledger_id=ledger_id))
-        done = {
-            seat: each.retired[ledger_id]
-            for seat, each in (await self._holdings()).items()
-            if ledger_id in each.retired
-        }
+        holdings = await self._holdings()
+        done = {seat: each.retired[ledger_id] for seat, each in holdings.items() if ledger_id in each.retired}
         seats = max(done.values(), key=len, default={}) or self._config.members
-        return sum(seat in done for seat in seats.values()) > len(seats) // 2
+        copies = [copy for holding in holdings.values() for copy in holding.copies]
+        return Holdings([], [], copies).is_stopped_by(done, ledger_id, seats)
 
-    async def found(self) -> str:
+    async def found(self, is_recovered: bool = True) -> str:
         """Found an empty ledger on the seats in the settings, and return its id once it commits writes.
 
         Each seat is told once, and a repeat draws another id. So no member can found the same ledger twice.
@@ -146,7 +159,7 @@ class Seats:
         for copy in (copy for holding in holdings.values() for copy in holding.copies if copy.charter):
             raise Refused(f"{copy.name} has the ledger {copy.ledger_id}, which is not retired", "conflict")
         replaces = frozenset(old for holding in holdings.values() for old in holding.retired)
-        charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated)
+        charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated, is_recovered)
         for seat in sorted(founders, key=lambda seat: seat.peer_url):  # Of two commands, the first seat refuses one.
             await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
             failpoints.reach("after_seat_founded")
@@ -166,7 +179,7 @@ class Seats:
         if is_new := _is_new(found := await self.first_survey()):
             for cut_short in found.ledger_ids:
                 await self.retire(cut_short)
-            await self.found()
+            await self.found(is_recovered=False)
         return is_new
 
     async def prune(self, ledger_id: str) -> None:
@@ -192,7 +205,7 @@ async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
 
 def _is_founded(found: Holdings) -> bool:
     voters = [copy for copy in found.copies if copy.charter and copy.log.votes]
-    return any(sum(other.charter == copy.charter for other in voters) > len(copy.seats) // 2 for copy in voters)
+    return any(sum(other.ledger_id == copy.ledger_id for other in voters) > len(copy.seats) // 2 for copy in voters)
 
 
 def _after_election(found: Holdings) -> list[Copy]:

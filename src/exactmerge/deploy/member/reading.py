@@ -3,6 +3,8 @@
 Its database is restored into a scratch etcd. After a kill that database lags behind writes that were acknowledged, so
 the later requests in its log are made again through the API. That may also keep a write that had no answer yet, as
 any failover may.
+
+Guards name revisions, so nothing but the log may take one. If a lease runs out and does, the replay begins again.
 """
 
 import asyncio
@@ -11,7 +13,7 @@ import shutil
 import struct
 import subprocess
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import AbstractAsyncContextManager, aclosing, suppress
 from pathlib import Path
 from typing import Any
@@ -35,6 +37,7 @@ from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 START_S = 120.0
 RENEW_S = 0.5
+ATTEMPTS = 5
 HEADER = 100  # the field that every logged request of the API has
 # The API's messages, by field: a name, or a name with the form of a message, in a list if it repeats.
 _PUT = {1: "key", 2: "value", 3: "lease"}
@@ -47,6 +50,7 @@ _CALLS: dict[int, tuple[str, Mapping[int, Any]]] = {
     6: ("kv/txn", {1: ("compare", [_GUARD]), 2: ("success", [_WRITE])}),
     8: ("lease/grant", {1: "TTL", 2: "ID"}),
     9: ("lease/revoke", {1: "ID"}),
+    10: ("maintenance/alarm", {1: "action", 2: "memberID", 3: "alarm"}),  # While one is raised, writes fail.
 }
 _FAILED_BEFORE = ("lease not found", "lease already exists", "database space exceeded")  # and so fails again
 _SENSELESS = (ValueError, LookupError, OverflowError, RecursionError, struct.error)
@@ -63,24 +67,26 @@ def clear(scratch: Path) -> None:
 
 
 async def read_facts(
-    config: MemberConfig, data: Path, scratch: Path, at_rest: AbstractAsyncContextManager[None]
+    config: MemberConfig, data: Path, scratch: Path, at_rest: Callable[[], AbstractAsyncContextManager[None]]
 ) -> Snapshot:
     """`data` is an etcd data folder that does not change within `at_rest`. `scratch` is made and deleted."""
     if not shutil.which("etcdctl"):
         raise Unavailable("reading a ledger needs `etcdctl` on PATH; on Debian, run `apt install etcd-client`")
     try:
-        await asyncio.to_thread(clear, scratch)
-        scratch.mkdir(mode=0o700)
-        async with at_rest:
-            if await asyncio.to_thread(_is_unused, data):
-                return Snapshot(0, [])
-            requests = await asyncio.to_thread(_unapplied, data)
-            failpoints.reach("while_member_paused")
-            await asyncio.to_thread(_restore, data, scratch)
-        async with aclosing(Calls(config)) as calls:
-            url = await _start(config, calls, scratch)
-            await _repeat(calls, url, requests)
-        return await snapshot_at(config, url)
+        for _ in range(ATTEMPTS):
+            await asyncio.to_thread(clear, scratch)
+            scratch.mkdir(mode=0o700)
+            async with at_rest():
+                if await asyncio.to_thread(_is_unused, data):
+                    return Snapshot(0, [])
+                leases, requests = await asyncio.to_thread(_unapplied, data)
+                failpoints.reach("while_member_paused")
+                await asyncio.to_thread(_restore, data, scratch)
+            async with aclosing(Calls(config)) as calls:
+                url = await _start(config, calls, scratch)
+                if not requests or await _repeat(calls, url, leases, requests):
+                    return await snapshot_at(config, url)
+        raise Unavailable(f"this machine stalled for seconds in each of {ATTEMPTS} replays of its log")
     except (Unavailable, OSError) as error:
         raise Unavailable(f"cannot read the ledger in {data}, which is unchanged: {error}") from error
     finally:
@@ -100,7 +106,7 @@ def _is_unused(data: Path) -> bool:
     if not exists(data / UNUSED) or LogReader(data).read().position[1]:
         return False
     with suppress(FileNotFoundError, *_SENSELESS):
-        if _applied_index(_database(data)):
+        if _applied(_database(data))[0]:
             return False
     # A file whose beginning is damaged reads like one that was never finished, but it still has the facts' keys.
     files = (_database(data), *files_in(data / "member/wal", ".wal"))
@@ -115,10 +121,10 @@ def _database(data: Path) -> Path:
     return data / "member/snap/db"
 
 
-def _unapplied(data: Path) -> list[tuple[str, wire.Request]]:
-    """The calls that are in the log and not yet in the database, each with its path."""
+def _unapplied(data: Path) -> tuple[set[int], list[tuple[str, wire.Request]]]:
+    """The database's leases, and the calls that are in the log and not yet in the database, each with its path."""
     try:
-        log, applied = LogReader(data).read(), _applied_index(_database(data))
+        log, (applied, leases) = LogReader(data).read(), _applied(_database(data))
         if len(logged := requests_after(data, applied)) != log.position[1] - applied:
             raise Unavailable("its database does not follow its log")
         requests = [request for request in map(dict, map(fields, logged)) if HEADER in request]
@@ -130,7 +136,7 @@ def _unapplied(data: Path) -> list[tuple[str, wire.Request]]:
         ]
     except _SENSELESS as error:
         raise Unavailable("its database or its log is damaged") from error
-    return [(path, call) for path, call in calls if call.get("success") != _NOTHING]
+    return leases, [(path, call) for path, call in calls if call.get("success") != _NOTHING]
 
 
 def _restore(data: Path, scratch: Path) -> None:
@@ -165,18 +171,26 @@ async def _start(config: MemberConfig, calls: Calls, scratch: Path) -> str:
     return url
 
 
-async def _repeat(calls: Calls, url: str, requests: list[tuple[str, wire.Request]]) -> None:
+async def _repeat(calls: Calls, url: str, leases: set[int], requests: list[tuple[str, wire.Request]]) -> bool:
+    """False if a lease has run out that the log did not end."""
+
+    async def granted() -> set[int]:
+        return {lease.id for lease in (await calls.call(url, "lease/leases", {}, _Leases, SLOW_CALL_S)).leases}
+
     renewed_s = 0.0
     for path, request in requests:
-        if time.monotonic() > renewed_s + RENEW_S:  # A lease that ran out would take a revision, which guards name.
+        if time.monotonic() > renewed_s + RENEW_S:
             renewed_s = time.monotonic()
-            for lease in (await calls.call(url, "lease/leases", {}, _Leases)).leases:
-                await calls.call(url, "lease/keepalive", {"ID": str(lease.id)}, wire.Renewal)
+            for lease in await granted():
+                await calls.call(url, "lease/keepalive", {"ID": str(lease)}, wire.Renewal, SLOW_CALL_S)
         try:
             await calls.call(url, path, request, wire.Reply, SLOW_CALL_S)
+            if path.startswith("lease/"):
+                leases = leases ^ {request["ID"]}
         except CallFailed as failure:
             if not failure.reason.endswith(_FAILED_BEFORE):
                 raise
+    return leases == await granted()
 
 
 def _decoded(message: Any, form: Mapping[int, Any]) -> wire.Request:
@@ -192,8 +206,8 @@ def _decoded(message: Any, form: Mapping[int, Any]) -> wire.Request:
     return request
 
 
-def _applied_index(database: Path) -> int:
-    """Of the last entry that is in the database, which is a bbolt file. None of etcd's tools tells it."""
+def _applied(database: Path) -> tuple[int, set[int]]:
+    """The index of the last entry in the database, a bbolt file, and its leases. None of etcd's tools tells them."""
     with database.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
         [page_bytes] = struct.unpack_from("<I", pages, 24)
 
@@ -211,7 +225,10 @@ def _applied_index(database: Path) -> int:
         def number(at: int) -> int:
             return int.from_bytes(pages[at : at + 8], "little")
 
-        newer = max(0, page_bytes, key=lambda meta: number(meta + 64))
-        bucket = values(number(newer + 32) * page_bytes)[b"meta"]
-        at = values(number(bucket) * page_bytes or bucket + 16).get(b"consistent_index")  # A small one lies inline.
-        return int.from_bytes(pages[at : at + 8]) if at else 0
+        def bucket(name: bytes) -> dict[bytes, int]:
+            newer = max(0, page_bytes, key=lambda meta: number(meta + 64))
+            at = values(number(newer + 32) * page_bytes)[name]
+            return values(number(at) * page_bytes or at + 16)  # A small one lies inline.
+
+        at = bucket(b"meta").get(b"consistent_index")
+        return int.from_bytes(pages[at : at + 8]) if at else 0, set(map(int.from_bytes, bucket(b"lease")))

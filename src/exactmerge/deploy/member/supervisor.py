@@ -57,6 +57,7 @@ class _Supervisor:
         self._busy = asyncio.Lock()  # while the data is moved or read
         self._beginning = asyncio.Lock()
         self._unmarked: set[str] = set()  # retired ledgers, of which the disk does not say so yet
+        self._latest: Charter | None = None  # of those that it has heard of, the one with the latest seats
         self._going: asyncio.Task[None] | None = None
 
     async def serve(self) -> None:
@@ -79,8 +80,14 @@ class _Supervisor:
             await asyncio.wait([self._going])
 
     def _health(self) -> Health:
-        seats = self._member.charter.seats if self._member.charter else self._config.members
-        return Health({seat.client_url: name for name, seat in seats.items()}, self._config.zones, self._member.trouble)
+        own, latest = self._member.charter, self._latest
+        return Health(
+            {seat.client_url: name for name, seat in (own.seats if own else self._config.members).items()},
+            self._config.zones,
+            self._member.trouble,
+            is_recovered=bool(own and own.is_recovered),
+            moved_to=[seat.client_url for seat in latest.seats.values()] if latest and not own else [],
+        )
 
     async def _keep_greeting(self) -> None:
         """So a member that missed a recovery hears of it, even if its settings were rolled back too."""
@@ -95,6 +102,7 @@ class _Supervisor:
 
     async def _give_way_to(self, charter: Charter) -> None:
         own = self._member.charter
+        self._latest = max(charter, self._latest or charter, key=lambda each: each.reseated)
         ended = charter.replaces | self._unmarked | ({own.id} if own and charter.succeeds(own) else set())
         if self._unmarked or ended - self._member.retired:
             await self._retire(ended)
@@ -118,13 +126,14 @@ class _Supervisor:
             copies.append(
                 Copy(config.name, own.seat, f"kept/{path.name}", path.stem, None, found, path.stem in retired)
             )
-        return Holding(own.seat, copies, retired)
+        reseated = max(each.reseated for each in (config, own.charter, self._latest) if each)
+        return Holding(own.seat, copies, retired, reseated)
 
     async def read(self, question: Question) -> Snapshot:
         async with self._busy:
             if (folder := self._config.dir / question.folder) not in (self._data.live, *self._data.kept()):
                 raise Refused("it has no such data")
-            at_rest = self._member.paused() if folder == self._data.live else nullcontext()
+            at_rest = self._member.paused if folder == self._data.live else nullcontext
             return await reading.read_facts(self._config, folder, self._scratch, at_rest)
 
     async def retire(self, question: Question) -> bool:
@@ -157,7 +166,7 @@ class _Supervisor:
             if not (await self._member.standing()).charter:
                 await self._stop()
             own = await self._member.standing()
-            if own.charter not in (None, charter) or charter.id in self._member.retired:
+            if (own.charter or charter).id != charter.id or charter.id in self._member.retired:
                 raise Refused("another command has founded a ledger meanwhile", "conflict")
             if not own.charter:  # Otherwise it has joined those that were told before it.
                 self._member.found(charter, own.log)

@@ -73,6 +73,14 @@ class Tables:
             rows = self._run("SELECT key, value, revision FROM entries ORDER BY key").fetchall()
             return Snapshot(self.revision(), [Change(key.decode(), value, revision) for key, value, revision in rows])
 
+    def damage(self, table: str = "") -> str | None:
+        """The first that SQLite finds in this table, or in the whole file."""
+        try:
+            found: str = self._run(f"PRAGMA integrity_check({table or 1})").fetchall()[0][0]
+        except sqlite3.DatabaseError as error:
+            return str(error)
+        return None if found == "ok" else found.splitlines()[-1]
+
     def changes(self, after: int) -> list[Change]:
         compacted, newest, joined = self._run(CHANGES, (after + 1, after + WATCH_BATCH_REVISIONS)).fetchone()
         if after + 1 < compacted:

@@ -25,18 +25,35 @@ class Health(Struct, frozen=True):
     zones: dict[str, str]  # by name
     trouble: str
     fingerprint: str = ""  # of the certificates that it was started with
+    is_recovered: bool = False  # as in its ledger's charter
+    moved_to: list[str] = []  # If it has no ledger, the client URLs of the latest that it has heard of.
+
+
+async def _ask(gateway: Gateway, url: str, path: str, reply: type[T]) -> T | None:
+    with suppress(Unavailable, TimeoutError):
+        async with asyncio.timeout(ASK_S):
+            return await gateway.call(url, path, {}, reply)
+    return None
+
+
+async def _healths(gateway: Gateway, client_urls: Sequence[str]) -> list[Health | None]:
+    return await asyncio.gather(*(_ask(gateway, _supervisor_url(url), HEALTH, Health) for url in client_urls))
+
+
+async def is_recovered(gateway: Gateway, client_urls: Sequence[str]) -> bool:
+    return any(health and health.is_recovered for health in await _healths(gateway, client_urls))
+
+
+async def moved_to(gateway: Gateway, client_urls: Sequence[str]) -> list[str]:
+    """The ledger's client URLs, if it has kept none of these."""
+    told = (health.moved_to for health in await _healths(gateway, client_urls) if health)
+    return next((urls for urls in told if urls and set(urls).isdisjoint(client_urls)), [])
 
 
 async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMember]:
-    async def ask(url: str, path: str, reply: type[T]) -> T | None:
-        with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(ASK_S):
-                return await gateway.call(url, path, {}, reply)
-        return None
-
     statuses, healths = await asyncio.gather(
-        asyncio.gather(*(ask(url, "maintenance/status", Status) for url in client_urls)),
-        asyncio.gather(*(ask(_supervisor_url(url), HEALTH, Health) for url in client_urls)),
+        asyncio.gather(*(_ask(gateway, url, "maintenance/status", Status) for url in client_urls)),
+        _healths(gateway, client_urls),
     )
     names = {url: name for health in healths if health for url, name in health.names.items()}
     zones = {name: zone for health in healths if health for name, zone in health.zones.items()}

@@ -29,6 +29,7 @@ from exactmerge.server.node.config import NodeConfig, load_config
 from exactmerge.server.node.credentials import SiteCertificate, loaded
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
+from exactmerge.server.node.seats import Seats
 from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process
 from exactmerge.server.store.mirror import NEW_LEDGER
 from exactmerge.server.store.waiting import spawn
@@ -85,7 +86,8 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     tls = config.tls.client_context() if config.tls else None
     credentials = loaded(config)
     for_sites = SiteCertificate(config.site_tls, pumps, credentials) if config.site_tls else None
-    ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(config.etcd, tls)
+    seats = Seats(config.etcd, tls)
+    ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(seats.urls, tls)
 
     @asynccontextmanager
     async def ledger_aside() -> AsyncIterator[Ledger]:
@@ -93,7 +95,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
             yield ledger
             return
         try:
-            yield (own := EtcdLedger(config.etcd, tls))
+            yield (own := EtcdLedger(seats.urls, tls))
         finally:
             await own.close()
 
@@ -110,7 +112,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
         workers=workers,
         credentials=credentials,
     )
-    node, stop = Node(config, host), asyncio.get_running_loop().create_future()
+    node, stop = Node(config, host, seats), asyncio.get_running_loop().create_future()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
     listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)
@@ -122,3 +124,4 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
         await aside.close()
         await pumps.close()
         await host.ledger.close()
+        await seats.close()

@@ -12,9 +12,11 @@ from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.rounds.obstacles import listed
+from exactmerge.rounds.witness import RECOVERY_HAS_BEGUN
 from exactmerge.server import host
 from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
+from exactmerge.server.node.seats import Seats
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.waiting import persist
 
@@ -28,7 +30,8 @@ log = logging.getLogger(__name__)
 
 
 class Membership:
-    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int, aside: Aside) -> None:
+    def __init__(self, config: NodeConfig, store: Store, memory_bytes: int, aside: Aside, seats: Seats | None) -> None:
+        self._seats = seats
         self._memory_bytes, self._joined_as = memory_bytes, 0
         self._config, self._store, self._mirror, self._name = config, store, store.mirror, config.name
         self._lease: int | None = None
@@ -42,6 +45,7 @@ class Membership:
         """
         mirror, new = self._mirror, Cluster(host.token(8), self._config.copies)
         rule, told = partial(admin.take_up, new=new, own=self._name), list[str]()
+        await self._wait_for_facts(tell)
         while True:
             await persist(lambda: mirror.transact(rule), "reading the ledger")
             if mirror.view.cluster and mirror.view.cluster.format == Cluster.NEWEST:
@@ -52,6 +56,16 @@ class Membership:
                     log.warning("%s", reason)
                     tell(reason)
                 await mirror.milestone.wait(LEASE_S)
+
+    async def _wait_for_facts(self, tell: Callable[[str], None]) -> None:
+        """An empty ledger is a new cluster's, unless a recovery has founded it."""
+        mirror, is_awaited = self._mirror, False
+        while self._seats and not mirror.view.cluster:
+            if not mirror.problem:
+                if not (is_awaited := is_awaited or await self._seats.await_a_recovery()):
+                    return
+                tell(RECOVERY_HAS_BEGUN)
+            await mirror.milestone.wait(LEASE_S)
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""

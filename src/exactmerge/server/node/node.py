@@ -36,6 +36,7 @@ from exactmerge.server.merger.tools import Tools
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.node.openings import keep_openings, load_openings
+from exactmerge.server.node.seats import Seats
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
@@ -61,8 +62,9 @@ log = logging.getLogger(__name__)
 class Node:
     """Make it, `start` it, hand connections to what that returns, and `run` it. All within one task."""
 
-    def __init__(self, config: NodeConfig, host: Host) -> None:
+    def __init__(self, config: NodeConfig, host: Host, seats: Seats | None = None) -> None:
         host.enter()
+        self._seats = seats
         self._host, meters = host, Meters()
         movers = host.threads(max(FEWEST_MOVERS, min(MOST_MOVERS, config.threads or host.cores)), "disk", 0)
         waiters = host.threads(WAITING_THREADS, "sync", 0)
@@ -75,7 +77,7 @@ class Node:
         memory = plan_for(min(host.memory_bytes, config.memory_bytes or host.memory_bytes), config.cache_bytes)
         catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.documents, memory.merging)
         self._tools = Tools(self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers)
-        self._membership = Membership(config, self.store, memory.total, host.aside)
+        self._membership = Membership(config, self.store, memory.total, host.aside, seats)
         self.store.health.merge_backlog = self._tools.backlog_bytes
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.cores, MOST_CHECKERS), "check", CHECK_NICENESS)
@@ -138,7 +140,8 @@ class Node:
         mirror, services = self.store.mirror, self.services
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
         work = _work(self._membership, self._tools, services)
-        working = asyncio.ensure_future(all_of(mirror.run(), work, history))
+        following = [self._seats.follow(mirror)] if self._seats else []
+        working = asyncio.ensure_future(all_of(mirror.run(), work, history, *following))
         self._measure()
         self._host.aside(self._watch_cores)
         try:
@@ -163,7 +166,7 @@ class Node:
 
 async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.take_up(services.hold_back)
-    await persist(tools.store.memory.take_up, "reading this node's notes")
+    await persist(partial(tools.store.memory.take_up, services.hold_back), "reading this node's notes")
     for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")

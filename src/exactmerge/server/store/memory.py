@@ -22,6 +22,10 @@ from exactmerge.server.store.mirror import RUSH_TABLES, Mirror
 
 LOOK_S = 0.25
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
+MISSED = (
+    "the ledger lacks writes that this node has seen, since it was recovered while this node was away. "
+    "`exactmerge recover --list` names them; choose with --from which history goes on"
+)
 
 log = logging.getLogger(__name__)
 
@@ -51,8 +55,11 @@ class Memory:
         seen = self._mirror.witness
         return replace(self._at_start, retired=seen.retired) if self._at_start else seen
 
-    async def take_up(self) -> None:
-        """Once the mirror has a ledger, and before the node deletes or saves anything."""
+    async def take_up(self, tell: Callable[[str], None]) -> None:
+        """Once the mirror has a ledger, and before the node deletes or saves anything.
+
+        If nobody has chosen to give up what only this node saw, `tell` is told, and it waits for the next ledger.
+        """
         view, disk, before = self._mirror.view, self._disk, self._witness
         founding, blobs = view.founding, [str(blob) for blob in (*disk.blobs, *disk.aside)]
         if founding.replaces and before.ledger != founding.id:
@@ -64,6 +71,10 @@ class Memory:
                     await self._end_tokens(note.view())
                 elif which == founding.id:  # It has the revocations of all the earlier notes.
                     raise Unavailable(f"{note}. Mend the disk, or remove that file")
+        if before.was_missed(view):
+            log.error("%s", MISSED)
+            tell(MISSED)
+            await asyncio.Event().wait()
         if await disk.wait_for(self.folder.left):
             log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
