@@ -54,6 +54,8 @@ a new id, so no disk can be rolled back to a state that founds.
 
 ## Removing a dead member
 
+This was [withdrawn](silent-voters.md) after 0.7.0.
+
 The time is five minutes. A shorter one would cost a rejoin after each slow reboot. There is also a price: with c removed, the loss of b's disk
 needs an operator even if c returns, where a and c could have elected. Nothing is lost then, since a has every write.
 

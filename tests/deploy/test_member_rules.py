@@ -80,6 +80,29 @@ def test_three_members_from_before_a_growth_wait_for_the_two_that_it_added(liste
     assert starts(member(0, 9), member(1, 9), member(2, 9, listed=charter_of(listed).seats)) == ["wait"] * 3
 
 
+@pytest.mark.xfail(strict=True, reason="one of them may have been rolled back past a write that only the third has")
+def test_two_rebooted_members_go_on_without_the_third():
+    assert starts(member(0, 9), member(1, 9)) == ["resume"] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="its last entry may be one that a rolled-back member had confirmed")
+def test_two_rebooted_members_go_on_beside_a_longer_log_on_a_full_disk():
+    full = member(0, 9, vouched=True, hindered=True)
+    assert starts(full, member(1, 8, vouched=True, running=True), member(2, 8))[2] == "resume"
+
+
+@pytest.mark.xfail(strict=True, reason="they cannot tell that the missing voter is the emptied one, not the silent one")
+def test_three_of_five_go_on_while_one_is_emptied_and_one_has_died_in_a_rejoin():
+    voters = frozenset({1, 2, 3, 4})
+    sound = [Standing(SEATS[i], charter_of(5), Log(i + 1, 1, (2, 9), 2, 9, voters, voters)) for i in range(3)]
+    assert starts(*sound, Standing(SEATS[3], None, Log()))[:3] == ["resume"] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="it is then just what it was before the write, when it could rightly resume")
+def test_a_member_that_is_rolled_back_with_its_memory_waits_for_the_other_holder_of_a_write():
+    assert starts(member(0, 8, vouched=True), member(1, 8, vouched=True, running=True))[0] == "wait"
+
+
 def test_one_member_that_missed_a_retirement_and_one_that_forgot_it_do_not_start():
     retired = Standing(SEATS[2], None, Log(), retired=frozenset({"1"}))
     assert starts(member(0, 9), member(1, 9), retired) == ["wait"] * 3

@@ -1,4 +1,4 @@
-"""When a leader takes the vote of a member that is unreachable."""
+"""When a leader finishes the removal of a member."""
 
 from unittest import mock
 
@@ -31,15 +31,10 @@ def without_the_last(leaving):
 async def test_a_removal_whose_answer_is_lost_is_logged(caplog):
     """It may have landed, and then no later look finds the member."""
     with pytest.raises(CallFailed):
-        await without_the_last(leaving=b"[2]").remove_the_gone(MEMBERS, after_s=0, leads=True)
+        await without_the_last(leaving=b"[2]").finish_removals(MEMBERS)
     assert "the member at c:2 has lost its vote" in caplog.text
 
 
-async def test_an_election_does_not_begin_the_wait_anew(caplog):
-    voters = without_the_last(leaving=b"[]")
-    with mock.patch("exactmerge.deploy.member.voters.time", monotonic=iter([0, 299, 300, 301]).__next__):
-        for leads in (False, True, False):
-            await voters.remove_the_gone(MEMBERS, after_s=300, leads=leads)
-        with pytest.raises(CallFailed):
-            await voters.remove_the_gone(MEMBERS, after_s=300, leads=True)
-    assert "has lost its vote" in caplog.text
+async def test_a_silent_member_is_not_removed(caplog):
+    await without_the_last(leaving=b"[]").finish_removals(MEMBERS)
+    assert "has lost its vote" not in caplog.text

@@ -62,7 +62,7 @@ def local(args):
     processes = []
     for part in args.only or USUAL_PARTS:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
-        command += ["--model", args.model, "--remove-after", str(args.remove_after), "--faults", *args.faults]
+        command += ["--model", args.model, "--away", str(args.away), "--faults", *args.faults]
         # The shell is process 1 there, and reaps the orphans that a kill leaves.
         shell = ["sh", "-c", '"$@"; exit $?', "sh"]
         processes.append(subprocess.Popen([*ISOLATE, *shell, *command, "--dir", args.dir / part], env=environment))
@@ -112,7 +112,7 @@ def main():
     for each in (command, part):
         each.add_argument("--model", choices=LOADS, default="plain", help="the load of a ledger's part")
         each.add_argument("--faults", nargs="*", default=[], help="of a ledger's part; all but `planted_loss` if none")
-        each.add_argument("--remove-after", type=float, default=15, help="the members' `remove_after_s` in that part")
+        each.add_argument("--away", type=float, default=15, help="the seconds of a member's long absence in that part")
     add(again, "judge the record that an earlier run of yours left in DIR")
     args = parser.parse_args()
     args.dir = args.dir or Path(tempfile.mkdtemp(prefix="exactmerge-check-"))

@@ -1,9 +1,10 @@
-"""A real member that stays unreachable loses its vote and keeps its seat, so the others need not wait for it."""
+"""A real member gives up its vote only to rejoin. It keeps its seat, and meanwhile the others need not wait for it."""
 
 import time
 
 import pytest
 
+from exactmerge.deploy.member.upkeep import UPKEEP_S
 from tests.ledger.members import CRASHING, Scene, eventually, pause, read_log
 
 # Runs the command. Before it asks for the learner's place it makes the named file, and waits until that is gone.
@@ -25,13 +26,18 @@ main()
 
 @pytest.fixture
 def scene(tmp_path, request):
-    """The last member is dead, and has lost its vote."""
-    with Scene(tmp_path, count=getattr(request, "param", 3), settings="remove_after_s = 3\n") as scene:
+    """The last member died as it began to rejoin, so it has no vote. Its disk is from before that."""
+    with Scene(tmp_path, count=getattr(request, "param", 3)) as scene:
         scene.found()
         scene.write()
         scene.check_whole()
         scene.copy_disk(0)
-        scene.cut_power(len(scene.names) - 1)
+        scene.copy_disk(last := len(scene.names) - 1)
+        scene.wipe(last)
+        scene.start(last, program=("-c", CRASHING, "after_member_removed"))
+        eventually(lambda: not scene.supervisor(last))
+        scene.cut_power(last)
+        (scene.folder / f"copy{last}").rename(scene.data(last))
         eventually(lambda: sorted(scene.voters(0)) == scene.names[:-1])
         scene.write(0, 1)
         yield scene
@@ -86,7 +92,6 @@ def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
     voters = scene.voters(0)
     scene.wipe(3)
     scene.write(0, 1, 2)
-    time.sleep(8)  # Past its time, and the leader's next look
     assert scene.voters(0) == voters
     scene.start(3, program=("-c", CRASHING, "after_member_added"))
     eventually(lambda: not scene.supervisor(3))
@@ -111,14 +116,27 @@ def test_two_that_rejoin_at_once_make_no_sixth_voter(scene):
     assert sorted(scene.voters(3)) == scene.names
 
 
-def test_a_member_that_was_only_paused_rejoins_when_it_wakes(tmp_path):
-    with Scene(tmp_path, settings="remove_after_s = 3\n") as scene:
+def test_a_member_that_was_long_away_makes_a_quorum_with_either_of_the_others(tmp_path):
+    with Scene(tmp_path, settings="remove_after_s = 0.1\n") as scene:
+        scene.found()
+        scene.kill(2)
+        scene.write(0, 1)
+        time.sleep(3 * UPKEEP_S)
+        scene.kill(1)
+        scene.start(2)
+        scene.write(0, 2)
+        assert scene.held_by(2) == sorted(scene.written.values())
+
+
+def test_a_member_that_an_earlier_release_removed_while_it_was_paused_rejoins_when_it_wakes(tmp_path):
+    with Scene(tmp_path) as scene:
         scene.found()
         paused = scene.leader()
         other, programs = (paused + 1) % 3, [scene.supervisor(paused), scene.etcd(paused)]
         for program in programs:
             program.suspend()
-        eventually(lambda: len(scene.voters(other)) == 2)
+        removal = ("member", "remove", f"{scene.voters(other)[scene.names[paused]]:x}")
+        eventually(lambda: scene.etcdctl(other, *removal) or len(scene.voters(other)) == 2)
         scene.write(other)
         for program in programs:
             program.resume()

@@ -12,14 +12,14 @@ from tests.independent.hosts import EXACTMERGE, build, cut_power, programs_of
 from tests.independent.ledgers.trial import Trial
 
 PEER_PORT = 7480
-REMOVAL, RETIREMENT = "has lost its vote", "is retired\n"
+RETIREMENT = "is retired\n"
 
 
 class OnEtcd(Trial):
     faults = (
         *("reboots_in_turn", "old_disks", "empty_disks", "old_disks_in_a_power_cut"),
         *("old_disks_beside_laggards", "empty_disks_beside_laggards"),
-        *("dead_then_old", "dead_then_empty", "paused_past_removal", "deaf_past_removal", "unheard_past_removal"),
+        *("dead_then_old", "dead_then_empty", "paused_for_long", "deaf_for_long", "unheard_for_long"),
         *("most_members_emptied", "all_members_emptied", "all_members_rolled_back"),
         *("needless_recovery", "recovery_of_a_working_ledger", "recovery_behind_a_partition", "recovery_cut_short"),
         *("old_disks_after_a_recovery", "two_recoveries_at_once", "reboots_during_rejoins"),
@@ -27,19 +27,14 @@ class OnEtcd(Trial):
 
     def __init__(self, letters, args, seats=None):
         self.hosts, cluster = build(args.dir, letters, seats=seats or letters)
-        self.minority, self.remove_after_s = len(letters) // 2, args.remove_after
+        self.minority, self.away_s = len(letters) // 2, args.away
         for host in self.hosts:
-            self.set_removal(host)
             host.boot()
         self.hosts[0].found()
         urls, ca = [host.url for host in self.hosts], str(cluster / "ca.pem")
         storm.wait_until_ready(urls, ca)
         token = (cluster / "admin-token").read_text().strip()
         super().__init__(args.load(args.dir / "load", urls, token, ca, seed=args.seed), cluster)
-
-    def set_removal(self, host):
-        for settings in host.settings.glob("ledger.toml"):
-            settings.write_text(f"remove_after_s = {self.remove_after_s}\n{settings.read_text()}")
 
     def settle(self):
         storm.wait_until_ready(self.load.urls, self.load.ca)
@@ -83,15 +78,12 @@ class OnEtcd(Trial):
     def logged(self, words):
         return sum((host.folder / "ledger.log").read_text().count(words) for host in self.hosts)
 
-    def until_removed(self, action, other):
-        before = self.logged(REMOVAL)
+    def stay_away(self, action, other):
         self.at(action)
-        began, seats = self.load.now(), len(self.hosts)
         self.rounds("one host is away")
-        self.expect(lambda: count_members(other) < seats, "the member keeps its vote", self.remove_after_s + 60)
-        self.counts["removal"] += 1
-        self.say(f"it had lost its vote within {self.load.now() - began:.0f} s")
-        self.expect(lambda: self.logged(REMOVAL) > before, "no member logs the removal", 15)
+        time.sleep(self.away_s)
+        self.expect(lambda: count_members(other) == len(self.hosts), "the member has lost its vote")
+        self.counts["long absence"] += 1
 
     def reboots_in_turn(self):
         """Each goes as the one before comes back, so it may leave no quorum."""
@@ -157,10 +149,13 @@ class OnEtcd(Trial):
     def dead(self, how):
         (dead,), rest = self.draw(1)
         self.snapshot([dead])
-        self.until_removed(partial(cut_power, [dead]), rest[0])
+        self.stay_away(partial(cut_power, [dead]), rest[0])
         for hosts in (rest[:1], rest):
             self.at(partial(cut_power, hosts))
             self.boot(hosts)
+            if len(hosts) >= self.minority:  # They wait for the dead one, or for an operator.
+                self.expect(lambda: len(self.ask_recovery("--list")["unreachable"]) == 2, "a host does not answer")
+                self.recover("--from", self.furthest())
             self.rounds(f"{len(hosts)} more rebooted")
         self.boot([dead], how)
 
@@ -170,21 +165,21 @@ class OnEtcd(Trial):
     def dead_then_empty(self):
         self.dead("empty")
 
-    def past_removal(self, kind, make):
+    def for_long(self, kind, make):
         one, rest = self.draw(1)
         fault = make(one, rest)
         self.counts[kind] += 1
-        self.until_removed(partial(next, fault), rest[0])
+        self.stay_away(partial(next, fault), rest[0])
         next(fault, None)
 
-    def paused_past_removal(self):
-        self.past_removal("pause", lambda one, _: storm.pause(one))
+    def paused_for_long(self):
+        self.for_long("pause", lambda one, _: storm.pause(one))
 
-    def deaf_past_removal(self):
-        self.past_removal("one-way partition", lambda one, rest: storm.partition(one, rest, both_ways=False))
+    def deaf_for_long(self):
+        self.for_long("one-way partition", lambda one, rest: storm.partition(one, rest, both_ways=False))
 
-    def unheard_past_removal(self):
-        self.past_removal("one-way partition", lambda one, rest: storm.partition(rest, one, both_ways=False))
+    def unheard_for_long(self):
+        self.for_long("one-way partition", lambda one, rest: storm.partition(rest, one, both_ways=False))
 
     def lose_members(self, count, how):
         """More than the ledger survives. The nodes keep running, so they know every write that they confirmed."""
@@ -277,7 +272,6 @@ class OnGrownEtcd(OnEtcd):
         for host in reversed(self.hosts):
             host.kill()
             host.install(self.cluster)
-            self.set_removal(host)
             host.start_all()
             storm.wait_until_ready([host.url], self.load.ca)
         self.rounds("all have the new settings")

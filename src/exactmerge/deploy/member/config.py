@@ -51,7 +51,7 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     pid_file: Path  # of etcd itself
     program: str = "etcd"
     quota_bytes: Annotated[int, Meta(ge=MIB)] = 2048 * MIB
-    remove_after_s: Annotated[float, Meta(gt=0)] = 300.0  # how long an unreachable member keeps its vote
+    remove_after_s: float | None = None  # Files of 0.7.0 may have it.
     tls: Tls | None = None
 
     @property

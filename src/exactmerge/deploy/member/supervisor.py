@@ -31,6 +31,10 @@ def run(config_path: Path) -> None:
     config = load_member_config(config_path)
     require_etcd(config.program)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
+    if config.remove_after_s is not None:
+        log.warning(
+            "remove_after_s has no effect, since a silent member keeps its vote; delete it from %s", config_path
+        )
     with suppress(asyncio.CancelledError):
         asyncio.run(_serve(config))
 
