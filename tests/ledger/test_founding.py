@@ -225,7 +225,7 @@ def test_a_replay_gives_each_write_its_revision(sole, obstacle):
         await ledger.close()
 
     asyncio.run(write())
-    scene.cut_power(0, 1, 2)
+    scene.cut_power(0)
     database.write_bytes((scene.folder / "db").read_bytes()[:-32])  # without etcdctl's hash
     scene.start(0, program=("-c", STALLING) if obstacle == "a lease runs out" else ("-m", "exactmerge"))
     scene.await_answers(0)
