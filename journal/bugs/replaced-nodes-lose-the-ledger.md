@@ -14,5 +14,7 @@ them starts afresh with them.
 
 **Cost:** One old `ledger-member` must keep running until the old nodes are drained.
 
+The first form of the fix also sent new nodes to the old seats, which the original case showed. Only later seats are passed on.
+
 Refusing the last replacement was weighed. The folder cannot tell a move from three replacements over the years, so it would refuse those
 too.

@@ -173,10 +173,11 @@ def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_s
     shutil.copytree(hosts.cluster.dir, outdated := hosts.folder / "outdated")
     for old, new in zip(MEMBERS, ("md", "me", "mf"), strict=True):
         bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
-    hosts.start("md", "me", "mf")
+    hosts.kill("c")
+    hosts.start("md", "me", "mf", "c")  # Only this node gets new settings, and must not be sent to the old seats.
     hosts.wait_until_reachable()
     done = hosts.recover()
-    assert done["is_lossless"] and not done["nodes_behind"]
+    assert done["is_lossless"] and not done["nodes_behind"] and "has moved" not in (hosts.folder / "c.log").read_text()
     assert "would move it back" in recover("--dir", outdated, code=3)["message"]
     hosts.wait_for('"ready"')
     assert hosts.state() == before

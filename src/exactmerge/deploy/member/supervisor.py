@@ -85,12 +85,13 @@ class _Supervisor:
 
     def _health(self) -> Health:
         own, latest = self._member.charter, self._latest
+        later = latest.seats if latest and not own and latest.reseated > self._config.reseated else {}
         return Health(
             {seat.client_url: name for name, seat in (own.seats if own else self._config.members).items()},
             self._config.zones,
             self._member.trouble,
             is_recovered=bool(own and own.is_recovered),
-            moved_to=[seat.client_url for seat in latest.seats.values()] if latest and not own else [],
+            moved_to=[seat.client_url for seat in later.values()],
         )
 
     async def _keep_greeting(self) -> None:

@@ -26,7 +26,7 @@ class Health(Struct, frozen=True):
     trouble: str
     fingerprint: str = ""  # of the certificates that it was started with
     is_recovered: bool = False  # as in its ledger's charter
-    moved_to: list[str] = []  # If it has no ledger, the client URLs of the latest that it has heard of.
+    moved_to: list[str] = []  # If it has no ledger, the client URLs of one whose seats are later than its settings.
 
 
 async def _ask(gateway: Gateway, url: str, path: str, reply: type[T]) -> T | None:
