@@ -73,3 +73,16 @@ def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation
     assert "restore --model" in federation.admin.model_status(federation.model).waiting_for
     replace_with_backup(federation, federation.folder / "backup")
     federation.advance()
+
+
+def test_a_site_that_is_erased_while_its_model_is_deleted_stays_out_after_a_restore(start_cluster, tmp_path, command):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
+    admin, model = federation.admin, federation.model
+    for site in map(federation.site, ("leaver", "stayer")):
+        site.push(federation.train(site.pull(rank=2)), examples=1)
+    command(cluster, "backup", "--out", tmp_path / "backup", "--token", admin.add_admin("office", "auditor"))
+    admin.delete_model(model, admin.model_status(model).id)
+    admin.erase_site(model, "leaver")
+    said = command(cluster, "restore", "--from", tmp_path / "backup")
+    assert [site.revoked for site in admin.sites(model)] == [True, False]
+    assert admin.close_round(model, wait=True).sites == 1 and "site erase" in said

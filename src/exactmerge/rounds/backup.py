@@ -337,7 +337,9 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     facts = [tokens.lock(saved.id)] if saved.locked or have_left or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
     for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
-        hashed, earlier = enrolment.token_hash or "", (tokens.all_before(site, n) for n in lives_since)
+        hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
+        if site in saved.entries and tokens.any_in(ended, map(tokens.erased, earlier)):
+            facts.append(tokens.ended(saved.id, tokens.erased(saved.entries[site].upload)))
         if tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
             enrolment = replace(enrolment, token_hash=None)
         elif keeper := tokens.keeper(view, site, hashed):

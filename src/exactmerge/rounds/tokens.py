@@ -49,6 +49,15 @@ def erased(site_or_upload: str) -> str:
     return digest(encode(["erased", site_or_upload]))
 
 
+def erased_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
+    """For a site whose model is gone, and its token and upload with it. A restore must bring neither into use."""
+    earlier = all_before(site, deletions := view.deletions[model_id])
+    return [
+        deletion(model_id, deletions),
+        *(ended(model_id, each) for each in (erased(site), earlier, erased(earlier))),
+    ]
+
+
 def all_ended(view: View, model_id: str) -> frozenset[str]:
     prefix = ended(model_id, "").key
     return frozenset(key.removeprefix(prefix) for key in view.raw if key.startswith(prefix))

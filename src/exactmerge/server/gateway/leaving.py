@@ -9,9 +9,11 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, books, erasure, participation, trail
+from exactmerge.rounds import admin, books, erasure, participation, tokens, trail
 from exactmerge.rounds.books import Title
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing
+from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import SITES, ChangeQuery, about, change
@@ -53,6 +55,7 @@ async def erase_site(call: Call) -> None:
     """
     name, site, store = call.path("model"), check_site_name(call.path("site")), call.services.store
     if name not in store.mirror.view.models and await _is_in_log(store, name, site):
+        await _leave_deleted_models(store, name, site)
         return await _leave_log(store, name, site, "a site of the deleted model")
     name = call.model.name
     await change(call, about(SITES, site), lambda view: erasure.begin(view, name, site, host.wall()), step="erase")
@@ -63,6 +66,7 @@ async def erase_site(call: Call) -> None:
             if number in call.model.versions:
                 await _leave_version(call, number, site, alias)
         await _leave_scores(store, name, call.model.sites[alias].number)
+        await _leave_deleted_models(store, name, site)
         await _leave_log(store, name, site, alias)
         while erasure.alias_during(call.model, site) == alias:
             await store.mirror.transact(partial(erasure.next_write, name=name, site=site, alias=alias), "erased")
@@ -74,6 +78,19 @@ async def _is_in_log(store: Store, name: str, site: str) -> bool:
         if name in chain.models_naming(line, site):
             return True
     return False
+
+
+async def _leave_deleted_models(store: Store, name: str, site: str) -> None:
+    """Only the log knows which ids this name has had."""
+
+    def mark(model_id: str, view: View) -> Transaction:
+        return Transaction((view.not_deleted(model_id),), tuple(tokens.erased_after_deletion(view, model_id, site)))
+
+    if by_detail := {f"{name}: id {model_id}": model_id for model_id in store.mirror.view.gone}:
+        lines = binding.rows(store, books.LOG, Action)
+        details = {line.detail.partition(",")[0] async for line in lines if line.action == "delete_model"}
+        for detail in sorted(details & by_detail.keys()):
+            await store.mirror.transact(partial(mark, by_detail[detail]))
 
 
 async def _leave_log(store: Store, name: str, site: str, whose: str) -> None:
