@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit, comparing, recomputing
+from exactmerge.client.admin.backup.taking import facts_of
 from tests.client.federation import Federation
 from tests.client.link import Link
 from tests.client.roles import as_auditor, auditor
@@ -117,3 +118,10 @@ def test_a_lost_answer_to_its_check_does_not_hide_that_the_version_is_gone(feder
         with pytest.raises(Refused, match="no version 7") as refusal:
             Admin(link.url, federation.cluster.admin_token).check_copies(federation.model, 7)
     assert answers and refusal.value.code == "not_found"
+
+
+def test_it_checks_the_manifest_that_an_erasure_has_stored_anew(federation):
+    mixed_round(federation)
+    federation.admin.erase_site(federation.model, "a")
+    (saved,) = (each for each in facts_of(federation.admin, look=True).models if each.name == federation.model)
+    assert saved.versions[1].blob in {copy.blob for copy in federation.admin.check_copies(federation.model, 1)}

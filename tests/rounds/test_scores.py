@@ -1,15 +1,18 @@
 """How scores count, which version they make the best, and when they end a programme."""
 
+import asyncio
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, backup, erasure, exposure, retention
+from exactmerge.rounds import admin, backup, erasure, exposure, placement, retention
 from exactmerge.rounds.facts import Copies, Volume
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
+from exactmerge.server.gateway.scores import ranker
 from tests.rounds.test_restoring import restore_in_place
 from tests.rounds.toy import Toy
 
@@ -119,11 +122,12 @@ def test_a_version_ends_no_programme_while_its_scores_may_still_come():
 
 def test_no_version_expires_before_it_has_been_ranked():
     programme = Programme()
-    for _ in range(5):
+    for _ in range(40):
         programme.toy.round()
     assert programme.toy.commit(programme.collecting())
-    assert sorted(programme.toy.model().versions) == [0, 1, 2, 3, 4, 5]
-    assert sorted(programme.score(1, x=1).versions) == [0, 1, 4, 5]
+    assert sorted(programme.toy.model().versions) == list(range(41))
+    programme.score(1, x=1)
+    assert sorted(programme.score(1, x=1).versions) == [0, 1, 39, 40]
 
 
 def test_a_round_that_has_an_upload_is_finished_before_the_end():
@@ -314,3 +318,29 @@ def test_a_books_rows_are_counted_without_a_walk_and_through_a_restore():
     view = toy.view()
     view.rows = view.volumes = None
     assert filing.turn(view, view.models["m"]) == before + 101
+
+
+@pytest.mark.xfail(strict=True, reason="the same scores fit a model that got worse, if the sites were alike")
+def test_the_draw_does_not_choose_the_best_version():
+    programme = Programme()
+    programme.score(0, x=1.0)  # It would give version 1 a loss of 0.9, and y would give version 0 one of 5.
+    programme.toy.round()
+    assert programme.score(1, y=4.9).best == 1
+
+
+def test_any_node_ranks_once_the_first_in_turn_has_fallen_behind(monkeypatch):
+    toy = Toy(best="loss")
+    node = next(node for node in "abc" if placement.rank_of(toy.view(), "ranking/m", node))
+    for _ in range(2):
+        toy.round()
+
+    async def transact(decide, _):
+        assert toy.commit(decide(toy.view()))
+
+    async def read_sheets(*_):
+        return [sheet(0, x=2), sheet(1, x=1)]
+
+    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
+    mirror, store = SimpleNamespace(transact=transact), SimpleNamespace(node=node)
+    asyncio.run(ranker.Ranker(SimpleNamespace(view=toy.view(), mirror=mirror, store=store), "m").step())
+    assert toy.model().best == 1

@@ -224,3 +224,15 @@ def test_an_earlier_releases_snapshot_is_not_passed_over_for_a_cluster_that_went
             newest(snapshots)
     else:
         assert newest(snapshots).id == "last"
+
+
+@pytest.mark.xfail(strict=True, reason="that release recorded no position, and both histories leave the same facts")
+def test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen():
+    toy = Toy(keep_versions=1, keep_uploads=0)
+    disks = dict(toy.keys)
+    assert toy.commit(toy.accepting("x", "lost"))
+    earlier = as_of_an_earlier_release(snapshot(toy))
+    roll_back(toy, disks)
+    advance(toy, 3)
+    with pytest.raises(Refused, match="rival histories"):
+        newest(named(earlier=earlier, last=snapshot(toy)))

@@ -13,7 +13,6 @@ from exactmerge.rounds.lineage import SAVED, STRETCHES, Position
 from exactmerge.rounds.view import Model, View
 
 OUTCOMES = 10_000  # of admins' requests, that the ledger keeps
-UNRANKED = 32  # versions that may wait for a ranking, which must not fill the disks if scores cannot be read
 SETTLED = 2  # rounds for which more scores are waited for, after a version's first or after a request
 CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
@@ -34,7 +33,7 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
     if model.policy.best:  # A version that has not been ranked may be the best.
         needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten, *model.ranking.awaited}
         needed |= {ask.version for ask in model.asked.requests.values() if newest < ask.newest + SETTLED}
-        newest = max(model.ranking.newest * (model.ranking.by == model.policy.best), newest - UNRANKED)
+        newest = model.ranking.newest * (model.ranking.by == model.policy.best)
     return [v for v in model.versions if v + lag <= newest - model.versions_kept and v not in needed]
 
 

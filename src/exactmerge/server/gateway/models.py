@@ -177,13 +177,18 @@ async def pin(call: Call) -> None:
     await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, host.wall()))
 
 
+def _is_of(model: Model, number: int, blob: BlobId) -> bool:
+    """An erasure stores a version's manifest anew, under the round that is then under way."""
+    return blob == model.blob(blob.hash, number) or (number in model.versions and blob == model.version_blob(number))
+
+
 def _lost(view: View, model: Model, number: int) -> list[BlobId]:
     """Those of a round's blobs, and of the base that every version rests on, that no node holds."""
     return [
         blob
         for blob, copies in view.blobs.items()
-        if blob.model_id == model.round.model_id and blob.round in (0, number)
         if view.members.keys().isdisjoint(copies.holders)
+        if _is_of(model, 0, blob) or _is_of(model, number, blob)
     ]
 
 
@@ -202,7 +207,7 @@ async def check_copies(call: Call) -> list[api.CopyCheck]:
     for _ in range(CHECK_PASSES):
         held: dict[str, list[BlobId]] = {}
         for blob, copies in services.view.blobs.items():
-            for node in copies.holders if blob == model.blob(blob.hash, number) else ():
+            for node in copies.holders if _is_of(model, number, blob) else ():
                 if (node, blob) not in found:
                     held.setdefault(node, []).append(blob)
         await all_of(

@@ -3,12 +3,15 @@
 import asyncio
 
 from exactmerge.rounds import placement
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing, ranking
+from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.scores.reading import read_sheets
 from exactmerge.server.gateway.services import Services
 
 LOOK_S = 0.25
+BEHIND = 2  # versions without a ranking, after which every node tries, since the first may be cut off from the scores
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
 
@@ -21,7 +24,8 @@ class Ranker:
         services, name = self._services, self._name
         view = services.view
         model = view.model(name)
-        if model.policy.best is None or placement.rank_of(view, f"ranking/{name}", services.store.node):
+        is_first = not placement.rank_of(view, f"ranking/{name}", services.store.node)
+        if model.policy.best is None or not (is_first or model.version >= model.ranking.newest + BEHIND):
             await services.mirror.signals(name).milestone.wait(None)
             return
         newest, values = model.version, 0
@@ -34,7 +38,17 @@ class Ranker:
             (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
         )
         if state != self._ranked:
+            before, is_overtaken = view.revision_of(f"ranking/{name}"), False
             sheets = await read_sheets(services, model, model.versions)
-            await services.mirror.transact(lambda view: ranking.rank(view, name, newest, sheets, host.wall()), "rank")
-            self._ranked, values = state, sum(len(column) for sheet in sheets for column in sheet.columns.values())
+
+            def decide(view: View) -> Transaction | None:
+                nonlocal is_overtaken
+                is_overtaken = (
+                    view.revision_of(f"ranking/{name}") != before
+                )  # by a node that may have read later scores
+                return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
+
+            await services.mirror.transact(decide, "rank")
+            self._ranked = None if is_overtaken else state
+            values = sum(len(column) for sheet in sheets for column in sheet.columns.values())
         await asyncio.sleep(LOOK_S + values / RANKED_VALUES_PER_S)

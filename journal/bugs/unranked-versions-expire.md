@@ -1,0 +1,13 @@
+# The best version could expire before it was ranked
+
+**Found by:** a model-run check of the clients' record, as a lead.
+
+**How it showed:** The node whose turn it was to rank was cut off from the scores, and no other took over. After 32 versions the unranked ones would have expired.
+
+**Cause:** Only the first live node ranked, and the wait for a ranking had a limit, to spare the disks.
+
+**Fix:** No version expires unranked. Once two are, every node tries. A node whose reading another ranking has overtaken reads again.
+
+**Test:** `test_no_version_expires_before_it_has_been_ranked` and `test_any_node_ranks_once_the_first_in_turn_has_fallen_behind` in `tests/rounds/test_scores.py`.
+
+**Cost:** While no node can read the scores, versions fill the disks, until the admin removes `--best`.
