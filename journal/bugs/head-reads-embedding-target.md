@@ -10,4 +10,4 @@
 
 **Test:** `test_an_embedding_that_is_more_than_a_table_is_no_target` in `tests/train/test_families.py`.
 
-**Cost:** A model that was already created with such a target keeps it. Its sites must pull with `--targets` that leave it out.
+**Cost:** A model that was already created with such a target keeps it. The verifier and a `Learner` refuse to train it, so its sites need `--targets` that leave it out.

@@ -1,11 +1,15 @@
 """Families of models that do something of their own with a weight."""
 
+import json
+from unittest import mock
+
 import pytest
 import torch
 import transformers
-from peft import AutoPeftModelForCausalLM
+from peft import AutoPeftModelForCausalLM, PeftModel
+from safetensors.torch import save_file
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.train.loading import language_loader
 from exactmerge.train.weights import quantized_bits
@@ -68,3 +72,34 @@ def test_a_linear_layer_that_is_trained_whole_is_not_quantized(cluster, tmp_path
     load = language_loader("cpu", None, "4bit")
     mlp = federation.learner("a", rank=2, load=load).model.get_base_model().model.layers[0].mlp
     assert quantized_bits(mlp.up_proj.weight) == 4 and mlp.down_proj.weight.dtype == torch.float32
+
+
+def test_such_an_embedding_is_not_trained_where_an_earlier_release_made_it_a_target(cluster, tmp_path):
+    kind = type(model := tiny("DebertaV2ForMaskedLM", legacy=False))
+    model.save_pretrained(tmp_path / "base")
+    with mock.patch("exactmerge.checkpoints.inspection.is_table_read", return_value=False):
+        federation = Federation(cluster, tmp_path, tmp_path / "base", ["query_proj", "word_embeddings"])
+    with pytest.raises(Refused, match="more than a table"):
+        federation.learner("a", rank=2).load_newest()
+    federation.learner("a", rank=2, targets=["query_proj"]).load_newest()
+    start = Site(federation.url, federation.token("b"), tmp_path / "b").pull(rank=2)
+    model = PeftModel.from_pretrained(kind.from_pretrained(start.base), start.adapter, is_trainable=True)
+    with pytest.raises(Refused, match="more than a table"):
+        torch.optim.SGD(model.parameters()).step()
+
+
+@pytest.mark.parametrize("is_index", [False, True])
+def test_a_config_may_name_the_file_of_its_weights(cluster, tmp_path, is_index):
+    base, ending = tmp_path / "base", ".safetensors" + ".index.json" * is_index
+    (model := nudge(tiny("LlamaForCausalLM"))).save_pretrained(base, max_shard_size="50KB" if is_index else "1GB")
+    (base / f"model{ending}").rename(base / f"chosen{ending}")
+    save_file(tiny("LlamaForCausalLM").state_dict(), base / "model.safetensors")
+    config = json.loads((base / "config.json").read_text()) | {"transformers_weights": f"chosen{ending}"}
+    (base / "config.json").write_text(json.dumps(config))
+    assert apart(outputs(Federation(cluster, tmp_path, base).merged()), outputs(model)) < 1e-5
+
+
+def test_a_model_with_fused_tensors_can_be_untied(tmp_path):
+    tiny("LaraMiniForCausalLM", tie_word_embeddings=True).save_pretrained(tmp_path)
+    layout = Checkpoint(tmp_path).layout(None, extras=["embed_tokens", "lm_head"])
+    assert not layout.tied and any(tensor.part_of for tensor in layout.tensors)

@@ -1,11 +1,13 @@
 """The trials. Each ends as merged, stopped before its first step, or refused as wrong or as unverified."""
 
 import copy
+import importlib
 import json
 import os
 import shutil
 import signal
 from collections import namedtuple
+from functools import partial
 from pathlib import Path
 
 import peft
@@ -27,6 +29,7 @@ MERGED, DISTURBED = "merged", "unverified: something other than a step"
 OTHER_FACTORS = "stopped: .*the factors of .* are not the pulled ones"
 NOT_AT_ZERO = "stopped: .*the factors of .* do not begin at zero"
 OTHER_BASE = r"stopped: .*_proj\.weight is not the pulled one"
+STALE = "stopped: .*the optimizer steps copies"
 ROUND_1 = {"rank": 0, "first": None}
 AT_RANK_0 = {"rank": 0, "first": lambda: loop(fresh(), 20, 1e-4)}
 
@@ -421,6 +424,15 @@ case(  # They were never pushed. Those that were would get their receipt again.
     rank=0,
     first=lambda: loop(loop(fresh(), 20, 1e-4, "halfway"), 1, 1e-4),
 )
+
+
+def unfrozen_at_last():
+    optimizers = [torch.optim.AdamW((model := pulled()).parameters(), 1e-4, fused=True)]
+    loop(model, 2, optimizers=optimizers, out=None).get_input_embeddings().requires_grad_()
+    loop(model, 1, optimizers=optimizers)
+
+
+case(DISTURBED, "a weight is unfrozen for the last step of fused AdamW", unfrozen_at_last)
 case(DISTURBED, "base overwritten between two steps", lambda: halfway(merge_for_good))
 case("unverified", "lora_alpha doubled before saving", lambda: at_the_end(double_alpha))
 case(DISTURBED, "one entry edited after training", lambda: at_the_end(edit_one_entry))
@@ -826,8 +838,74 @@ def zero(stage):
         trial.train(lambda: under_zero(stage, steps=4, resume=True), 2)
 
 
-zero(2)
-zero(3)
+def engine_of(model, stage):
+    torch.distributed.init_process_group("gloo")
+    config = {"train_micro_batch_size_per_gpu": 1, "zero_optimization": {"stage": stage}, "bf16": {"enabled": True}}
+    optimizer = torch.optim.AdamW(trainable(model), 1e-4)
+    return importlib.import_module("deepspeed").initialize(model=model, optimizer=optimizer, config=config)[0]
+
+
+def zero_step(engine):
+    engine.backward(engine(input_ids=TOKENS, labels=TOKENS).loss)
+    engine.step()
+
+
+def set_after_the_engine(stage):
+    engine = engine_of(model := redrawn(), stage)
+    with importlib.import_module("deepspeed").zero.GatheredParameters(trainable(model), modifier_rank=0):
+        for name, values in load_file("work/adapter/adapter_model.safetensors").items():
+            model.get_parameter(name.replace(".weight", ".default.weight")).data.copy_(values)
+    zero_step(engine)
+
+
+def with_the_embedding(stage):
+    (model := pulled()).get_input_embeddings().requires_grad_()
+    zero_step(engine_of(model, stage))
+
+
+for stage in (2, 3):
+    zero(stage)
+    case(STALE, f"ZeRO-{stage}, set after the engine was made", partial(set_after_the_engine, stage), 2, "deepspeed")
+    case(
+        "stopped: .*is set to train", f"ZeRO-{stage}, embedding too", partial(with_the_embedding, stage), 2, "deepspeed"
+    )
+
+# Other optimizers that step copies
+
+
+class WithCopies(torch.optim.Optimizer):
+    def __init__(self, model):
+        super().__init__(trainable(model), {})
+        self.copies = [each.detach().float().clone() for each in trainable(model)]
+
+    @torch.no_grad()
+    def step(self):
+        for each, own in zip(self.param_groups[0]["params"], self.copies, strict=True):
+            each.copy_(own.sub_(1e-3 * each.grad.sign()))
+
+
+def with_copies(model, then=lambda model: model):
+    optimizers = [WithCopies(model)]
+    loop(then(model), optimizers=optimizers)
+
+
+case(MERGED, "an optimizer steps wide copies of the pulled adapter", lambda: with_copies(pulled().bfloat16()))
+case(
+    STALE,
+    "an optimizer steps copies from before the pulled adapter was set",
+    lambda: with_copies(redrawn(), lambda model: resumed(model, "work/adapter")),
+)
+
+
+@program(STALE, "a Learner's loop keeps an optimizer that steps copies")
+def _(trial):
+    optimizers = None
+    for round in Learner(trial.site(), rank=8).rounds(2):
+        loop(round.model, optimizers=(optimizers := optimizers or [WithCopies(round.model)]), out=None)
+        round.push(1)
+        trial.admin("close_round", wait=True)
+    return MERGED
+
 
 # Right runs that the verifier cannot follow. None is stopped.
 

@@ -50,6 +50,10 @@ class _Index(msgspec.Struct):
     weight_map: dict[str, FileName]
 
 
+class _Naming(msgspec.Struct):
+    transformers_weights: FileName | None = None  # a config's own choice of file or index
+
+
 class Checkpoint:
     """With a `task`, the checkpoint as it is with that task's head in place of its own."""
 
@@ -113,7 +117,7 @@ class Checkpoint:
         from exactmerge.checkpoints.untying import untie  # It loads torch.
 
         config = json.loads(bytes(self._made.get(("file", CONFIG)) or (self.folder / CONFIG).read_bytes()))
-        untied = untie(self._model, self._tensors, config)
+        untied = untie(self._model, {key: each for key, each in self._tensors.items() if not each.part_of}, config)
         self._made["file", CONFIG] = untied.config
         self._tensors |= {tensor.key: tensor for tensor in untied.copies}
         self._copies = {tensor.key: source for tensor, source in untied.copies.items()}
@@ -264,7 +268,9 @@ class Checkpoint:
         if padding.config or padding.tokenizer:
             token = padding.tokenizer.get("pad_token") or padding.config["pad_token_id"]
             self._remarks.append(f"the classifier needs one padding token at every site, so it gets {quote(token)}")
-        self._change(CONFIG, changes | padding.config)
+        # A pull or an export has an index of the usual name.
+        unnamed = {"transformers_weights": None} if _named_weights(self.folder) else {}
+        self._change(CONFIG, changes | padding.config | unnamed)
         self._change(TOKENIZER_CONFIG, padding.tokenizer)
         return Inspection(self.folder, model_type, list(self._tensors.values()), changes)
 
@@ -351,12 +357,18 @@ def _listed(names: Sequence[str]) -> str:
     return ", ".join(map(quote, names[:LISTED])) + (f" and {len(names) - LISTED} more" if len(names) > LISTED else "")
 
 
+def _named_weights(folder: Path) -> str | None:
+    path = folder / CONFIG
+    return read_json(path, _Naming, limits.JSON_BYTES).transformers_weights if path.exists() else None
+
+
 def _weight_files(folder: Path) -> tuple[list[str], set[str]]:
     """The files to read, in transformers' order of preference, and the keys that an index promises."""
-    if (folder / WEIGHTS).exists():
-        return [WEIGHTS], set()
-    if (folder / INDEX).exists():
-        index = read_json(folder / INDEX, _Index, limits.SAFETENSORS_HEADER_BYTES)
+    named = _named_weights(folder)
+    for name in [named] if named else (name for name in (WEIGHTS, INDEX) if (folder / name).exists()):
+        if not name.endswith(".json"):
+            return [name], set()
+        index = read_json(folder / name, _Index, limits.SAFETENSORS_HEADER_BYTES)
         return sorted(set(index.weight_map.values())), set(index.weight_map)
     if (folder / "adapter_config.json").exists():
         raise Refused("the folder holds an adapter; give the folder of the base model that it was trained on")

@@ -26,6 +26,8 @@ def is_table_read(model: Any, module: str) -> bool:
     parts = module.split(".")
     for depth in range(len(parts)):
         above = model.get_submodule(".".join(parts[:depth]))
+        if not type(above).forward.__module__.startswith("transformers."):
+            continue
         names = [re.escape(".".join(parts[depth:]))]
         with contextlib.suppress(AttributeError, NotImplementedError):
             if above.get_input_embeddings() is model.get_submodule(module):

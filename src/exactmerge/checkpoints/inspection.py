@@ -30,6 +30,7 @@ from exactmerge.formats.layout import Layout, Tensor
 # PEFT's names and transformers'. Other tasks go unnamed, since PEFT would then train their heads unasked.
 TASK_TYPES = {"CAUSAL_LM": "FOR_CAUSAL_LM", "SEQ_2_SEQ_LM": "FOR_SEQ_TO_SEQ_CAUSAL_LM"}
 PACKED = "is among packed experts that transformers rearranges as it loads them, so it can have no factors"
+NO_TABLE = "is used as more than a table, so its factors would act otherwise once merged. Leave it out of --targets"
 CONVERTED = "is fused or reordered as transformers loads it"
 
 
@@ -205,6 +206,14 @@ def _role(layer: Any, heads: Sequence[Any]) -> Role:
     if isinstance(layer, torch.nn.Embedding) and _acts_plainly(layer, torch.nn.Embedding):
         return "embedding"
     return "other"
+
+
+def is_more_than_a_table(model: Any, module: str) -> bool:
+    """Of an embedding that an earlier release made a target, though no merge equals its training."""
+    layer = dict(model.named_modules()).get(module)
+    if not isinstance(layer, torch.nn.Embedding):
+        return False
+    return not _acts_plainly(layer, torch.nn.Embedding) or is_table_read(model, module)
 
 
 def _acts_plainly(layer: Any, plain: Any) -> bool:

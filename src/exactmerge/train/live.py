@@ -20,6 +20,7 @@ from exactmerge.arithmetic.rounding import narrow
 from exactmerge.arithmetic.types import Array, Factors, Head
 from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.experts.factors import by_expert, pack
+from exactmerge.checkpoints.inspection import NO_TABLE, is_more_than_a_table
 from exactmerge.checkpoints.names import Names, parameter_name
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
@@ -83,6 +84,8 @@ class LiveModel:
                 f"the loaded model has no layer {layout.matrices[0].module}, nor any other target. Load the folder "
                 "that `load` is given, with the class that its config names, and without PEFT"
             )
+        tables = (at for at in self._layers if layout.model_class and layout.matrices[at].kind == "embedding")
+        self._no_tables = {at for at in tables if is_more_than_a_table(model, self._module_name(at))}
         self.base_bits = min(filter(None, map(quantized_bits, state.values())), default=None)
         self._lora: Lora | None = None
         self._autocast_forward: Any = None
@@ -191,6 +194,8 @@ class LiveModel:
 
     def attach(self, lora: Lora, stamp: Stamp) -> None:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
+        if barred := self._no_tables.intersection(lora.matrices):
+            raise Refused(f"{self._module_name(min(barred))} {NO_TABLE}")
         self._drop_other_adapters()
         self.undo_casts()  # Or PEFT would copy a module that is rounded.
         if lora != self._lora or not self._attached():

@@ -55,6 +55,9 @@ class Chain:
         if any(old[0] != new[0] for old, new in zip(before, self._identities, strict=True)):
             self._hold_memory()
         self._sums = _sums(self._batches)
+        # No later step would show what the last one did to the base.
+        if any(getattr(weight.parameter, "requires_grad", False) for weight in self._held.base.values()):
+            self.watch_base()
 
     def is_as_left(self, held: Held) -> bool:
         """Whether nothing at all has changed since the last step. This waits for the devices."""
@@ -114,12 +117,12 @@ def _prints(weights: Iterable[Weight]) -> ByKind:
         if values.numel() and not values.is_meta:
             by_kind[values.device, values.dtype].append(values)
     return {
-        kind: torch.stack([_print(each[at : at + JOINED_WEIGHTS]) for at in range(0, len(each), JOINED_WEIGHTS)])
+        kind: torch.stack([print_of(each[at : at + JOINED_WEIGHTS]) for at in range(0, len(each), JOINED_WEIGHTS)])
         for kind, each in by_kind.items()
     }
 
 
-def _print(tensors: list[Tensor]) -> Tensor:
+def print_of(tensors: list[Tensor]) -> Tensor:
     sums = torch.cat([_row_sums(values) for values in tensors])
     return (sums * torch.arange(1, 2 * len(sums), 2, device=sums.device)).sum()
 

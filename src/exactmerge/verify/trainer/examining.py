@@ -174,7 +174,11 @@ class Examination:
     def _of_training(self) -> Iterator[Verdict]:
         yield from embedders.objections(self._held.model(), self._start)
         for name, weight in self._held.base.items():
-            if id(weight.parameter) in self._stepped and weight.parameter.grad is not None:
+            # ZeRO has taken the gradients away by now, and marks the parameters that it trains.
+            is_zeros = any(hasattr(weight.parameter, mark) for mark in ("_hp_mapping", "_z3_optimizer"))
+            if id(each := weight.parameter) in self._stepped and (
+                each.grad is not None or (is_zeros and each.requires_grad)
+            ):
                 yield Verdict(
                     "wrong",
                     f"{name} is set to train, and no upload carries that. Freeze it, or have the admin create the "
@@ -182,6 +186,9 @@ class Examination:
                 )
         for matrix in self._held.adapted:
             weight = self._held.base[name := self._held.matrices[matrix]]
+            own = self._twin if self._kind(matrix) == "embedding" else None
+            if own and (reason := own.why_no_target(name.removesuffix(".weight"))):
+                yield Verdict("wrong", reason)
             is_conv1d = type(weight.owner()).__name__ == "Conv1D"
             is_linear = isinstance(weight.owner(), torch.nn.Linear) and not quantized_bits(weight)
             if is_linear if self._kind(matrix) == "conv1d" else is_conv1d:

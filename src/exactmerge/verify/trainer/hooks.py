@@ -93,7 +93,7 @@ def _before_step(stepper: Any, *_: Any) -> None:
     except Exception as error:
         return switch.warn_unverified(f"it cannot follow {type(stepper).__name__} ({error!r})")
     for verifier in own:
-        verifier.before_step(stepped, not known)
+        verifier.before_step(stepper, stepped, not known)
     _steppers[stepper] = stepped, own
 
 

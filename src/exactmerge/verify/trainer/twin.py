@@ -20,6 +20,7 @@ from transformers.modeling_utils import set_zero3_state
 
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import by_stored_key
+from exactmerge.checkpoints.inspection import NO_TABLE, is_more_than_a_table
 from exactmerge.checkpoints.loaded_config import part_like
 from exactmerge.checkpoints.skeleton import Skeleton, kept_in_float32, quietly
 from exactmerge.formats.layout import Half, Layout
@@ -56,6 +57,9 @@ class Twin:
             if first := own.converted.get(self._parts[key][0].key):
                 self._sources[first].append(key)
         self._firsts = {name: first for first in self._sources for name in own.made_with(first)}
+
+    def why_no_target(self, module: str) -> str | None:
+        return f"{module} {NO_TABLE}" if is_more_than_a_table(self._skeleton.model, module) else None
 
     def is_rearranged(self, name: str) -> bool:
         return name in self._firsts

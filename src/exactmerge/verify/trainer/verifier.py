@@ -5,7 +5,7 @@ import functools
 import logging
 import weakref
 from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from exactmerge.formats.proof import Extra, Proof, Verdict, new_training
 from exactmerge.verify import judging, proofs, switch
 from exactmerge.verify.pulls import pull_file
 from exactmerge.verify.starts import Start
-from exactmerge.verify.trainer import bypasses, peers
+from exactmerge.verify.trainer import bypasses, masters, peers
 from exactmerge.verify.trainer.chain import Chain
 from exactmerge.verify.trainer.claims import Candidate, candidates
 from exactmerge.verify.trainer.examining import Compared, Examination
@@ -33,7 +33,7 @@ dequantized: weakref.WeakSet[Any] = weakref.WeakSet()  # models, which transform
 
 
 class WrongStart(Refused):
-    """Raised by an optimizer's first step, before it has changed anything."""
+    """Raised by an optimizer's first step, before it has changed anything, unless only that step can show the start."""
 
     code = "wrong_start"
 
@@ -46,6 +46,7 @@ class Run:
     origin: Proof  # of the state that the chain begins at
     chain: Chain | None  # None if the run is unverified, since no step changes that
     has_stepped: bool = False
+    steppers: weakref.WeakSet[Any] = field(default_factory=weakref.WeakSet)
     proven: Proof | None = None  # of the last state that has left the model
 
 
@@ -61,6 +62,7 @@ class Verifier:
         self._pulls: object = None
         self._said = ""
         self._stopped_for = ""
+        self._first_step: masters.FirstStep | None = None
         model.register_state_dict_pre_hook(self)
         verifiers.add(self)
 
@@ -96,7 +98,7 @@ class Verifier:
             self.run, self._stepped_from = _run_from(start, held, origin), None
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
-    def before_step(self, stepped: Collection[int], is_first: bool) -> None:
+    def before_step(self, stepper: Any, stepped: Collection[int], is_first: bool) -> None:
         """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer."""
         with self._harmless():
             chain = self.run.chain if self.run else None
@@ -109,9 +111,13 @@ class Verifier:
                 chain.before_step()
             if self.run:
                 self._stepped_from = self.run.stamp
+                self._meet(stepper, self.run)
 
     def after_step(self) -> None:
         with self._harmless():
+            step, self._first_step = self._first_step, None
+            if self.run and step and step.began_elsewhere():
+                self._stop(self.run, masters.STALE)
             if not (run := self.run) or not run.chain:
                 return
             run.chain.after_step()
@@ -202,6 +208,23 @@ class Verifier:
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, origin.state):
             self._tell(self.run)
+
+    def _meet(self, stepper: Any, run: Run) -> None:
+        if stepper in run.steppers or run.origin.state == "wrong":
+            return
+        run.steppers.add(stepper)
+        if isinstance(stepper, torch.nn.Module) and masters.has_stale_zero_copies(run.held):
+            self._stop(run, masters.STALE)
+        if masters.may_keep_copies(stepper):
+            self._first_step = masters.FirstStep(stepper, run.held)
+
+    def _stop(self, run: Run, reason: str) -> None:
+        """A program that goes on all the same gets proofs of a wrong start."""
+        run.origin = replace(run.origin, state="wrong", reason=reason)
+        run.chain = Chain(run.held)
+        if run.held.is_sharded:
+            peers.tell(run.origin)
+        raise WrongStart(f"this run does not start from version {run.stamp.version}: {reason}")
 
     def _candidates(self) -> Iterator[Candidate]:
         model: Any = self._model()
