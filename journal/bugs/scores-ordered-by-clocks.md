@@ -6,7 +6,7 @@
 
 **Cause:** Scores were ordered by the earlier of the site's and the node's time.
 
-**Fix:** They are ordered by their turn: the number of rows in the model's book of scores, on a current view. Unlike a revision, that survives a restore. The Python client quotes it from `/latest`. For any other request the node reads it, and then checks that the caller is still there, so the turn lies within the request.
+**Fix:** They are ordered by their turn: the number of rows in the model's book of scores, on a current view. Unlike a revision, that survives a restore. Each restore also adds 2^32, since it may lack some rows. The Python client quotes it from `/latest`. For any other request the node reads it, and then checks that the caller is still there, so the turn lies within the request.
 
 The site's clock alone was the other way. One score from a site's fast clock would then have outranked all its later ones.
 

@@ -11,6 +11,7 @@ from exactmerge.rounds.scores.sheets import Batch, Line, Subject
 from exactmerge.rounds.view import Model, View
 
 BOOK = "scores"
+TURNS_A_LIFE = 1 << 32  # A restore may lack some rows, and its turns must still come after those of the others.
 
 
 def first_key(version: int) -> str:
@@ -22,8 +23,8 @@ def _row(model: Model, batch: Batch) -> Put:
 
 
 def turn(view: View, model: Model) -> int:
-    """It grows with each batch, and a restore keeps it. So on a current view it orders scores without a clock."""
-    return 1 + view.book_rows.get((model.name, BOOK), 0)
+    """It grows with each batch and each restore, so on a current view it orders scores without a clock."""
+    return 1 + TURNS_A_LIFE * len(model.round.forks) + view.book_rows.get((model.name, BOOK), 0)
 
 
 def why_private(model: Model, site: str) -> str:
