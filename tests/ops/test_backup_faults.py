@@ -84,6 +84,8 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
                 restore(admin, folder, names)
 
     replace_with_backup(federation, folder, nightly)
+    if where != "in place":
+        federation.admin.confirm_sites(model)
     after = federation.admin.model_status(model)
     assert recorded_sites(federation.admin, model) == before[1]
     for field in ("policy", "versions", "excluded", "accepted", "lost"):
