@@ -9,6 +9,7 @@ import pytest
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.rounds import books
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
@@ -135,3 +136,38 @@ def test_a_name_that_is_enrolled_again_is_told_of_which_rounds_its_receipts_are_
     again = request(url, "GET", f"/v1/models/{model}/latest", admin.add_site(model, LEAVER)).json
     assert (again["receipt"], again["receipts_from"]) == (None, 3)
     assert federation.site("a").latest().receipts_from == federation.site("newcomer").latest().receipts_from == 0
+
+
+@pytest.mark.parametrize("state", ["present", "deleted", "made anew"])
+def test_it_can_be_repeated_and_names_each_snapshot_whose_log_has_the_name(start_cluster, tmp_path, state):
+    federation = Federation(start_cluster(nodes=1), tmp_path, width=16)
+    admin, model, backup = federation.admin, federation.model, tmp_path / "backup"
+    admin.add_sites(model, [LEAVER, "first"])
+    taken = [back_up(admin, backup).snapshot]
+    if state != "present":
+        admin.delete_model(model, admin.model_status(model).id)
+    if state == "made anew":
+        admin.create_model(model, base=federation.base)
+    taken.append(back_up(admin, backup).snapshot)
+    admin.erase_site(model, "first")  # That moves the log's lines into a volume.
+    taken.append(back_up(admin, backup).snapshot)
+    for _ in range(2):
+        assert sorted(admin.erase_site(model, LEAVER, [backup]).snapshots) == sorted(taken)
+        back_up(admin, backup)
+        with pytest.raises(Refused, match=r"no site|no model"):
+            admin.erase_site(model, "mistyped")
+    assert not any("Leaver" in line.detail for line in admin.log())
+
+
+def test_it_names_the_snapshot_of_a_backup_that_is_still_copying(start_cluster, tmp_path, monkeypatch):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
+    admin, backup, add, named = Admin(cluster.url, cluster.admin_token), tmp_path / "backup", Archive.add, []
+    back_up(admin, backup)
+    federation.site(LEAVER), federation.advance()
+
+    def erase_first(*arguments):
+        named.extend(admin.erase_site(federation.model, LEAVER, [backup]).snapshots)
+        return add(*arguments)
+
+    monkeypatch.setattr(Archive, "add", erase_first)
+    assert back_up(federation.admin, backup).snapshot.startswith(tuple(named))

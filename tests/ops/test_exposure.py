@@ -1,11 +1,15 @@
 """The admin and the sites hear of what a version gives away, on a real cluster."""
 
+import numpy as np
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
-from tests.client.federation import Federation
+from exactmerge.arithmetic.types import BFLOAT16
+from tests.client.federation import WEIGHTS, Federation
 from tests.client.roles import as_auditor
 from tests.ops.test_backup import push
+from tests.ops.tools import request
 
 
 def test_a_restore_says_what_it_may_give_away(start_cluster, tmp_path, command):
@@ -59,3 +63,47 @@ def test_the_only_site_of_high_rank_is_flagged_and_told(cluster, tmp_path, comma
     site.wait()
     assert "from version 1, since it alone has a rank over 4; only differential privacy" in caplog.text
     assert [row.site for row in federation.admin.round_report(federation.model).sites if row.flagged] == ["high"]
+
+
+@pytest.mark.parametrize(
+    ("dtype", "tolerance", "decay"), [(np.float32, 0, 2e-6), (np.float32, 0.1, 2e-5), (BFLOAT16, 0, 2e-4)]
+)
+def test_weight_decay_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(
+    cluster, tmp_path, dtype, tolerance, decay
+):
+    federation = Federation(cluster, tmp_path, upload_tolerance=tolerance)
+    federation.advance()
+    federation.admin.set_policy(federation.model, min_sites=3)
+    for name in ("a", "b", "rare"):
+        start = federation.site(name).pull(rank=4)
+        factors = load_file((trained := federation.train(start, 1e-4)) / WEIGHTS)
+        for key, values in load_file(start.adapter / WEIGHTS).items():
+            if name != "rare" and "layers.0.self_attn.q_proj" in key:
+                for _ in range(100):
+                    values = values * np.float32(1 - decay)
+                factors[key] = values
+        save_file({key: values.astype(dtype) for key, values in factors.items()}, trained / WEIGHTS)
+        federation.site(name).push(trained, examples=1)
+    found = federation.admin.model_status(federation.model).obstacles
+    assert [(each.code, each.sites, len(each.matrices)) for each in found] == [("exposed_update", ("rare",), 1)]
+
+
+def test_an_erasure_takes_no_flag_away_and_hides_no_repeated_round(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, width=16)
+    admin, model = federation.admin, federation.model
+
+    def play(*names):
+        for site in map(federation.site, names):
+            site.push(federation.train(site.pull(rank=8 if site.name == "top" else 4)), examples=1)
+        return admin.round_report(model, federation.close().round).exposed
+
+    def etag():
+        answer = request(cluster.url, "GET", f"/v1/models/{model}/versions/1/receipts", cluster.admin_token)
+        return answer.headers["ETag"]
+
+    before, tagged = play("a", "b", "top", "leaver"), etag()
+    alias = admin.erase_site(model, "leaver").alias
+    assert list(before) == ["top"] and admin.round_report(model, 1).exposed == before
+    admin.rollback(model, 0, wait=True)
+    assert play("a", "b", "top", "newcomer").keys() == {"top", "newcomer", alias}
+    assert federation.site("newcomer").latest().exposed and etag() != tagged

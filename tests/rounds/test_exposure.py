@@ -5,7 +5,9 @@ from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.review import PRIVATE_ROUNDS
-from exactmerge.rounds import admin, exposure, report
+from exactmerge.rounds import admin, erasure, exposure, participation, report
+from exactmerge.rounds.facts import Asked
+from tests.rounds.test_erasure import finish
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.toy import Toy
 
@@ -235,3 +237,38 @@ def test_nor_is_a_fresh_adapter_of_a_lower_rank():
     upload(toy, "c", start_rank=0)
     upload(toy, "d", start_rank=0, rank=2)
     assert exposed(toy) == {"c": "it alone sent a fresh adapter of a rank over 2"}
+
+
+@pytest.mark.parametrize(("was_fetched", "erased"), [(False, False), (True, False), (True, True)])
+def test_a_discarded_merge_is_compared_with_if_a_site_has_fetched_it(was_fetched, erased):
+    toy = Toy(sites="abcd", hold=True)
+    upload(toy, "abcd")
+    assert toy.commit(toy.closing())
+    toy.finish()
+    early = admin.rollback(toy.view(), "m", 1, 0, True, 0)
+    toy.put("asked/m", Asked(shown=int(was_fetched)))
+    assert not toy.commit(early)
+    roll_back(toy, 0)
+    leaver = participation.alias(toy.model(), toy.model().sites["d"]) if erased else "d"
+    if erased:
+        assert toy.commit(erasure.begin(toy.view(), "m", "d", 0))
+        finish(toy, "d")
+    upload(toy, "abc")
+    assert list(exposed(toy)) == [leaver] * was_fetched
+
+
+def test_notices_have_a_bound_in_the_ledger_and_every_site_is_still_told(monkeypatch):
+    monkeypatch.setattr(exposure, "NOTICES_BYTES", 300, raising=False)
+    names = [f"{'clinic' * 10}{number}" for number in range(10, 22)]
+    toy, sizes = Toy(sites=[*"ab", *names]), []
+    for name in names:
+        upload(toy, "ab")
+        upload(toy, [name], rank=64)
+        publish(toy)
+        sizes.append(len(toy.keys["model/m"].value))
+    assert sizes[-1] - sizes[3] < 20
+    assert all(exposure.told_to(toy.model(), name) for name in names) and not exposure.told_to(toy.model(), "a")
+    assert "rank over 8" in exposure.told_to(toy.model(), names[-1])
+    upload(toy, ["a", "b", names[0]])
+    publish(toy)
+    assert [bool(exposure.told_to(toy.model(), name)) for name in names[:2]] == [False, True]

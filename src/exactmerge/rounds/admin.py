@@ -13,6 +13,7 @@ from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
 from exactmerge.rounds import (
     expiry,
+    exposure,
     last_copies,
     obstacles,
     participation,
@@ -299,7 +300,9 @@ def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Tra
     name = model.name
     results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
     deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
-    return Transaction((view.unchanged(f"model/{name}"), *relied_on), (Put(f"model/{name}", encode(changed)), *deletes))
+    guards = (view.unchanged(f"model/{name}"), view.unchanged(f"asked/{name}"), *relied_on)
+    changed = replace(changed, shown=exposure.withdrawn(model))
+    return Transaction(guards, (Put(f"model/{name}", encode(changed)), *deletes))
 
 
 def _without(model: Model, sites: Sequence[str]) -> Round:
@@ -322,7 +325,7 @@ def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool
             )
         told = Exposure(changed.number, "some fetched a merge with this site's upload before that was set aside")
         changed = replace(changed, exposed=changed.exposed | dict.fromkeys(sites if len(sites) <= 2 else (), told))
-    return redirect(view, model, changed, view.unchanged(f"asked/{model.name}"), *relied_on)
+    return redirect(view, model, changed, *relied_on)
 
 
 def _goes_on_without(model: Model, sites: Sequence[str]) -> str:

@@ -4,7 +4,6 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 """
 
 from collections.abc import Collection, Mapping
-from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -14,8 +13,9 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.rounds import admin, books, participation, rules, tokens, trail
-from exactmerge.rounds.facts import BlobId, Enrolment, Entry, Placed, Round, tag
+from exactmerge.rounds import admin, books, exposure, participation, rules, tokens, trail
+from exactmerge.rounds.cutting import cut, write_bytes
+from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.scores import filing
@@ -72,10 +72,21 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
 
 
+def name_mark(name: str, site: str) -> Put:
+    """Says that the site was taken out of the log's lines on models of this name, which outlive the models."""
+    return tokens.ended(LOG_ID, tokens.erased(f"{name}/{site}"))
+
+
+def was_erased(view: View, name: str, site: str) -> bool:
+    """0.7.0 left only the model's own mark."""
+    model_id = view.models[name].round.model_id if name in view.models else ""
+    return name_mark(name, site).key in view.raw or tokens.ended(model_id, tokens.erased(site)).key in view.raw
+
+
 def receipts_from(view: View, model: Model, site: str) -> int:
     """The first round to which no erased site of this name can have uploaded. Both may have been in one round."""
-    was_erased = tokens.ended(model.round.model_id, tokens.erased(site)).key in view.raw
-    return model.sites[site].first_round + 1 if was_erased else 0
+    has_namesake = tokens.ended(model.round.model_id, tokens.erased(site)).key in view.raw
+    return model.sites[site].first_round + 1 if has_namesake else 0
 
 
 def set_aside_again(current: Round, entries: Mapping[str, Entry], ended: Collection[str]) -> tuple[Round, str]:
@@ -99,16 +110,22 @@ def without(receipts: Receipts, site: str, alias: str) -> Receipts:
         return tuple(replace(receipt, site=alias) if receipt.site == site else receipt for receipt in some)
 
     measures = {each: found for each, found in receipts.measures.items() if each != site}
+    if site in receipts.measures:
+        measures[alias] = exposure.as_cover(receipts.measures[site])
     return replace(receipts, counted=renamed(receipts.counted), dropped=renamed(receipts.dropped), measures=measures)
 
 
-def leave_version(view: View, name: str, receipt: Receipt, old: BlobId, placed: Placed) -> Transaction | None:
+def leave_version(
+    view: View, name: str, receipt: Receipt, receipts: Receipts, old: BlobId, placed: Placed
+) -> Transaction | None:
     """Deletes the site's upload, and gives the version a blob with other receipts. Its manifest stays the same."""
     model, number = view.model(name), receipt.round
     if (version := model.versions.get(number)) is None:
         return None
     if model.version_blob(number) != old or placed.blob != model.blob(placed.blob.hash):
         raise Unavailable(f"version {number} or the round changed during the erasure", "busy")
+    alias = participation.alias(model, admin.enrolment_of(view, name, receipt.site))
+    version = exposure.renamed(version, receipts, receipt.site, alias)
     (guards, copies), key = rules.register(view, placed, "records"), f"version/{name}/{number}"
     writes: list[Write] = [
         Put(key, encode(replace(version, blob=placed.blob.hash, moved_to=placed.blob.round))),
@@ -148,7 +165,7 @@ def next_write(view: View, name: str, site: str, alias: str) -> Transaction | No
     old, new = (encode(quote(each))[1:-1] for each in (site, alias))
     facts = (fact for key, fact in view.raw.items() if key.startswith((f"outcome/{name}/", f"refusal/{name}/")))
     naming = (Put(fact.key, fact.value.replace(old, new)) for fact in facts if fact.value and old in fact.value)
-    writes: tuple[Write, ...] = tuple(islice(naming, trail.AT_ONCE))
+    writes: tuple[Write, ...] = tuple(next(cut(naming, write_bytes), ()))
     writes = writes or tuple(map(Delete, (f"site/{name}/{site}", *_own_keys(name, site))))
     return Transaction(tuple(view.unchanged(write.key) for write in writes), writes)
 

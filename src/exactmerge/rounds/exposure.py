@@ -4,30 +4,37 @@ No exact mean can hide these, so they stop no round: the admin and the site are 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import reduce
 from operator import xor
 
 import numpy as np
 from msgspec.structs import replace
 
+from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
-from exactmerge.rounds import obstacles
-from exactmerge.rounds.facts import Exposure, Version
+from exactmerge.rounds import obstacles, participation
+from exactmerge.rounds.facts import Exposure, Round, Shown, Version
 from exactmerge.rounds.view import Model
 
 NEARLY_ALL = 0.8  # of the weight: at equal norms, the others' part of the step is then at most a quarter of its own
+SHOWN_KEPT = 64
+NOTICES_BYTES = 100_000  # in a Round, which is one value of the ledger. Further sites are told without the cause.
 
 
 def _mark(site: str) -> int:
     return int(digest(site.encode())[:16], 16)
 
 
-def fingerprint(uploads: Iterable[Receipt]) -> str:
+def fingerprint(uploads: Iterable[Receipt], mark: Callable[[str], int] = _mark) -> str:
     """Of who counted. Two sets differ by just one site if their fingerprints differ by that site's mark."""
-    return f"{reduce(xor, (_mark(receipt.site) for receipt in uploads), 0):016x}"
+    return f"{reduce(xor, (mark(receipt.site) for receipt in uploads), 0):016x}"
+
+
+def _by_number(model: Model) -> Callable[[str], int]:
+    return lambda site: _mark(f"/{model.sites[site].number}" if site in model.sites else site)
 
 
 def _is_private(measures: Measures) -> bool:
@@ -66,6 +73,32 @@ def noted(model: Model, version: Version) -> Version:
     return replace(version, start=start, members=fingerprint(receipts.counted), private=fingerprint(_private(receipts)))
 
 
+def renamed(version: Version, receipts: Receipts, site: str, alias: str) -> Version:
+    """Once the alias has taken the site's place in these receipts of the version."""
+
+    def swapped(old: str, uploads: Iterable[Receipt]) -> str:
+        has_site = old and any(receipt.site == site for receipt in uploads)
+        return f"{int(old, 16) ^ _mark(site) ^ _mark(alias):016x}" if has_site else old
+
+    members, private = swapped(version.members, receipts.counted), swapped(version.private, _private(receipts))
+    return replace(version, members=members, private=private)
+
+
+def as_cover(measures: Measures) -> Measures:
+    """What stays of an erased site's measures: enough to tell whose updates it does not hide."""
+    norm = 0.0 if measures.update_norm == 0 else None
+    return Measures(measures.rank, norm, measures.changes, start_rank=measures.start_rank)
+
+
+def withdrawn(model: Model) -> tuple[Shown, ...]:
+    """The merges that sites have seen without their publish, once the one under way is given up."""
+    current, mark = model.round, _by_number(model)
+    if model.asked.shown != current.number or not model.counted:
+        return current.shown
+    prints = fingerprint(model.counted, mark), fingerprint(_private(model.receipts), mark)
+    return (*current.shown, Shown(current.number, _start(model, current.number), *prints))[-SHOWN_KEPT:]
+
+
 def _differing(one: str, other: str, sites: Mapping[int, str]) -> list[str]:
     """The sites that two fingerprints differ by, if they are one or two."""
     difference = int(one, 16) ^ int(other, 16)
@@ -74,31 +107,39 @@ def _differing(one: str, other: str, sites: Mapping[int, str]) -> list[str]:
     return [site for mark, site in sites.items() if difference and difference ^ mark in sites]
 
 
-def _was_private(model: Model, number: int, site: str, receipts: Receipts, sites: Mapping[int, str]) -> bool:
-    """In that version, for a site that these receipts lack. Where that cannot be told, it was not."""
-    if (entry := model.entries.get(site)) and entry.round == number:
-        return _is_private(entry.measures)
-    private = model.versions[number].private
-    return bool(private) and site in _differing(private, fingerprint(_private(receipts)), sites)
-
-
 def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tuple[str, str]]:
-    """After a rollback the others train the same start again, so their updates cancel between the two versions."""
+    """After a rollback or a discard the others train the same start again, so their updates cancel between merges."""
     start = _start(model, number)
-    twins = {
-        earlier: version.members
+    published = [
+        Shown(earlier, start, version.members, version.private)
         for earlier, version in sorted(model.versions.items())
         if earlier < number and version.members and _start(model, earlier) == start
-    }
-    if twins:
-        own, sites = fingerprint(receipts.counted), {_mark(site): site for site in model.sites}
-        counted = {receipt.site for receipt in receipts.counted}
-        for earlier, members in twins.items():
-            odd = _differing(own, members, sites)  # Of two, each knows its own update, and so has the other's.
-            but_for = "this one" if len(odd) == 1 else "this one and one other"
-            for site in odd:
-                if site in counted or not _was_private(model, earlier, site, receipts, sites):
-                    yield site, f"version {earlier} has the same start, and the same sites but for {but_for}"
+    ]
+    held = [each for each in model.round.shown if each.round < number and each.start == start]
+    if published:
+        yield from _odd_ones(model, receipts, published, _mark, "version {}")
+    if held:
+        yield from _odd_ones(model, receipts, held, _by_number(model), "the held version {}, which a site has fetched,")
+
+
+def _odd_ones(
+    model: Model, receipts: Receipts, twins: Sequence[Shown], mark: Callable[[str], int], title: str
+) -> Iterator[tuple[str, str]]:
+    own, private = fingerprint(receipts.counted, mark), fingerprint(_private(receipts), mark)
+    sites, counted = {mark(site): site for site in model.sites}, {receipt.site for receipt in receipts.counted}
+
+    def was_private(site: str, twin: Shown) -> bool:
+        """Where that cannot be told, it was not."""
+        if (entry := model.entries.get(site)) and entry.round == twin.round:
+            return _is_private(entry.measures)
+        return bool(twin.private) and site in _differing(twin.private, private, sites)
+
+    for twin in twins:
+        odd = _differing(own, twin.members, sites)  # Of two, each knows its own update, and so has the other's.
+        but_for = "this one" if len(odd) == 1 else "this one and one other"
+        for site in odd:
+            if site in counted or not was_private(site, twin):
+                yield site, f"{title.format(twin.round)} has the same start, and the same sites but for {but_for}"
 
 
 def _alone_on_top(ranks: dict[str, int]) -> Iterator[tuple[str, int]]:
@@ -174,23 +215,41 @@ def under_way(model: Model) -> dict[str, str]:
     return model.exposed
 
 
-def after_publish(model: Model) -> dict[str, Exposure]:
-    """What sites are to be told once the round under way is published. Each hears of it until it uploads again."""
+def after_publish(model: Model, following: Round) -> Round:
+    """With what sites are to be told once the round under way is published. Each hears of it until it uploads again."""
+    current = model.round
     earlier = {
         site: item
-        for site, item in model.round.exposed.items()
+        for site, item in current.exposed.items()
         if site not in model.entries or model.entries[site].round <= item.version  # An older ledger may lack the entry.
     }
-    return earlier | {site: Exposure(model.round.number, cause) for site, cause in under_way(model).items()}
+    notices = earlier | {site: Exposure(current.number, cause) for site, cause in under_way(model).items()}
+    further = [
+        site
+        for site, enrolment in (model.sites.items() if current.also_exposed else ())
+        if participation.has(current.also_exposed, enrolment.number) and not model.has_upload_of(site)
+    ]
+    kept, size = {}, 0
+    for site, notice in sorted(notices.items(), key=lambda item: -item[1].version):
+        if site in model.sites and model.sites[site].erased:
+            continue
+        if (size := size + len(encode([site, notice]))) <= NOTICES_BYTES:
+            kept[site] = notice
+        else:
+            further.append(site)
+    return replace(following, exposed=kept, also_exposed=participation.bits_of(model, further), shown=current.shown)
 
 
 def told_to(model: Model, site: str) -> str:
     """Not of an open round, in which the next upload may be the cover that the site lacks."""
     cause = None if model.round.open else under_way(model).get(site)
-    found = Exposure(model.round.number, cause) if cause else model.round.exposed.get(site)
-    if found is None:
+    if found := Exposure(model.round.number, cause) if cause else model.round.exposed.get(site):
+        source = f"version {found.version}, since {found.cause}"
+    elif site in model.sites and participation.has(model.round.also_exposed, model.sites[site].number):
+        source = "the versions since its last upload"
+    else:
         return ""
     return (
-        f"other sites can work out much of this site's update from version {found.version}, since {found.cause}; "
+        f"other sites can work out much of this site's update from {source}; "
         "only differential privacy protects its records from that (`exactmerge train --epsilon`)"
     )

@@ -143,6 +143,15 @@ class Exposure(Struct, frozen=True):
     cause: str
 
 
+class Shown(Struct, frozen=True):
+    """A merge that some site has fetched while it was held, and that was then withdrawn; see exposure.py."""
+
+    round: int
+    start: int
+    members: str  # as in Version, but of the sites' numbers, which an erasure leaves as they are
+    private: str
+
+
 class Draw(Struct, frozen=True):
     """The sites that a round asks to train, by their marks, and how far the turns have come. See sampling.py."""
 
@@ -176,6 +185,8 @@ class Round(Struct, frozen=True):
     # Earlier rounds that were set aside whole, for as long as some site's latest upload is in them.
     discarded: frozenset[int] = frozenset()
     exposed: dict[str, Exposure] = {}  # by site, until its next upload is published
+    also_exposed: bytes = b""  # a bit for each further such site, by its number, since `exposed` has a bound
+    shown: tuple[Shown, ...] = ()  # the last few
     # Each version that a restore or a recovery has put the model back to, with the time of that. Sites are told.
     forks: tuple[tuple[int, float], ...] = ()
     draw: Draw | None = None

@@ -52,11 +52,15 @@ def number_sites(view: View) -> Transaction | None:
 
 
 def _bits(model: Model, receipts: Iterable[Receipt]) -> bytes:
-    numbers = [model.sites[receipt.site].number for receipt in receipts if receipt.site in model.sites]
+    return bits_of(model, (receipt.site for receipt in receipts))
+
+
+def bits_of(model: Model, sites: Iterable[str]) -> bytes:
+    numbers = [model.sites[site].number for site in sites if site in model.sites]
     return np.packbits(np.bincount(numbers)).tobytes() if numbers else b""
 
 
-def _has(bits: bytes, number: int) -> bool:
+def has(bits: bytes, number: int) -> bool:
     return number // 8 < len(bits) and bool(bits[number // 8] << number % 8 & 0x80)
 
 
@@ -84,9 +88,9 @@ def undone_versions(model: Model) -> set[int]:
 def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]) -> SiteHistory:
     undone, versions, set_aside = undone_versions(model), [], []
     for each in parts:
-        if _has(each.counted, enrolment.number):
+        if has(each.counted, enrolment.number):
             versions.append(SiteVersion(each.version, each.published_at, each.version in undone))
-        elif _has(each.set_aside, enrolment.number):
+        elif has(each.set_aside, enrolment.number):
             set_aside.append(each.version)
     if model.has_upload_of(site) and model.is_set_aside(site):
         set_aside.append(model.round.number)

@@ -386,7 +386,6 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         asks_for_proof=True,
         precedent=precedent,
         weights=view.weights,
-        exposed=exposure.after_publish(model),
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks,
@@ -394,7 +393,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         draw=sampling.next_draw(model) if current.number else None,
     )
     writes: list[Write] = [
-        Put(f"model/{name}", encode(following)),
+        Put(f"model/{name}", encode(exposure.after_publish(model, following))),
         Put(f"version/{name}/{current.number}", encode(exposure.noted(model, version))),
         Delete(f"result/{name}/", prefix=True),
         Delete(f"held/{name}"),

@@ -9,6 +9,9 @@ from exactmerge.formats.chain import models_naming
 from exactmerge.formats.people import SiteHistory
 
 MOST_NAMED = 20
+WITHOUT_HISTORY = (
+    "What it taught the model, in every export. Unless that model is deleted, also its rounds under a made-up name."
+)
 
 
 def snapshots_in_log(lines: Iterable[Action], model: str, site: str) -> list[str]:
@@ -45,7 +48,7 @@ def in_the_model(history: SiteHistory) -> Iterator[str]:
         yield f"Whatever it taught the model up to version {history.incomplete_until}, of which there is no record."
     yield (
         f"Under the name {history.alias}: the rounds that it took part in and, while their versions are kept, its "
-        "number of examples and the hashes of its uploads."
+        "number of examples, its ranks, which matrices it changed, and the hashes of its uploads."
     )
 
 
@@ -59,7 +62,7 @@ def elsewhere(snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> 
             "restore brings that back; take a new backup, and delete them with `snapshot prune --drop`."
         )
     yield (
-        "All of it in any other backup."
+        "All of it in any other backup, and in one that is running now. Repeat this afterwards for its id."
         if were_read
         else "All of it in backups from before 0.7.0, which were not logged."
     )

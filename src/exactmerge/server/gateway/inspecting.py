@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_rounding, check_update
+from exactmerge.arithmetic.decay import is_only_decayed
 from exactmerge.arithmetic.movement import Movement, measure
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import Parsed, decode_to_judge, in_runs
@@ -28,6 +29,7 @@ class Inspection:
         self._ancestry = Ancestry(start.version, offer.cover.vouched, offer.cover.verified)
         self._rank, self._square, self._changes = 0, 0.0, [False] * len(origin.layout.matrices)
         self._start_rank, self._rounded_square = 0, 0.0
+        self._tolerance = call.model.policy.upload_tolerance
 
     async def head(self, matrix: int) -> Head:
         services = self._call.services
@@ -64,7 +66,8 @@ class Inspection:
             self._rank = max(self._rank, factors.rank)
             self._start_rank = max(self._start_rank, min(factors.rank, factors.start_rank))
         if has_moved(factors, head):
-            self._changes[matrix] = True
+            tolerance = self._tolerance if rounded else 0.0
+            self._changes[matrix] = spec.whole or not is_only_decayed(factors, head, tolerance)
             self._square += norm**2
 
     def finish(self) -> None:

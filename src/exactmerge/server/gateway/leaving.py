@@ -9,7 +9,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, books, erasure, participation, tokens, trail
+from exactmerge.rounds import admin, books, erasure, participation, tokens
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing
@@ -51,12 +51,16 @@ async def erase_site(call: Call) -> None:
     """Remove a site's uploads, name, metrics and scores, and set its upload to the round under way aside.
 
     Its history stays, under the `alias` that it gave beforehand. If this is cut, repeat it.
-    Of a deleted model, only the lines in the log are left to change.
+    Of a deleted model, even if another now has its name, only the lines in the log are left to change.
     """
     name, site, store = call.path("model"), check_site_name(call.path("site")), call.services.store
-    if name not in store.mirror.view.models and await _is_in_log(store, name, site):
-        await _leave_deleted_models(store, name, site)
-        return await _leave_log(store, name, site, "a site of the deleted model")
+    model = store.mirror.view.models.get(name)
+    if model is None or site not in model.sites:
+        if await _is_in_log(store, name, site):
+            await _leave_deleted_models(store, name, site)
+            return await _leave_log(store, name, site, "a site of the deleted model")
+        if erasure.was_erased(store.mirror.view, name, site):
+            return None
     name = call.model.name
     await change(call, about(SITES, site), lambda view: erasure.begin(view, name, site, host.wall()), step="erase")
     if (alias := erasure.alias_during(call.model, site)) is None:
@@ -95,7 +99,8 @@ async def _leave_deleted_models(store: Store, name: str, site: str) -> None:
 
 async def _leave_log(store: Store, name: str, site: str, whose: str) -> None:
     # The newest line stays in the ledger, so it must be one without the name.
-    await store.mirror.transact(lambda _: trail.adding([Action(host.wall(), "erase_name", f"{name}: of {whose}")]))
+    marking = Transaction((), (erasure.name_mark(name, site),))
+    await store.mirror.transact(lambda _: admin.logged(marking, host.wall(), "erase_name", f"{name}: of {whose}"))
     through = f"{store.mirror.view.trail.lines - 1:012}"
     await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
 
@@ -107,7 +112,9 @@ async def _leave_version(call: Call, number: int, site: str, alias: str) -> None
         manifest, _ = await catalog.document(old, MANIFEST, Manifest)
         parts = [bytes(manifest), encode(erasure.without(receipts, site, alias))]
         placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")
-        await store.mirror.transact(lambda view: erasure.leave_version(view, model.name, receipt, old, placed))
+        await store.mirror.transact(
+            lambda view: erasure.leave_version(view, model.name, receipt, receipts, old, placed)
+        )
 
 
 async def _leave_scores(store: Store, name: str, number: int) -> None:

@@ -291,9 +291,12 @@ class Archive:
                     continue
             self._store.delete(ERASING + note)
 
+    def has_unfinished_run(self) -> bool:
+        return UNFINISHED in self._store.list("")
+
     def begin_run(self, blobs: Iterable[BlobId]) -> None:
         """What a cut run has left is deleted, since it may fill the disk."""
-        was_cut = UNFINISHED in self._store.list("")
+        was_cut = self.has_unfinished_run()
         _put_lines(self._store, UNFINISHED, blobs)
         if was_cut:
             with contextlib.suppress(Refused):  # Some snapshot cannot be read, so nothing is known to be left over.

@@ -3,11 +3,13 @@
 import asyncio
 import logging
 from collections.abc import Collection, Iterator, Sequence
+from itertools import islice
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
+from exactmerge.client.admin.backup.finding import lines_in
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
@@ -21,9 +23,7 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, quote, unless_landed
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
-from exactmerge.formats.documents import decode
-from exactmerge.formats.pack import Header
-from exactmerge.rounds import books, salvage, snapshots, tokens
+from exactmerge.rounds import salvage, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches_of_lines, lacking_lines, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
@@ -120,12 +120,11 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
 
 def _lines(blobs: Blobs, source: Backup, unread: list[str]) -> Iterator[Action]:
     for blob, volume in zip(source.log_sizes, source.log_volumes, strict=True):
-        if (data := blobs.get(blob)) is None:  # The models matter more.
+        if (lines := lines_in(blobs, blob)) is None:  # The models matter more.
             log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
             unread.append(str(blob))
             continue
-        rows = books.rows_in(memoryview(data)[len(Header.parse(data, blob.hash).raw) :])[: volume.rows]
-        yield from (decode(bytes(value), Action, "a line of the log") for _, value in rows)
+        yield from islice(lines, volume.rows)
     yield from source.log
 
 
