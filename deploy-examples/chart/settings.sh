@@ -8,4 +8,6 @@ own=$(cat "/etc/exactmerge/$PART.toml")
 if [ "$PART" = node ] && [ -n "$ZONE" ]; then
     own=$(printf '%s\n' "$own" | sed "s/^zone = .*/zone = \"$ZONE\"/")
 fi
-printf '%s\n%s\n' "$SETTINGS" "$own" >"/etc/exactmerge/$PART.toml"
+# TOML takes no key twice, so what the host's own file sets is left out of the chart's settings.
+without=$(printf '%s\n' "$own" | sed -n 's|^ *\([a-z_]*\) *=.*|/^ *\1 *=/d|p')
+printf '%s\n%s\n' "$(printf '%s\n' "$SETTINGS" | sed -e "$without")" "$own" >"/etc/exactmerge/$PART.toml"

@@ -12,7 +12,7 @@ service:
 
 node:
   replicas: 3
-  # Added to every node.toml. Keep `threads` at the cores that a pod gets.
+  # Added to every node.toml that does not set the same key. Keep `threads` at the cores that a pod gets.
   settings: |
     threads = 4
   resources:

@@ -7,6 +7,7 @@ import pytest
 
 from exactmerge.server.gateway.app import ROUTES
 from exactmerge.server.gateway.call import Access
+from tests.ops.test_repeated_uploads import push_form
 from tests.ops.tools import request
 
 DISCARD = {"version": 0, "discard_uploads": True}
@@ -37,3 +38,9 @@ def test_every_route_of_an_owner_or_a_site_refuses_an_unknown_field(federation):
         token = site if Access.SITE in route.access else cluster.admin_token
         answer = request(cluster.url, route.method, path + "?dry_run=true", token)
         assert answer.status == 400 and "dry_run" in answer.json["message"], route.name
+
+
+@pytest.mark.parametrize("targets", ["nope", "q_proj"])
+def test_a_form_whose_targets_are_not_its_starts_is_refused(federation, targets):
+    answer = push_form(federation, federation.train(federation.site().pull(rank=2)), query=f"&targets={targets}")
+    assert answer.status in (400, 409) and targets in answer.json["message"]

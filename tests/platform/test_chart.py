@@ -51,6 +51,8 @@ def test_the_pods_settings_and_commands_wait_to_be_founded_and_then_run_a_round(
             return {request(url, "GET", path, ca=written.ca).status for url in written.urls}
 
     written = bundle.init(tmp_path / "cluster", hosts(nodes, take_ports(3)), hosts(members, [row[0] for row in ports]))
+    own = tmp_path / "cluster/hosts" / nodes[1].host / "node.toml"
+    own.write_text("threads = 2\n" + own.read_text())
     write_secret(tmp_path)
     with pytest.raises(AssertionError, match="The Secret has no folder merge-node-3"):
         prepare(nodes[0]._replace(name="merge-node-3"))
@@ -58,7 +60,7 @@ def test_the_pods_settings_and_commands_wait_to_be_founded_and_then_run_a_round(
         prepare(pod, "north")
     prepare(nodes[0])  # An init container may run again.
     configs = [load_config(tmp_path / pod.name / "node.toml") for pod in nodes[:2]]
-    assert [(config.zone, config.threads) for config in configs] == [("127.0.0.1", 4), ("north", 4)]
+    assert [(config.zone, config.threads) for config in configs] == [("127.0.0.1", 4), ("north", 2)]
 
     with contextlib.ExitStack() as running:
         for pod in every:

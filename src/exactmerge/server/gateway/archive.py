@@ -54,11 +54,12 @@ class _Sent:
 
     samples: dict[str, str]
     hashes: dict[str, str]
+    time: int  # of every file. Two versions' files have the same sizes, so rsync tells them apart only by this.
 
 
-def _entry(name: str, size: int) -> bytes:
+def _entry(name: str, size: int, time: int) -> bytes:
     info = tarfile.TarInfo(name)
-    info.size = size
+    info.size, info.mtime = size, time
     return info.tobuf()
 
 
@@ -66,9 +67,9 @@ def _padding(size: int) -> bytes:
     return bytes(-size % tarfile.BLOCKSIZE)
 
 
-def _member(name: str, content: list[Buffer]) -> list[Buffer]:
+def _member(name: str, content: list[Buffer], time: int) -> list[Buffer]:
     size = sum(map(len, content))
-    return [_entry(name, size), *content, _padding(size)]
+    return [_entry(name, size, time), *content, _padding(size)]
 
 
 def _note_factors(layout: Layout, factors: dict[int, tuple[Array, Array]], sent: _Sent) -> None:
@@ -87,8 +88,8 @@ async def _adapter(call: Call, layout: Layout, stamp: Stamp, asked: PullQuery, s
     whole = {matrix: await starting_matrix(call, stamp, matrix) for matrix in starting.saved_whole(layout)}
     weights = await call.services.threads.run(starting.adapter_file, layout, factors, whole)
     return [
-        *_member(f"adapter/{starting.ADAPTER_CONFIG}", [config]),
-        *_member(f"adapter/{starting.ADAPTER_WEIGHTS}", weights),
+        *_member(f"adapter/{starting.ADAPTER_CONFIG}", [config], sent.time),
+        *_member(f"adapter/{starting.ADAPTER_WEIGHTS}", weights, sent.time),
     ]
 
 
@@ -156,7 +157,7 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
         return hasher.hexdigest()[:HASH_DIGITS]
 
     for file in plan.files:
-        await call.write(_entry(path := f"base/{file.name}", file.size) + file.lead)
+        await call.write(_entry(path := f"base/{file.name}", file.size, sent.time) + file.lead)
         found = hash_of(file.lead) if file.lead else await send_fixed("file", file.name)
         if path in sent.hashes:
             sent.hashes[path] = found
@@ -169,7 +170,7 @@ async def _send_base(call: Call, layout: Layout, stamp: Stamp, plan: writer.Plan
 def _end(layout: Layout, stamp: Stamp, sent: _Sent) -> bytes:
     """It comes last, so that an archive which was cut never names this version beside a part of the last base."""
     description = describe(layout, stamp, sent.samples, sent.hashes)
-    return b"".join([*_member(PULL_FILE, [description]), bytes(2 * tarfile.BLOCKSIZE)])
+    return b"".join([*_member(PULL_FILE, [description], sent.time), bytes(2 * tarfile.BLOCKSIZE)])
 
 
 @routes.add(
@@ -182,6 +183,7 @@ def _end(layout: Layout, stamp: Stamp, sent: _Sent) -> bytes:
 async def pull_archive(call: Call) -> web.StreamResponse:
     """The folders base/ and adapter/ for one rank, which plain PEFT loads, and what the verifier needs. No patch."""
     (model, version), asked = await kept_version(call), call.query(PullQuery)
+    time = int(model.kept(version).published_at)
     layout = await call.services.catalog.layout(model)
     if not asked.trust_code:
         configs = [await _file(call, layout, name) for name in naming_steps(layout)]
@@ -197,10 +199,11 @@ async def pull_archive(call: Call) -> web.StreamResponse:
     async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
         await _check_range(call, layout, stamp)
         hashed = [*layout.by_key, *hashed_files(layout)]
-        sent = _Sent(dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS), dict.fromkeys(hashed, "0" * HASH_DIGITS))
+        samples = dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS)
+        sent = _Sent(samples, dict.fromkeys(hashed, "0" * HASH_DIGITS), time)
         adapter = await _adapter(call, layout, stamp, asked, sent) if stamp.rank else []
         base_bytes = sum(
-            len(_entry(f"base/{file.name}", file.size) + _padding(file.size)) + file.size for file in plan.files
+            len(_entry(f"base/{file.name}", file.size, time) + _padding(file.size)) + file.size for file in plan.files
         )
         size = sum(map(len, adapter)) + base_bytes + len(_end(layout, stamp, sent))
         response = await call.start(size, Content_Type="application/x-tar")

@@ -118,6 +118,10 @@ def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) ->
         )
     if found.model_id != call.model.round.model_id:
         raise Refused("the adapter started from another model; push it there, or pull and train again", "wrong_start")
+    if asked.targets and set(select(layout, asked.targets.split(","))) != set(found.matrices):
+        raise Refused(
+            f"the adapter did not start with the targets {quote(asked.targets)}; leave `targets` out", "wrong_start"
+        )
     _check_kept(call, found.version)
     return found
 

@@ -1,7 +1,7 @@
 // Which sites are there. The node asks all the others for this, so no other part of the page waits for it.
 
 import { ask, ofModel, withQuery } from "./api.js";
-import { $, clock, count, element, fill, named, span, table } from "./dom.js";
+import { $, clock, count, fill, named, span, table } from "./dom.js";
 
 const REFRESH_MS = 10000;
 const COLOURS = { blocked: "bad", silent: "bad", stopped: "missing", unseen: "missing" };
@@ -11,7 +11,7 @@ let shown = {}, isLoading = false;
 const stateOf = (state, prefix = "") => span(COLOURS[state] ?? "", prefix + state.replace("_", " "));
 
 function cells(site) {
-  const error = site.last_error ? element("span", {}, span("quiet", `${clock(site.last_error_at)}: `), site.last_error) : "";
+  const error = site.last_error ? span("prose", span("quiet", `${clock(site.last_error_at)}: `), site.last_error) : "";
   const seen = site.last_seen === null ? "-" : clock(site.last_seen);
   return [named(site.name), stateOf(site.state), seen, `${site.counted} of ${site.recent_rounds}`, error];
 }
