@@ -42,7 +42,7 @@ One new schedule of `tests.faults` with `--shards --admins` survived its 27 faul
 
 It fails with "shut out". One of three nodes has its link slowed to 71 kB/s. A cluster of three lets no slow node step aside, and a client leaves a node only when that is silent.
 So one site missed five closes, and then the harness held all sites back for 30 s, since its own export was on that link too. Nothing was lost.
-The weakness is older than shards: with that fault on twelve seeds, 0.6.0 published 128 versions in all and this code 168. It is not mended.
+The weakness is older than shards: with that fault on twelve seeds, 0.6.0 published 128 versions in all and this code 168. It was [mended later](bugs/slow-node-among-three.md).
 
 ## The changed tests
 

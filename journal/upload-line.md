@@ -101,3 +101,4 @@ The simulated crowd with an outage, whose limit is about 161 s, failed on four d
 
 A cluster of three lets no slow node step aside. We did not lift that: with two peers to compare with, one busy host could put a third of the cluster out of service.
 A site that is told `round_closed` now prefers its next URL, so it misses one close and not all. Seed 308 already passed before this change, by its timing, so it shows nothing; `test_line.py` has the case.
+The rule was [lifted later](bugs/slow-node-among-three.md).

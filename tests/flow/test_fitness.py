@@ -12,7 +12,7 @@ LATE, QUICK = Channel(17e6, 101e6, 0.79), Channel(87e6, 240e6, 0.008)
 WELL = Load(QUICK, IDLE, 0, 160e9, 0.5)
 RESTING = Load(Channel(0, 240e6, None), IDLE, 0, 160e9, 0.0)
 SLOW_LINK, SLOW_CORES = Load(LATE, IDLE, 0, 160e9, 0.1), Load(QUICK, IDLE, 0, 16e9, 1.0)
-ALL_FIT = Standing(serving=8, others_fit=7, behind=0, copies=3)
+ALL_FIT = Standing(serving=8, others_fit=7, behind=0, copies=3, quorum=2)
 
 
 @pytest.mark.parametrize(
@@ -113,7 +113,13 @@ def test_a_core_is_timed_now_and_then_while_the_node_has_work_and_runs_little(bu
 )
 def test_few_nodes_may_be_degraded_and_enough_stay_for_all_copies(serving, others_fit, steps_aside):
     expected = "SSD" if steps_aside else "SSS"
-    assert verdicts([(SLOW_LINK, [WELL] * 3)] * 3, Standing(serving, others_fit, 0, 3)) == expected
+    assert verdicts([(SLOW_LINK, [WELL] * 3)] * 3, Standing(serving, others_fit, 0, 3, 2)) == expected
+
+
+def test_one_of_three_steps_aside_once_it_has_long_been_slow_and_only_while_a_quorum_stays():
+    slow, both, one = [(SLOW_LINK, [WELL] * 2)] * 20, Standing(3, 2, 0, 3, 2), Standing(2, 1, 0, 3, 2)
+    assert (verdicts(slow, both), verdicts(slow, one)) == ("S" * 19 + "D", "S" * 20)
+    assert degraded_at_time_0().observe(1, WELL, [], one) is Fitness.FIT
 
 
 def degraded_at_time_0():
@@ -124,7 +130,7 @@ def degraded_at_time_0():
 
 
 def test_of_13_nodes_that_step_aside_at_once_only_the_first_4_stay_there():
-    found = [degraded_at_time_0().observe(1, WELL, [], Standing(64, 51, 12 - ahead, 3)) for ahead in range(13)]
+    found = [degraded_at_time_0().observe(1, WELL, [], Standing(64, 51, 12 - ahead, 3, 2)) for ahead in range(13)]
     assert found == [Fitness.DEGRADED] * 4 + [Fitness.FIT] * 9
 
 

@@ -21,6 +21,7 @@ FAULTS = {
     "paused": lambda node: node.pause(),
     "slow": lambda node: node.slow_down(link=0.1, cores=0.1, disk=0.1),
     "slow-link": lambda node: node.slow_down(link=0.1),
+    "crawling-link": lambda node: node.slow_down(link=0.003),
     "slow-cores": lambda node: node.slow_down(cores=0.1),
     "throttled": lambda node: node.throttle(0.1),
     "slow-disk": lambda node: node.slow_down(disk=0.05),

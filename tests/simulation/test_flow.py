@@ -63,6 +63,12 @@ def test_one_failing_node_adds_a_few_seconds(fault, at, after_s, links, switch):
     assert max(map(added_s, on)) < (8 if links == "clinic" else 10) < added_s(off)
 
 
+def test_one_of_three_nodes_whose_link_crawls_adds_seconds_and_not_minutes():
+    scenario = partial(scenarios.one_fault, nodes=3, sites=30, matrices=14, links="clinic", ranks=[64])
+    runs = [Run(scenario, ("crawling-link", "start", 0.3), seed, SCALE) for seed in SEEDS]
+    assert max(map(added_s, simulate_each(runs, PROCESSES))) < 20
+
+
 def watch_for_unfit(cluster):
     """A set that grows by each node that is ever degraded or loses its lease."""
     unfit = set()

@@ -48,7 +48,7 @@ async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still
     monkeypatch.setattr(stopwatch, "wall_flops", lambda: 10e9)
     (gate, health), (ours, sites) = gate_for(), socket.socketpair()
     health._disk = SimpleNamespace(waiters=host.Threads(1, "sync"))
-    health._check.usual, health._working_as = replace(UNKNOWN, core_flops=100e9), Standing(8, 7, 0, 3)
+    health._check.usual, health._working_as = replace(UNKNOWN, core_flops=100e9), Standing(8, 7, 0, 3, 2)
     transport, _ = await asyncio.get_running_loop().connect_accepted_socket(asyncio.Protocol, ours)
     with sites, closing(transport):
         sites.settimeout(30)

@@ -29,6 +29,7 @@ SLOW_CORES_TIMES = 16 / 3  # Busy machines' cores differ fourfold from moment to
 UNHEARD_POLLS = 2  # in a row in which most peers answered nothing, after which a node says that it is cut off
 RETIME_S = 2.0  # between timings of a core by the wall's clock, which then take about 1% of that core
 SLOW_TICKS = 3  # in a row; healthy nodes were once put out of service on single samples
+LONG_SLOW_TICKS = 20  # the same where the others cannot hold every copy, as among three nodes
 DEGRADED_S = 60.0  # A node cannot tell whether it has recovered while it has no work, so it tries again after this.
 MOST_DEGRADED = 1 / 16  # of the nodes, or one. Each loads the rest with its sums, which could start a cascade.
 

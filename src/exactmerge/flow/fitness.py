@@ -15,6 +15,7 @@ from exactmerge.flow.constants import (
     DEGRADED_S,
     EXCUSING_SHARE,
     LEAST_SLOWER,
+    LONG_SLOW_TICKS,
     MOST_DEGRADED,
     MOST_STOLEN_TIMES,
     RETIME_S,
@@ -40,6 +41,7 @@ class Standing(NamedTuple):
     others_fit: int
     behind: int  # others that stepped aside after this one did
     copies: int
+    quorum: int
 
     @property
     def _needed(self) -> float:
@@ -50,9 +52,13 @@ class Standing(NamedTuple):
         return self.others_fit >= max(self.copies, self._needed)
 
     @property
+    def leaves_a_quorum(self) -> bool:
+        return self.others_fit >= max(self.quorum, self._needed)
+
+    @property
     def may_stay_aside(self) -> bool:
         """Many nodes can step aside in one moment, each unaware of the rest. The ledger's order says who comes back."""
-        return self.others_fit + self.behind >= self._needed
+        return self.others_fit + self.behind >= max(self.quorum, self._needed)
 
 
 UNKNOWN = Load(Channel(0, 0, None), Channel(0, 0, None), 0)
@@ -166,6 +172,8 @@ class SelfCheck:
             self._degraded_until = 0.0
         self._slow_ticks = self._slow_ticks + 1 if own and is_slow(own, self.usual) else 0
         if self._slow_ticks >= SLOW_TICKS and standing.may_step_aside:
+            return self._step_aside(now)
+        if self._slow_ticks >= LONG_SLOW_TICKS and standing.leaves_a_quorum:
             return self._step_aside(now)
         return Fitness.SUSPECT if self.is_suspect else Fitness.FIT
 

@@ -32,7 +32,7 @@ def _standing(view: View, node: str) -> Standing:
     serving = (view.live | {node}) - view.draining
     told_at = {other: view.revision_of(f"alive/{other}") for other in (serving - view.fit) & view.live}
     behind = sum(revision > told_at[node] for revision in told_at.values()) if node in told_at else 0
-    return Standing(len(serving), len(view.fit - {node}), behind, view.copies)
+    return Standing(len(serving), len(view.fit - {node}), behind, view.copies, view.quorum)
 
 
 class Health:
