@@ -50,6 +50,9 @@ At 96 kbit/s three lanes need 65 s for one block of 256 KiB each, and a push may
 | **Ask the kernel what is unacknowledged** | Shipped. One system call at each look of the watch, which begins only after 2.5 s. |
 | **Pieces of 64 KiB after two unanswered requests** | Shipped, for buffers beyond this machine. Their answers are then the progress. |
 
+On links that the kernel shaped to 96 and 32 kbit/s, with TLS and 4 to 5 s of queue, a push took 114 and 267 s, and kept the link full. One or two early attempts
+were still ended as silent, until the wait for a probe had grown.
+
 ## A frozen node behind a balancer
 
 haproxy can cut a node's connections when it marks it down. We did not ship that. `/ready` also fails for a node that drains, whose uploads can still finish, and a crowded node's check can time out.

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -52,6 +53,17 @@ def test_a_push_through_haproxy_leaves_a_node_that_freezes(start_cluster, tmp_pa
         with freezing_its_node(federation, relay, "up", "received_bytes"):
             assert federation.site(urls=relay.url.replace("http", "https")).push(trained, examples=1).round == 1
     assert time.monotonic() - began < SILENCE_S
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nginx hides which node took the upload")
+def test_so_does_one_through_nginx(start_cluster, tmp_path, link):  # noqa: F811
+    federation = Federation(cluster := start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
+    trained = federation.train(federation.site().pull(rank=256), step=1e-4)
+    with haproxy(cluster, tmp_path) as inner, nginx(cluster, inner, tmp_path) as url, ThreadPoolExecutor() as pool:
+        relay = link(url)
+        site = federation.site(urls=relay.url.replace("http", "https"))
+        with freezing_its_node(federation, relay, "up", "received_bytes"):
+            pool.submit(site.push, trained, examples=1).result(timeout=20)
 
 
 def test_a_read_behind_a_balancer_leaves_a_connection_that_stands_still(federation, link, monkeypatch):  # noqa: F811
