@@ -7,6 +7,7 @@
 **Cause:** We passed `labels`, and trusted the class to shift them. The decoders of BART, Pegasus, TrOCR and their like do not.
 
 **Fix:** The loss is taken from the logits. Only a mixture of experts whose config asks for its router's loss keeps the class's own, so that term stays.
+XLM, XLNet and CPM-Ant attend both ways by default: a later token changed their earlier logits. They have no such loss, so the command refuses them as it does BERT.
 
 **Test:** `tests/train/test_next_token_loss.py`.
 

@@ -4,7 +4,9 @@ import pytest
 import torch
 import transformers
 
+from exactmerge import Refused
 from exactmerge.train import steps
+from exactmerge.train.loading import language_loader
 from exactmerge.train.tokens import Piece
 
 PIECES = [Piece(tokens, tokens, number) for number, tokens in enumerate([[5, 9, 7, 12, 3], [8, 4, 6]])]
@@ -28,3 +30,17 @@ def test_a_router_loss_that_the_config_asks_for_is_kept():
     model, tokens = transformers.MixtralForCausalLM(config), torch.tensor([PIECES[0].tokens])
     expected = model(input_ids=tokens, labels=tokens).loss.item()
     assert steps.mean_loss(model, PIECES[:1]).item() == pytest.approx(expected, rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        transformers.XLMConfig(vocab_size=20, emb_dim=16, n_layers=1, n_heads=2),
+        transformers.XLNetConfig(vocab_size=20, d_model=16, n_layer=1, n_head=2, d_inner=16),
+        transformers.CpmAntConfig(vocab_size=20, hidden_size=16, dim_head=2, dim_ff=16, num_hidden_layers=1),
+    ],
+)
+def test_a_causal_class_that_attends_both_ways_is_refused(tmp_path, config):
+    transformers.AutoModelForCausalLM.from_config(config).save_pretrained(tmp_path)
+    with pytest.raises(Refused, match="sees the tokens"):
+        language_loader("cpu", None, None)(tmp_path)

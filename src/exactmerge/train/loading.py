@@ -85,14 +85,17 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
         if quantize:
             options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
         model = without_code(kind, folder, **options)
-        if (
-            getattr(model.config, "is_decoder", None) is False
-            and type(config) in transformers.MODEL_FOR_MASKED_LM_MAPPING
-        ):
+        if _attends_both_ways(model.config):
             raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; it needs a Learner")
         return model
 
     return LanguageLoader(load)
+
+
+def _attends_both_ways(config: Any) -> bool:
+    if config.model_type in ("xlm", "xlnet", "cpmant"):
+        return not getattr(config, "causal", False) and getattr(config, "attn_type", "bi") == "bi"
+    return getattr(config, "is_decoder", None) is False and type(config) in transformers.MODEL_FOR_MASKED_LM_MAPPING
 
 
 def recompute_activations(model: Any) -> None:
