@@ -13,10 +13,12 @@ import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.site.scoring import new_score, send_score
 from tests.client.federation import Federation, distance, weights, with_adapter
+from tests.ops.test_backup_faults import copies, spoil
 from tests.ops.tools import request, until
 
 
@@ -325,3 +327,17 @@ def test_a_node_gathers_no_large_body_for_a_score(federation):
     federation.site()
     path, body = f"/v1/models/{federation.model}/versions/0/score", json.dumps({"metrics": {"f1": [0.5] * 4000}})
     assert request(federation.urls[0], "PUT", path, federation.tokens["a"], body).status == 413
+
+
+def test_versions_are_ranked_and_expire_though_a_file_of_scores_is_lost(start_cluster, tmp_path):
+    policy = {"best": "loss", "keep_versions": 1, "keep_uploads": 0}
+    federation = Federation(start_cluster(nodes=1), tmp_path, max_rank=16, **policy)
+    admin, site = federation.admin, federation.site()
+    for _ in range(210):
+        site.report(0, {"loss": 2}, 1)
+    until(lambda: facts_of(admin, look=True).models[0].volumes, "a volume")
+    (volume,) = facts_of(admin, look=True).models[0].volumes.values()
+    spoil(*copies(federation, f"*.{volume.hash}"))
+    federation.advance(2)
+    site.report(2, {"loss": 1}, 1)
+    until(lambda: ((latest := site.latest()).best, latest.kept) == (2, [0, 2]), "the ranking")

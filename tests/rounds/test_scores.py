@@ -340,7 +340,7 @@ def test_any_node_ranks_once_the_first_in_turn_has_fallen_behind(monkeypatch):
     async def transact(decide, _):
         assert toy.commit(decide(toy.view()))
 
-    async def read_sheets(*_):
+    async def read_sheets(*_, skips_lost):
         return [sheet(0, x=2), sheet(1, x=1)]
 
     monkeypatch.setattr(ranker, "read_sheets", read_sheets)

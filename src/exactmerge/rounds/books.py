@@ -74,10 +74,15 @@ def blob_of(view: View, title: Title, volume: Volume) -> BlobId:
     return BlobId(view.model(title.model).round.model_id if title.model else LOG_ID, volume.round, volume.hash)
 
 
+def is_lost(view: View, title: Title, volume: Volume) -> bool:
+    """Whether no node holds it, live or down."""
+    copies = view.blobs.get(blob_of(view, title, volume))
+    return copies is not None and view.members.keys().isdisjoint(copies.holders)
+
+
 def stand_ins(view: View, title: Title, volume: Volume) -> list[Row]:
     """For the lines of a volume of the log that no node holds. Unlike a model, the log cannot be begun anew."""
-    copies = view.blobs.get(blob_of(view, title, volume))
-    if title != LOG or copies is None or not view.members.keys().isdisjoint(copies.holders):
+    if title != LOG or not is_lost(view, title, volume):
         return []
     numbers = range(int(volume.first), int(volume.last) + 1)
     return [(f"{number:012}", msgspec.Raw(encode(chain.lost(number)))) for number in numbers]

@@ -31,10 +31,14 @@ async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[
     return books.rows_in(data)[: volume.rows]  # After a recovery, it may have rows of the history that was left.
 
 
-async def rows(store: Store, title: Title, kind: type[T], first: str = "", last: str = "~") -> AsyncIterator[T]:
+async def rows(
+    store: Store, title: Title, kind: type[T], first: str = "", last: str = "~", skips_lost: bool = False
+) -> AsyncIterator[T]:
     """As of one revision, those whose keys lie between the two, both included. Rows that came in order stay so."""
     volumes, loose = books.volumes(store.mirror.view, title), books.loose(store.mirror.view, title)
     for index, volume in enumerate((*volumes, None)):
+        if volume and skips_lost and books.is_lost(store.mirror.view, title, volume):
+            continue
         if volume is None or (first <= volume.last and volume.first <= last):
             for key, value in await _read(store, title, index, volume) if volume else loose:
                 if first <= key <= last:

@@ -39,7 +39,7 @@ class Ranker:
         )
         if state != self._ranked:
             before, is_overtaken = view.revision_of(f"ranking/{name}"), False
-            sheets = await read_sheets(services, model, model.versions)
+            sheets = await read_sheets(services, model, model.versions, skips_lost=True)
 
             def decide(view: View) -> Transaction | None:
                 nonlocal is_overtaken

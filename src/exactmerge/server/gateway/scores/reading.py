@@ -12,11 +12,13 @@ from exactmerge.server.store import binding
 
 
 async def read_sheets(
-    services: Services, model: Model, versions: Iterable[int], site: str | None = None
+    services: Services, model: Model, versions: Iterable[int], site: str | None = None, skips_lost: bool = False
 ) -> list[Sheet]:
     batches: list[Batch] = []
     for _, run in groupby(enumerate(sorted(set(versions))), lambda pair: pair[1] - pair[0]):
         numbers = [number for _, number in run]
-        keys = {"first": first_key(numbers[0]), "last": first_key(numbers[-1] + 1)}
-        batches += [row async for row in binding.rows(services.store, books.Title(model.name, BOOK), Batch, **keys)]
+        keys = first_key(numbers[0]), first_key(numbers[-1] + 1)
+        batches += [
+            row async for row in binding.rows(services.store, books.Title(model.name, BOOK), Batch, *keys, skips_lost)
+        ]
     return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site))
