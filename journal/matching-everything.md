@@ -35,3 +35,31 @@ So each step now sums the whole base where it lies, as 64-bit words by row, with
 
 A patched `forward` is any program at all, and right runs patch it too, as for fused kernels. An earlier base that a cast has made equal to the same cast of the pulled one is, in memory, the pulled one:
 the run is bit for bit the right run.
+
+## Both ways, across the architectures
+
+[A script](code/verify_architectures.py) makes a tiny model of one class for each model type. Of 645, 494 could be shrunk and created, and 295 of those also ran a pass in training mode.
+Each took two steps, loaded in float32 and in bfloat16. Then one entry of each kind of tensor was changed in turn.
+
+- One right run was stopped. I-BERT gathers ranges in training even when it uses none, so such a module's buffers are now passed over.
+- Every change was noticed, but in sinusoid tables that their modules rewrite. Six classes ran out of time.
+- In four audio models the twin failed once a buffer was changed, since one buffer is computed from another. All are now computed together.
+
+After the twin was changed to take the published config, 298 of the classes were run again. No right run lost its proof.
+
+## What it costs
+
+From `python -m benchmarks.verifier --tokens 8 --layers 1 --steps 3`, a base of 0.83 GB on two cores of a busy machine, one run each:
+
+| | First step | Each later optimizer step |
+|---|---|---|
+| No verifier | 0.01 s | 3 ms |
+| 0.7.0 | 0.57 s | 12 ms |
+| Now | 0.82 s | 32 ms |
+
+The pull's hashing was not timed, and nothing was run on a GPU.
+
+## Right runs that still lose
+
+A larger `max_position_embeddings` ends the proof. Dynamic RoPE and YaRN read it, so it would have to be judged for each kind.
+A site's own model on the pulled base, and a baseline under `exactmerge run`, are in memory the same as a mistake, and need `EXACTMERGE_VERIFY=0`.

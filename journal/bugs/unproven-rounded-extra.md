@@ -11,6 +11,10 @@ refused it.
 holds the start's rounding once, at five deviations from chance. The second rule, which guessed from the factors' direction, stays out.
 `--assume-start` lifts the refusal.
 
+That rule alone missed the case that showed it, a head of only 128 entries whose steps were four times its rounding. But a head's few rows move against each
+other, and their rounding does not. So the rule is also tried with the rows' directions scaled to one size. Of 3,200 random right heads none was refused,
+and of 1,600 rounded ones all were.
+
 **Test:** `test_the_rounding_of_an_extra_without_proof_does_not_count_as_training` in `tests/client/test_proof.py`.
 
 **Cost:** One more pass over the extras of such a push. It is still blind to a tensor that began on the 16-bit grid, as that entry shows it must be.

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS
+from exactmerge.checkpoints.rounded import Extra, check_not_rounded
 from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.errors import Refused
 from exactmerge.formats.layout import Matrix
 from exactmerge.formats.proof import Verdict
 
@@ -46,3 +48,27 @@ def test_nor_is_a_step_of_one_unit_in_bfloat16():
     began = start.astype(BFLOAT16)
     trained = (began + np.random.default_rng(1).choice([-(2.0**-8), 2.0**-8], len(start))).astype(BFLOAT16)
     assert np.array_equal(change_sent(trained, start), trained.astype("f8") - began.astype("f8"))
+
+
+def is_refused(trained, start, original):
+    try:
+        check_not_rounded(Extra("w", trained.astype("f4"), start, lambda: original))
+    except Refused:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("labels", [2, 5])
+@pytest.mark.parametrize("step", [1e-6, 3e-5, 1e-4, 1e-3])
+def test_without_proof_a_heads_rounding_is_told_from_larger_steps(labels, step):
+    for random in map(np.random.default_rng, range(200)):
+        start, change = random.normal(0, 0.02, (labels, 128)).astype("f4"), random.normal(0, step, (labels, 128))
+        opposed = change - change.mean(0)
+        assert not is_refused(start + change, start, start) and not is_refused(start + opposed, start, start)
+        assert is_refused(start.astype(BFLOAT16).astype("f4") + opposed, start, start)
+
+
+@pytest.mark.xfail(strict=True, reason="a right site that trains against the others can send the same values")
+def test_without_proof_the_rounding_of_a_norm_back_to_its_ones_is_refused():
+    _, learnt = tensors(2e-4)
+    assert is_refused((1 + learnt).astype(BFLOAT16), 1 + learnt, np.ones(1024, "f4"))

@@ -1,6 +1,7 @@
 """All that acts on a model's output is matched with what was published. Each case also has a right run."""
 
 import json
+import os
 from pathlib import Path
 
 import numpy as np
@@ -243,3 +244,30 @@ def test_a_resumed_extra_may_be_rounded_only_as_its_start_was(first):
         base = transformers.LlamaForSequenceClassification.from_pretrained("base", dtype=torch.bfloat16)
         outcome = pull.outcome(widened(PeftModel.from_pretrained(base, "trained", is_trainable=True)))
     assert outcome == "verified" if first == torch.bfloat16 else "rounded to bfloat16 and widened" in outcome
+
+
+def test_a_pull_is_noticed_though_its_archive_gives_it_the_last_ones_time():
+    def pull_again():
+        pull.stamp = Stamp("model", 1, "next", 0, (0,))
+        Path(PULL_FILE).write_text(json.dumps(json.loads(Path(PULL_FILE).read_text()) | {"stamp": pull.stamp.text()}))
+        os.utime(PULL_FILE, (0, 0))
+        for name, each in model.named_parameters():
+            each.data *= "lora_B" not in name
+
+    pull = Pulled(LLAMA)
+    os.utime(PULL_FILE, (0, 0))
+    model = pull.load()
+    assert pull.outcome(model, pull_again) == "verified"
+
+
+@pytest.mark.xfail(strict=True, reason="right runs patch `forward` too, and what a program computes cannot be judged")
+def test_a_patched_forward_ends_the_proof():
+    pull = Pulled(LLAMA)
+    (model := pull.load()).get_base_model().model.norm.forward = lambda hidden: hidden
+    assert pull.outcome(model) != "verified"
+
+
+@pytest.mark.xfail(strict=True, reason="some kinds of RoPE read this setting, so it is compared for all")
+def test_a_longer_context_that_changes_no_answer_keeps_the_proof():
+    pull = Pulled(LLAMA)
+    assert pull.outcome(pull.load(max_position_embeddings=1 << 16)) == "verified"

@@ -14,6 +14,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.layout import HALVES
 
 ROUNDING_DEVIATIONS = 5.0  # from chance, at which a change is taken to hold the start's rounding
+ENTRIES_A_ROW = 8  # for each row that there is, to tell how the rows move together
 MOVED_UNITS = 2  # in the last place, from which an entry's rounding is unrelated to what it has learnt
 
 
@@ -42,6 +43,17 @@ def _holds(change: Array, rounding: Array) -> bool:
     return bool(np.count_nonzero(rounding) >= 32 and abs(share - 1) < 0.5 and share > ROUNDING_DEVIATIONS * scatter)
 
 
+def _holds_somehow(change: Array, rounding: Array, shape: tuple[int, ...]) -> bool:
+    """The few rows of a head move against each other, and their rounding does not. So they are also weighed apart."""
+    if _holds(change, rounding):
+        return True
+    if len(shape) != 2 or shape[0] * ENTRIES_A_ROW > shape[1] or not (np.isfinite(change).all() and change.any()):
+        return False
+    sizes, ways = np.linalg.eigh((rows := change.reshape(shape)) @ rows.T)
+    evening = ways.T / np.sqrt(sizes.clip(1e-6 * sizes[-1]))[:, None]
+    return _holds((evening @ rows).ravel(), (evening @ rounding.reshape(shape)).ravel())
+
+
 def _only_follows(change: Array, rounding: Array, learnt: Array, unit: Array) -> bool:
     """Whether the change clearly lacks that part of the rounding which is unrelated to what was learnt.
 
@@ -63,12 +75,13 @@ def _shows_rounding(extra: Extra, half: str) -> bool:
     """
     before, dtype = _flat(extra.start), FLOATS[half]
     change, rounding = _flat(extra.trained) - before, _flat(extra.start.astype(dtype)) - before
-    if not _holds(change, rounding):
+    if not _holds_somehow(change, rounding, extra.trained.shape):
         return False
     first, unit = _flat(extra.original()), np.abs(_flat(np.spacing(before.astype(dtype))))
     telling = (_flat(first.astype(dtype)) != first) | (np.abs(before - first) > MOVED_UNITS * unit)
-    change, rounding, learnt, unit = (values[telling] for values in (change, rounding, before - first, unit))
-    return _holds(change, rounding) and not _only_follows(change, rounding, learnt, unit)
+    if not _holds_somehow(change, rounding * telling, extra.trained.shape):
+        return False
+    return not _only_follows(*(values[telling] for values in (change, rounding, before - first, unit)))
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.

@@ -263,7 +263,7 @@ class Verifier:
     def _pulls_now(self) -> object:
         """Changes with a pull, by this process or by another."""
         path = pull_file(self.run.work) if self.run and self.run.work else None
-        return switch.pulls, path and path.stat().st_mtime_ns
+        return switch.pulls, path and path.stat().st_ctime_ns  # tar sets the other time from its archive.
 
     @contextlib.contextmanager
     def _harmless(self) -> Iterator[None]:
