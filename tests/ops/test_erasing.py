@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.admin.backup import back_up, prune, restore
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.rounds import books
 from tests.client.federation import Federation, contents
@@ -162,12 +162,14 @@ def test_it_can_be_repeated_and_names_each_snapshot_whose_log_has_the_name(start
 def test_it_names_the_snapshot_of_a_backup_that_is_still_copying(start_cluster, tmp_path, monkeypatch):
     federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
     admin, backup, add, named = Admin(cluster.url, cluster.admin_token), tmp_path / "backup", Archive.add, []
-    back_up(admin, backup)
+    first = back_up(admin, backup)
     federation.site(LEAVER), federation.advance()
+    until(lambda: admin.whoami().time > first.time + 1, "another second")
 
     def erase_first(*arguments):
         named.extend(admin.erase_site(federation.model, LEAVER, [backup]).snapshots)
         return add(*arguments)
 
     monkeypatch.setattr(Archive, "add", erase_first)
-    assert back_up(federation.admin, backup).snapshot.startswith(tuple(named))
+    taken = back_up(federation.admin, backup).snapshot
+    assert prune(backup, drop=named).dropped == [taken]

@@ -34,6 +34,12 @@ def _surplus(found: Sequence[Snapshot], blobs: Blobs, keep: int) -> list[Snapsho
     return going
 
 
+def _whole_id(name: str, ids: Sequence[str]) -> str:
+    """An erasure may know only the time in an id. That is enough, unless two snapshots share it."""
+    matching = [each for each in ids if each.rpartition("-")[0] == name]
+    return matching[0] if name and len(matching) == 1 else name
+
+
 def prune(
     source: str | Path, keep: int | None = None, drop: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Pruned:
@@ -45,7 +51,7 @@ def prune(
     keep = None if keep is None else whole_number(keep, "the number of snapshots to keep", 1)
     with archive_in(place_of(source), "the prune", key_file) as archive:
         found = archive.read() if archive.is_claimed() else archive.read_some()  # A cut prune may have left only blobs.
-        dropped = list(dict.fromkeys(drop))
+        dropped = list(dict.fromkeys(_whole_id(name, [each.id for each in found.snapshots]) for name in drop))
         for name in dropped:
             if not found.unreadable.pop(name, None):
                 found.snapshots.remove(*found.only(name))
