@@ -13,6 +13,7 @@ forgotten it, the same bytes are sent again while the round is open. Otherwise t
 it was asked for after the receipt was read, since a poll can cross a push. An upload that the site knows to be set aside is not sent again.
 
 **Test:** `test_an_upload_that_a_restore_lost_is_sent_again_or_its_site_is_told` in `tests/client/test_carry.py`.
+In the fault story `version_made_anew_after_a_restore` the sites now lose their kept uploads, since it needs another version 1.
 
 **Cost:** One more synced write for each push. If an exclusion was lost too, and the site never heard of it, the admin must exclude the
 upload again.

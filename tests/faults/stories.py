@@ -188,6 +188,9 @@ class Story(Script):
             if start := watcher.call("pull", watcher.client.pull, rank=2)[1]:
                 self.record.pulled.append(Pulled(watcher.name, self.model, start.version, start.stamp.manifest))
             if is_first:
+                for site in self.sites:  # Or each would send its upload again, and the version would be the same.
+                    for name in (outbox := site.client.workspace.outbox).names(1):
+                        outbox.discard(1, name)
                 self.start_empty(older)
         self.publish(1)
 
