@@ -17,3 +17,6 @@ three.
 **Test:** `test_files_without_proof_that_state_an_earlier_start_are_refused` in `tests/client/test_proof.py`.
 
 **Cost:** A push without proof that names a copy of the base reads that copy.
+
+**A fault of the first fix.** It refused a right adapter in a copied workspace, once the folder that it named had pulled again. The tests of upgrades showed that.
+A file that has changed since the save is now no evidence.

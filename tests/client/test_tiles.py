@@ -127,7 +127,8 @@ def test_a_groups_matrices_may_each_go_their_own_way(cluster, tmp_path):
     pusher, trainer = federation.site(), Trainer(federation.site(folder="trainer"))
 
     def train_the_first():
-        pusher.push(federation.train(None, 2e-3, fresh_rank=8), 1, pusher.pull(rank=0))
+        start = pusher.pull(rank=0)
+        pusher.push(federation.train(None, 2e-3, fresh_rank=8), 1, start)
         federation.close()
 
     trainer.follow()

@@ -223,7 +223,7 @@ class Checkpoint:
             return self._read_entries(spec, tile.rows.start * spec.columns, tile.weights)
         if (made := self._made.get(("tensor", spec.key))) is not None:
             stored = np.frombuffer(made, np.uint8, spec.size, item * spec.offset)
-        elif spec.key in self._packed or spec.key in self._parts:
+        elif spec.key in self._packed or spec.key in self._parts or spec.key in self._copies:
             stored = np.frombuffer(self._read_entries(spec), np.uint8)
         else:
             with open_file(self.folder / self._tensors[spec.key].file) as file:

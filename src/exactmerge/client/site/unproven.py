@@ -22,7 +22,7 @@ def check_stated_start(folder: Path, space: Workspace, version: Unfolded, stamp:
     name, layout = named_base(folder), version.layout
     if layout.revision and name == layout.source and not os.path.isdir(name):
         problem = f"names the original {quote(name)} as its base"
-    elif module := _differing(name, space, version, stamp):
+    elif module := _differing(name, weights_path(folder).stat().st_mtime_ns, space, version, stamp):
         problem = f"names {quote(name, 300)} as its base, whose {module} is not the pulled one"
     elif not is_stamped and _was_saved_earlier(folder, space, version):
         problem = f"was saved while {space.folder} still held an earlier version than {stamp.version}"
@@ -35,12 +35,17 @@ def check_stated_start(folder: Path, space: Workspace, version: Unfolded, stamp:
     )
 
 
-def _differing(name: str, space: Workspace, version: Unfolded, stamp: Stamp) -> str | None:
-    """A layer that rounds have trained, and that a folder of this name holds otherwise. A quantized one cannot tell."""
+def _differing(name: str, saved_ns: int, space: Workspace, version: Unfolded, stamp: Stamp) -> str | None:
+    """A layer that rounds have trained, and that a folder of this name holds otherwise.
+
+    A quantized file cannot tell, nor can one that has changed since the adapter was saved, as by a later pull.
+    """
     if not os.path.isdir(name) or Path(name).resolve() == space.base.resolve():
         return None
     for path in Path(name).glob("*.safetensors"):
-        with contextlib.suppress(Refused):
+        with contextlib.suppress(Refused, OSError):
+            if path.stat().st_ctime_ns > saved_ns:
+                continue
             file = TensorFile(path, LONGEST_HEADER_BYTES)
             for matrix in version.published.manifest.learnt:
                 entry = file.entries.get((spec := version.layout.matrices[matrix]).key)
