@@ -125,14 +125,14 @@ def test_a_lifetime_that_is_set_later_begins_then_and_renewals_do_not_grow_the_l
     for day in (105, 110, 115):
         programme.go_to(day)
         until(lambda day=day: site.latest() and programme.ends()["a"] == day + 10, "the renewal")
-        assert facts() == (2, 0)
+        assert facts() == (3, 0)
     with pytest.raises(Refused, match="expired"):
         off.latest()
     for lifetime in (None, "10d"):
         programme.admin.set_policy(programme.model, token_lifetime=lifetime)
         assert off.latest().version == 0
     programme.admin.rotate_token(programme.model, "a")
-    assert facts() == (1, 1)
+    assert facts() == (2, 1)
 
 
 def test_sites_that_were_enrolled_together_renew_apart():

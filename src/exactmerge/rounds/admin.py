@@ -195,8 +195,7 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     if not fresh:
         return None
     first_round = model.round.number + (not model.round.open)
-    given = {"first_round": first_round, "expires_at": expiry.end_of_new(model, now)}
-    given["lifetimes"] = len(expiry.lifetimes(view, name))
+    given = {"first_round": first_round, "expires_at": expiry.end_of_new(view, model, now)}
     # Its line in the log fails the write if another has given out a number meanwhile.
     numbers = enumerate(fresh, participation.next_number(model.sites))
     enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], number=n, **given))) for n, site in numbers)
@@ -237,10 +236,9 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
     _check_not_moved(view, view.model(name), site)
     new = replace(old, token_hash=token_hash, moved_to=None)
     if token_hash != old.token_hash:
-        end, lifetimes = expiry.end_of_new(view.model(name), now), len(expiry.lifetimes(view, name))
-        new = replace(new, expires_at=end, lifetimes=lifetimes, moved=None)
+        new = replace(new, expires_at=expiry.end_of_new(view, view.model(name), now), moved=None)
     facts = [Put(key, encode(new))]
-    forgotten = map(Delete, expiry.seen_keys(view, name, old.token_hash or "") if old.token_hash != token_hash else ())
+    forgotten = expiry.forgotten(view, name, old.token_hash or "") if old.token_hash != token_hash else []
     if old.token_hash and old.token_hash != token_hash:
         facts += [tokens.ended(model_id, old.token_hash), *_revoked_elsewhere(view, name, site, old.token_hash)]
     if deletions:

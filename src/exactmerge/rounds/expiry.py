@@ -4,13 +4,17 @@
 waits for no write. `expiry/MODEL/DIGEST` is only for the admin's list: the end of the last renewal seen with a token.
 
 A change of the lifetime is one write, so every stored end is read through the changes since. The key of a seen end has
-the number of those before it, as `DIGEST.NUMBER`.
+the number of those before it, as `DIGEST.NUMBER`. `expiry/MODEL/changes` has the changes with the ends they met, and
+`DIGEST.met` those that a token met before a take-over. They are facts of their own because 0.7.0 gives out tokens
+without knowing of changes, and drops the fields that it does not know from what it rewrites or backs up.
 """
 
+import math
 import secrets
 import shlex
 from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
+from functools import lru_cache
 
 import msgspec
 from msgspec import Struct
@@ -21,7 +25,7 @@ from exactmerge.formats.api import Policy, SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
-from exactmerge.rounds.facts import Enrolment, Lifetime
+from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
 from exactmerge.rounds.view import Model, View
@@ -35,7 +39,25 @@ class Terms(Struct, frozen=True):
     key: str
     grace_until: float = 0.0  # No token expires before, so those that were in use without a lifetime can be renewed.
     graces: int = 0  # how often one was given
+
+
+class Lifetime(Struct, frozen=True, array_like=True):
+    """A change of the policy's `token_lifetime_s`. Each token that worked then works for so long from then."""
+
+    at: float
+    seconds: float
+
+
+class Changes(Struct, frozen=True):
     lifetimes: tuple[Lifetime, ...] = ()
+    # Each `Enrolment.expires_at` at the last change, with the number of changes before it was set.
+    ends: dict[float, int] = {}
+
+    def before(self, enrolment: Enrolment) -> int:
+        return self.ends.get(enrolment.expires_at, len(self.lifetimes))
+
+    def since(self, enrolment: Enrolment) -> tuple[Lifetime, ...]:
+        return self.lifetimes[self.before(enrolment) :]
 
 
 class Moving(Struct, frozen=True):
@@ -50,6 +72,14 @@ def _terms_key(name: str) -> str:
     return f"expiry/{name}/terms"
 
 
+def _changes_key(name: str) -> str:
+    return f"expiry/{name}/changes"
+
+
+def _met_key(name: str, token_hash: str) -> str:
+    return f"expiry/{name}/{token_hash[:DIGITS]}.met"
+
+
 def _seen_key(name: str, token_hash: str, lifetimes: int) -> str:
     return f"expiry/{name}/{token_hash[:DIGITS]}" + (f".{lifetimes}" if lifetimes else "")
 
@@ -59,17 +89,33 @@ def terms_of(view: View, name: str) -> Terms | None:
     return msgspec.json.decode(fact.value, type=Terms) if fact and fact.value else None
 
 
+@lru_cache(maxsize=64)
+def _decoded(changes: bytes) -> Changes:
+    return msgspec.json.decode(changes, type=Changes)
+
+
+def _changes(view: View, name: str) -> Changes:
+    fact = view.raw.get(_changes_key(name))
+    return _decoded(fact.value) if fact and fact.value else Changes()
+
+
+def _unlisted(view: View, name: str, end: float) -> float:
+    """An end that is set now must not pass for one that a change has met."""
+    while end and end in _changes(view, name).ends:
+        end = math.nextafter(end, 0)
+    return end
+
+
 def lifetimes(view: View, name: str) -> tuple[Lifetime, ...]:
-    return terms.lifetimes if (terms := terms_of(view, name)) else ()
+    return _changes(view, name).lifetimes
 
 
 def lifetimes_met(view: View, model: Model, site: str) -> tuple[Lifetime, ...]:
     """By the site's token, at whichever models."""
     enrolment = model.sites[site]
-    return (
-        *(enrolment.moved.lifetimes if enrolment.moved else ()),
-        *lifetimes(view, model.name)[enrolment.lifetimes :],
-    )
+    fact = view.raw.get(_met_key(model.name, enrolment.token_hash or ""))
+    earlier = msgspec.json.decode(fact.value, type=tuple[Lifetime, ...]) if fact and fact.value else ()
+    return (*earlier, *_changes(view, model.name).since(enrolment))
 
 
 def _after(end: float, changes: Iterable[Lifetime]) -> float:
@@ -82,9 +128,20 @@ def _after(end: float, changes: Iterable[Lifetime]) -> float:
 def on_moving(view: View, old: Model, new: Model, site: str, now: float) -> Moving:
     before, after = old.policy.token_lifetime_s, new.policy.token_lifetime_s
     change = (Lifetime(now, after),) if after and after != before else ()
-    end = _after(end_of(view, old, site) or end_of_new(new, now), change)
+    end = _after(end_of(view, old, site) or end_of_new(view, new, now), change)
     seen = _after(seen_until(view, old.name, old.sites[site].token_hash or ""), change)
-    return Moving((*lifetimes_met(view, old, site), *change), end, int(seen))
+    return Moving((*lifetimes_met(view, old, site), *change), _unlisted(view, new.name, end), int(seen))
+
+
+def brought(view: View, old: Model, new: Model, site: str, now: float) -> list[Put]:
+    """What a token that is being taken over has beside its enrolment."""
+    moving, hashed = on_moving(view, old, new, site, now), old.sites[site].token_hash or ""
+    met = [Put(_met_key(new.name, hashed), encode(moving.lifetimes))] if moving.lifetimes else []
+    return [*met, seen_now(view, new.name, hashed, moving.seen_until)] if moving.seen_until else met
+
+
+def forgotten(view: View, name: str, token_hash: str) -> list[Delete]:
+    return [Delete(key) for key in (*seen_keys(view, name, token_hash), _met_key(name, token_hash)) if key in view.raw]
 
 
 def seen_keys(view: View, name: str, token_hash: str) -> dict[str, int]:
@@ -114,17 +171,20 @@ def new_terms(view: View, model: Model, policy: Policy, now: float) -> list[Put]
     if after is None or after == before:
         return []
     old = terms_of(view, model.name) or Terms(secrets.token_hex(32))
-    terms = replace(old, lifetimes=(*old.lifetimes, Lifetime(now, after)))
+    earlier, change = _changes(view, model.name), Lifetime(now, after)
     if before is None and model.sites:
-        terms = replace(terms, grace_until=now + after, graces=old.graces + 1)
+        terms = replace(old, grace_until=now + after, graces=old.graces + 1)
     else:
-        terms = replace(terms, grace_until=_after(old.grace_until, terms.lifetimes[-1:]))
-    return [Put(_terms_key(model.name), encode(terms))]
+        terms = replace(old, grace_until=_after(old.grace_until, [change]))
+    # The change's line in the log fails the write if a token has been given out meanwhile.
+    ends = {each.expires_at: earlier.before(each) for each in model.sites.values() if each.token_hash}
+    changes = Changes((*earlier.lifetimes, change), ends)
+    return [Put(_terms_key(model.name), encode(terms)), Put(_changes_key(model.name), msgspec.json.encode(changes))]
 
 
-def end_of_new(model: Model, now: float) -> float:
+def end_of_new(view: View, model: Model, now: float) -> float:
     """For the enrolment of a token that is given out now."""
-    return now + model.policy.token_lifetime_s if model.policy.token_lifetime_s else 0.0
+    return _unlisted(view, model.name, now + model.policy.token_lifetime_s) if model.policy.token_lifetime_s else 0.0
 
 
 def _key(terms: Terms, enrolment: Enrolment) -> str:
@@ -142,7 +202,7 @@ def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) 
         since = (each for each in lifetimes_met(view, model, site) if each.at > renewal.issued_at - UNHEARD_S)
         renewed_until = _after(renewal.expires_at, since)
     came_later = enrolment.moved is not None and enrolment.moved.graces == terms.graces
-    own_end = _after(enrolment.expires_at, terms.lifetimes[enrolment.lifetimes :])
+    own_end = _after(enrolment.expires_at, _changes(view, model.name).since(enrolment))
     return max(own_end, 0.0 if came_later else terms.grace_until, renewed_until)
 
 
@@ -195,7 +255,8 @@ def saved(view: View, model: Model) -> dict[str, str]:
     """For a backup, by the last part of each key."""
     changes = range(len(lifetimes(view, model.name)) + 1)
     seen = (_seen_key(model.name, each.token_hash or "", count) for each in model.sites.values() for count in changes)
-    keys = (_terms_key(model.name), *seen)
+    met = (_met_key(model.name, each.token_hash or "") for each in model.sites.values())
+    keys = (_terms_key(model.name), _changes_key(model.name), *seen, *met)
     return {key.rpartition("/")[2]: (view.raw[key].value or b"").decode() for key in keys if key in view.raw}
 
 

@@ -29,7 +29,7 @@ deleted/MODELID                 how often it was deleted, since a restore can br
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
 source/MODELID                  the position of the snapshot that it was last restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
-expiry/MODEL/ITEM               the key that seals renewals of tokens, and each one's last; see expiry.py
+expiry/MODEL/ITEM               the key that seals renewals, each token's last, and changed lifetimes; see expiry.py
 locked/MODELID                  no site's token works until the admin confirms them
 row/MODEL/BOOK/KEY              a record that has yet to move into a volume; see books.py
 volume/MODEL/BOOK/INDEX         Volume; the log's have an empty MODEL
@@ -201,13 +201,6 @@ class Round(Struct, frozen=True):
         return number in self.discarded or number in (earlier.get(site), earlier.get(tag(site)))
 
 
-class Lifetime(Struct, frozen=True, array_like=True):
-    """A change of the policy's `token_lifetime_s`. Each token that worked then works for so long from then."""
-
-    at: float
-    seconds: float
-
-
 class Moved(Struct, frozen=True):
     """Of a token that was taken over from another model; see takeover.py."""
 
@@ -215,7 +208,6 @@ class Moved(Struct, frozen=True):
     times: int
     renewal_key: str | None  # that has sealed its renewals so far, and so goes on doing that
     graces: int = 0  # that this model gave before the token came, and that are not for it; see expiry.py
-    lifetimes: tuple[Lifetime, ...] = ()  # that it has met on its way here
 
 
 class Enrolment(Struct, frozen=True):
@@ -225,7 +217,6 @@ class Enrolment(Struct, frozen=True):
     unused: bool = False
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
     expires_at: float = 0.0  # the token without a renewal, while the policy gives tokens a lifetime
-    lifetimes: int = 0  # how often the model had changed that lifetime when `expires_at` was set
     number: int = 0  # from 1, and never another site's; it stands for the site in books. See participation.py
     numbered_in: int = 0  # the round in which it got that, if a release before 0.7.0 enrolled it
     erased: bool = False  # it is all that is left of an erased site, under a made-up name

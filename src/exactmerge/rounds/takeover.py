@@ -76,11 +76,10 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
         writes.append(Put(f"site/{source}/{site}", encode(replace(was, token_hash=None, moved=None, moved_to=name))))
         if (known := charges.taken_over(old, new, site)) != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
-        if seen_until := expiry.on_moving(view, old, new, site, now).seen_until:
-            writes.append(expiry.seen_now(view, name, was.token_hash or "", seen_until))
     relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     mark = tokens.taken_over(old.round.model_id, new.round.model_id)
-    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, mark))
+    brought = (write for site in moving for write in expiry.brought(view, old, new, site, now))
+    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, *brought, mark))
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
 
 
@@ -99,7 +98,6 @@ def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: fl
         numbered_in=there.numbered_in,
         first_round=there.first_round,
         expires_at=moving.expires_at,
-        lifetimes=len(expiry.lifetimes(view, new.name)),
-        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0, moving.lifetimes),
+        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0),
         paid_before=charges.paid_on_last_records(old, site),
     )

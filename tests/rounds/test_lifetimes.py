@@ -1,0 +1,99 @@
+"""Changes of the tokens' lifetime, among facts that 0.7.0 writes."""
+
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.formats.names import token_hash
+from exactmerge.formats.renewals import Renewal
+from exactmerge.rounds import admin, expiry, takeover
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.ledger import Transaction
+from tests.rounds.toy import Toy
+
+DAY = 86400
+FIELDS_OF_0_7_0 = {
+    *("token_hash", "max_examples", "unused", "first_round", "expires_at", "number", "moved", "moved_to"),
+    *("made_for", "times", "renewal_key", "key", "grace_until", "graces"),
+}
+
+
+class Dated(Toy):
+    def __init__(self, days):
+        super().__init__(token_lifetime_s=days * DAY)
+
+    def change(self, day, days, name="m"):
+        model = (view := self.view()).model(name)
+        policy = replace(model.policy, token_lifetime_s=days * DAY)
+        assert self.commit(Transaction((), tuple(expiry.new_terms(view, model, policy, day * DAY))))
+        self.put(f"policy/{name}", policy)
+
+    def enrol(self, day, *sites):
+        enrolments = {site: Enrolment(token_hash(site)) for site in sites}
+        assert self.commit(admin.add_sites(self.view(), "m", enrolments, day * DAY))
+
+    def add_heir(self, days):
+        for key, fact in Toy(sites="x", token_lifetime_s=days * DAY).keys.items():
+            table, *rest = key.split("/")
+            if rest[:1] == ["m"]:
+                self.put("/".join((table, "heir", *rest[1:])), json.loads(fact.value.replace(b'"m1"', b'"h1"')))
+
+    def move(self, day, site):
+        assert self.commit(takeover.move(self.view(), "m", "heir", [site], day * DAY))
+
+    def rewrite_as_0_7_0(self, key):
+        def known(fields):
+            return {name: value for name, value in fields.items() if name in FIELDS_OF_0_7_0}
+
+        self.put(key, json.loads(self.keys[key].value, object_hook=known))
+
+    def end(self, site, name="m", renewal=None):
+        return round(expiry.end_of(view := self.view(), view.model(name), site, renewal) / DAY)
+
+
+@pytest.mark.parametrize("before, after", [(365, 30), (30, 365)])
+def test_a_change_meets_only_earlier_tokens_whoever_wrote_their_enrolments(before, after):
+    toy = Dated(before)
+    toy.enrol(5, "earlier")
+    toy.change(10, after)
+    toy.enrol(50, "later")
+    toy.rewrite_as_0_7_0("site/m/earlier")
+    toy.rewrite_as_0_7_0("site/m/later")
+    toy.put("site/m/x", Enrolment("rotated by 0.7.0", expires_at=(60 + after) * DAY))
+    assert [toy.end(site) - after for site in ("earlier", "later", "x")] == [10, 50, 60]
+
+
+def test_terms_that_0_7_0_rewrites_lose_no_change():
+    toy = Dated(365)
+    toy.change(10, 30)
+    toy.enrol(50, "later")
+    toy.rewrite_as_0_7_0("expiry/m/terms")
+    toy.change(60, 1)
+    assert (toy.end("x"), toy.end("later")) == (40, 61)
+
+
+def test_a_renewal_that_a_takeover_shortened_stays_so_when_0_7_0_rewrites_the_enrolment():
+    toy = Dated(365)
+    toy.enrol(0, "a")
+    renewal = Renewal.sealed(expiry.terms_of(toy.view(), "m").key, token_hash("a"), 100 * DAY, 465 * DAY)
+    toy.add_heir(10)
+    toy.move(110, "a")
+    toy.rewrite_as_0_7_0("site/heir/a")
+    assert toy.end("a", "heir", renewal) == 120
+    assert toy.commit(admin.set_token(toy.view(), "heir", "a", None, 111 * DAY))
+    assert [key for key in toy.keys if key.startswith("expiry/heir/")] == ["expiry/heir/terms"]
+
+
+def test_a_token_that_comes_after_a_change_is_not_taken_for_an_earlier_one_with_the_same_end():
+    toy = Dated(30)
+    toy.enrol(0, "first", "expired")
+    toy.add_heir(30)
+    toy.move(1, "first")
+    toy.change(2, 365, "heir")
+    toy.move(40, "expired")
+    assert (toy.end("first", "heir"), toy.end("expired", "heir")) == (367, 30)
+    toy.enrol(50, "before")
+    toy.change(60, 10)
+    toy.enrol(70, "after")
+    assert (toy.end("before"), toy.end("after")) == (70, 80)
