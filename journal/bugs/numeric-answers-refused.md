@@ -10,4 +10,4 @@
 
 **Test:** `test_a_number_is_an_answer_as_it_is_written_and_nan_is_an_empty_cell` and the one after it in `tests/train/test_records_as_saved.py`.
 
-**Cost:** None known.
+**Cost:** A number under a name such as `output`, beside a `text`, now stops the command as a string there does. It needs `--ignore`.

@@ -6,6 +6,7 @@ import json
 import socket
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
@@ -16,6 +17,7 @@ from exactmerge.cli.main import run
 from exactmerge.client.http import transport as transports
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Span, download
+from exactmerge.client.http.outflow import Outflow
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import get_document, wait_for_version
 from exactmerge.errors import ExactMergeError, Unavailable
@@ -142,6 +144,13 @@ async def test_a_body_that_keeps_leaving_the_buffers_is_not_cut(monkeypatch, ans
             body = Body([bytes(size)])
             assert await transport.call(lambda attempt: body.send(attempt, "PUT", "/v1/x", {})) == b"1"
     assert len(begun) == 1
+
+
+def test_nor_is_one_whose_kernel_buffer_is_filled_to_the_same_level_at_each_look(monkeypatch):
+    monkeypatch.setattr("exactmerge.client.http.outflow.unsent_bytes", lambda _: 50_000)
+    held = iter([400_000, 275_000, 275_000])
+    outflow = Outflow(SimpleNamespace(is_closing=bool, get_write_buffer_size=lambda: next(held)))
+    assert [outflow.has_moved() for _ in range(3)] == [False, True, False]
 
 
 async def test_a_body_that_vanishes_into_a_proxys_buffers_goes_in_pieces_that_are_answered_in_time(

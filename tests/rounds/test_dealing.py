@@ -104,3 +104,11 @@ def test_a_node_deals_again_only_when_the_nodes_change(monkeypatch):
         step()
         dealer.hand(toy.view())
     assert len(deals) == 2
+
+
+def test_a_node_that_steps_aside_in_an_outage_moves_only_its_own_shards():
+    work, members, live = apart([1] * 36), nodes(18), nodes(12)
+    before = Deal("m", work, Table(members, live, {})).owners
+    for node in live:
+        after = Deal("m", work, Table(members, live - {node}, {}, frozenset({node}))).owners
+        assert {old for old, new in zip(before, after, strict=True) if old != new} == {node}

@@ -34,6 +34,7 @@ class Table(NamedTuple):
     members: frozenset[str]
     working: frozenset[str]
     weights: Mapping[str, float]  # where they are not 1
+    aside: frozenset[str] = frozenset()  # live, and not working just now
 
 
 class Hand(NamedTuple):
@@ -56,8 +57,8 @@ NO_HAND = Hand((), frozenset(), frozenset(), 0, 0)
 class Deal:
     """Each node's cost follows its weight.
 
-    Shards are first dealt to all members, working or not. Then those of the absent are dealt again, so a failure
-    moves only the shards that it must, and every other sum stays where it is.
+    Shards are first dealt to all members, working or not. Then those of the dead are dealt again, and last those of
+    the nodes that stand aside. So a failure moves only the shards that it must, and every other sum stays where it is.
     """
 
     def __init__(self, model: str, work: Sequence[Work], table: Table) -> None:
@@ -66,8 +67,9 @@ class Deal:
         self.working = [node for node in order if node in table.working]
         self.owners = [""] * len(work)
         self._give(self._deal(range(len(work)), order, self._rooms(order, range(len(work)))))
-        if orphans := [shard for shard, node in enumerate(self.owners) if node not in table.working]:
-            self._give(self._deal_again(orphans, self.working))
+        for takers in (table.working | table.aside, table.working):
+            if orphans := [shard for shard, node in enumerate(self.owners) if node not in takers]:
+                self._give(self._deal_again(orphans, [node for node in order if node in takers]))
 
     def heirs(self) -> dict[int, str]:
         """Who would be dealt each shard if its owner alone failed. A node that is alone has no heir."""
@@ -139,7 +141,8 @@ class Dealer:
         # A node that has only lost its lease keeps its sums: it may be back in a moment.
         fit = view.fit if node in view.live or node in view.draining else view.fit | {node}
         working = fit - small or (view.live | {node}) - small
-        table = Table(frozenset(view.members) - small, working, view.model(self._model).round.weights)
+        aside = frozenset(view.live - working - small - view.draining)
+        table = Table(frozenset(view.members) - small, working, view.model(self._model).round.weights, aside)
         if self._last is None or self._last[0] != table:
             self._last = table, self._hand_in(Deal(self._model, self._work, table))
         return self._last[1]

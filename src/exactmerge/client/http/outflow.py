@@ -31,5 +31,5 @@ class Outflow:
             return False
         before = self._unsent
         with suppress(OSError, ValueError):  # Under TLS, the socket is closed a moment before its transport.
-            self._unsent = unsent_bytes(self._transport)
+            self._unsent = unsent_bytes(self._transport) + self._transport.get_write_buffer_size()
         return before not in (None, self._unsent)
