@@ -4,9 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import ExactMergeError
+from exactmerge.cli.main import run
 from exactmerge.errors import quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin, backup, trail
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.migration import OldWitness
@@ -107,3 +109,12 @@ def test_a_line_before_the_head_that_only_a_later_one_follows_does_not_pass_as_v
     else:
         with pytest.raises(ExactMergeError, match="line 4 was put in"):
             chain.verify(forged, lines[3].hash)
+
+
+def test_a_line_of_a_restore_does_not_hide_a_change_of_order(lines, tmp_path, capsys):
+    last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (lines[1].hash, lines[3].hash), str)
+    forged = [replace(line, number=n) for n, line in enumerate([lines[0], lines[2], lines[1], lines[3], last], 1)]
+    (file := tmp_path / "log.jsonl").write_bytes(b"".join(encode(line) + b"\n" for line in forged))
+    run(["log", "--file", str(file), "--head", lines[3].hash])
+    assert "do not vouch for the order of 1 lines, from line 3" in capsys.readouterr().out
+    assert (chain.verify(forged).late, chain.verify(lines).late) == ((3,), ())

@@ -46,6 +46,11 @@ def _verify(args: argparse.Namespace) -> None:
             f"before it, from line {added[0]} to {added[-1]}. The log says that it was restored into a cluster that "
             "had them. If there was no such restore, they are forged."
         )
+    if late := found.late:
+        verdict += (
+            f" The hashes do not vouch for the order of {len(late):,} lines, from line {late[0]} to {late[-1]}, which "
+            "belong earlier. The log says that a restore brought them back. If none did, the order is forged."
+        )
     show(args, found, f"{verdict} Keep this elsewhere for the next check: --head {found.head}")
 
 

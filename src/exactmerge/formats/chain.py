@@ -28,6 +28,7 @@ class Verified(Struct, frozen=True):
     lines: int
     head: str  # the last line's hash, which vouches for all that it follows
     restored: tuple[int, ...] = ()  # lines before the given head that it does not vouch for; a restore has joined them
+    late: tuple[int, ...] = ()  # lines that stand after one that follows them, as when a restore has filled a gap
 
 
 def _sha256(*fields: object) -> str:
@@ -78,13 +79,18 @@ def _broken(cause: str) -> ExactMergeError:
     return ExactMergeError(f"the log is not whole: {cause}", "broken_log")
 
 
-def _beside(head: str, order: Sequence[str], previous: Mapping[str, tuple[str, ...]]) -> tuple[int, ...]:
-    """The places of the lines before this one that it does not follow, even by way of others, or that are repeats."""
-    followed, ahead, others = set[str](), [head], []
+def _follow(start: str, previous: Mapping[str, tuple[str, ...]], followed: set[str]) -> None:
+    ahead = [start]
     while ahead:
         if (each := ahead.pop()) not in followed:
             followed.add(each)
             ahead += previous[each]
+
+
+def _beside(head: str, order: Sequence[str], previous: Mapping[str, tuple[str, ...]]) -> tuple[int, ...]:
+    """The places of the lines before this one that it does not follow, even by way of others, or that are repeats."""
+    followed, others = set[str](), []
+    _follow(head, previous, followed)
     for place, each in enumerate(order[: order.index(head)], 1):
         if each not in followed:
             others.append(place)
@@ -92,10 +98,20 @@ def _beside(head: str, order: Sequence[str], previous: Mapping[str, tuple[str, .
     return tuple(others)
 
 
+def _late(places: Mapping[str, int], previous: Mapping[str, tuple[str, ...]]) -> tuple[int, ...]:
+    """The places of the lines that an earlier one follows, even by way of others."""
+    followed, late = set[str](), []
+    for each, place in places.items():
+        if each in followed:
+            late.append(place)
+        _follow(each, previous, followed)
+    return tuple(late)
+
+
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
     seen, tips, found = dict[str, tuple[str, ...]](), dict[str, int](), Verified(0, "")
-    order = list[str]()
+    order, places = list[str](), dict[str, int]()
     first_lost = last_lost = last_restored = last_false_join = 0
     owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
@@ -109,6 +125,7 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         owed |= {each: place for each in line.previous if each not in seen}
         seen[line.hash] = line.previous
         order.append(line.hash)
+        places.setdefault(line.hash, place)
         if line.action == RESTORED:
             owed, last_restored = {each: at for each, at in owed.items() if each not in seen}, place
         elif len(line.previous) > 1:
@@ -123,6 +140,7 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"a line is missing or out of place before line {min(owed.values())}")
     if len(tips) > 1:
         raise _broken(f"no line follows line {min(tips.values())}")
+    found = replace(found, late=_late(places, seen))
     if head is None:
         return found
     if head not in seen:
