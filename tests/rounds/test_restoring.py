@@ -1,7 +1,7 @@
 """The rules by which a snapshot is put back."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats import chain
@@ -256,3 +256,10 @@ def test_lines_that_differ_only_in_a_name_or_in_their_hashes_are_all_restored(wa
     for lines in backup.batches_of_lines(bare[:40] * was_unchained + chained):
         assert new.act(backup.add_lines(new.view(), lines, 2.0))
     assert chain.verify(new.view().log.values(), chained[-1].hash)
+
+
+def test_a_client_that_would_drop_the_newer_facts_refuses_the_snapshot(monkeypatch):
+    (saved,) = snapshot(Toy()).models
+    monkeypatch.setattr(backup.SavedModel, "NEWEST", 6)  # as in 0.7.0
+    with pytest.raises(ValueError, match="upgrade exactmerge"):
+        backup.SavedModel(**asdict(saved))

@@ -28,7 +28,6 @@ from exactmerge.rounds.facts import (
     Asked,
     BlobId,
     BlobKind,
-    Cluster,
     Enrolment,
     Entry,
     Placed,
@@ -65,7 +64,7 @@ class Life(Struct, frozen=True):
 
 
 class SavedModel(Document, frozen=True):
-    NEWEST: ClassVar[int] = Cluster.NEWEST
+    NEWEST: ClassVar[int] = 7  # Raise it with each new fact: a client stores only the fields that it knows.
     name: str
     revision: int  # of the ledger that it was read from
     round: Round
