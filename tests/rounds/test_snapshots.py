@@ -11,7 +11,7 @@ from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, backup, retention
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.history import Point
-from exactmerge.rounds.snapshots import Snapshot, builds_on, newest, newest_of, surplus
+from exactmerge.rounds.snapshots import Snapshot, builds_on, check_deleted, newest, newest_of, surplus
 from tests.rounds.test_restoring import (
     Toy,
     as_of_an_earlier_release,
@@ -236,3 +236,23 @@ def test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen():
     advance(toy, 3)
     with pytest.raises(Refused, match="rival histories"):
         newest(named(earlier=earlier, last=snapshot(toy)))
+
+
+@pytest.mark.parametrize("deleted_at", ["old", "new"])
+def test_a_deletion_follows_a_restore_that_recorded_no_source(deleted_at):
+    def as_of_0_7_0(toy):
+        taken = snapshot(toy)
+        return replace(taken, models=[replace(model, format=6) for model in taken.models], sources={})
+
+    toys = {"old": Toy(), "new": Toy()}
+    restore_in_place(toys["new"], first := as_of_0_7_0(toys["old"]))
+    delete(deleting := toys.pop(deleted_at))
+    deleting.create("m2")
+    without = replace(as_of_0_7_0(deleting), log=first.log)
+    assert newest(named(first=first, without=without)).id == "without"
+    (living,) = toys.values()
+    advance(living, 1)
+    log = first.log if deleted_at == "old" else [*first.log, Action(9.0, "pin", "m: version 1")]
+    for later in (replace(snapshot(living), log=first.log), replace(as_of_0_7_0(living), log=log)):
+        with pytest.raises(Refused, match="lives on"):
+            check_deleted(["m1"], without, named(first=first, later=later))

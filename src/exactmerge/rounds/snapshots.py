@@ -9,7 +9,7 @@ from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedModel
 from exactmerge.rounds.lineage import NOWHERE
 
-FIRST_WITH_POSITIONS = 6  # of the formats
+FIRST_WITH_POSITIONS, FIRST_WITH_SOURCES = 6, 7  # of the formats
 
 
 class Snapshot(NamedTuple):
@@ -60,23 +60,34 @@ def includes(later: Backup, earlier: Backup) -> bool:
     return earlier.lineage.position != NOWHERE and later.lineage.includes(earlier.lineage.position)
 
 
-def _has_deleted(later: Backup, was: SavedModel) -> bool:
+def _lacks_last_line(later: Backup, earlier: Backup) -> bool:
+    """Only a log without volumes can show that."""
+    return bool(earlier.log) and not later.log_volumes and identity(earlier.log[-1]) not in map(identity, later.log)
+
+
+def _is_source(later: Backup, earlier: Backup, was: SavedModel) -> bool:
+    """0.7.0 recorded no source. But a ledger that has no part in the model's past can only have restored it."""
+    if was.id in later.sources or was.format >= FIRST_WITH_SOURCES:
+        return later.sources.get(was.id) == was.lives[-1].lineage.position
+    has_part = any(life.lineage.ends.keys() & later.lineage.ends.keys() for life in was.lives)
+    return not has_part and not _lacks_last_line(later, earlier)
+
+
+def _has_deleted(later: Backup, earlier: Backup, was: SavedModel) -> bool:
     """Of another ledger's model. It may live on there, so only the state that was restored here is deleted."""
-    is_source = later.sources.get(was.id) == was.lives[-1].lineage.position
-    return was.id in later.deleted and (is_source or was.format < FIRST_WITH_POSITIONS)
+    return was.id in later.deleted and (was.format < FIRST_WITH_POSITIONS or _is_source(later, earlier, was))
 
 
 def _has_lost_lines(later: Backup, earlier: Backup) -> bool:
-    """Whether the last line of an earlier release's log is missing. Only a log without volumes can show that."""
-    is_comparable = earlier.lineage.position == NOWHERE and earlier.models and earlier.log and not later.log_volumes
-    return bool(is_comparable) and identity(earlier.log[-1]) not in map(identity, later.log)
+    """Whether the last line of an earlier release's log is missing."""
+    return earlier.lineage.position == NOWHERE and bool(earlier.models) and _lacks_last_line(later, earlier)
 
 
 def _follows(later: Backup, earlier: Backup) -> bool:
     """By the ledger's history if they share one, and otherwise model by model, as after a restore on a new cluster."""
     if includes(later, earlier) or includes(earlier, later):
         return includes(later, earlier)
-    go_on = (_has_deleted(later, was) or builds_on(later.model(was.id), was) for was in earlier.models)
+    go_on = (_has_deleted(later, earlier, was) or builds_on(later.model(was.id), was) for was in earlier.models)
     return all(go_on) and not _has_lost_lines(later, earlier)
 
 
