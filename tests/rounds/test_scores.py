@@ -259,6 +259,14 @@ def test_the_first_site_to_score_old_versions_ends_no_programme(is_asked):
     assert ends == [False, False, False, True]
 
 
+def test_a_new_version_is_not_counted_against_scores_of_the_best_that_are_being_replaced():
+    programme = Programme(plateau=1, keep_versions=8)
+    programme.go(4, 3, 2)
+    ask(programme, 1, 2, 3)
+    assert not programme.go(6).has_ended
+    assert programme.go(6).has_ended  # No answer has come in two rounds.
+
+
 def test_scores_that_are_being_replaced_end_no_programme():
     programme = Programme(plateau=2, keep_versions=8)
     programme.go(4, 3, 2, 1)

@@ -50,7 +50,7 @@ class _Evidence:
     def _is_settled(self, number: int) -> bool:
         return self._first_scored[number] + SETTLED <= self._model.version
 
-    def has_usual_sites(self, number: int) -> bool:
+    def _has_usual_sites(self, number: int) -> bool:
         return self._is_settled(number) or self._usual <= self._columns[number].keys()
 
     def is_whole(self, number: int) -> bool:
@@ -58,10 +58,10 @@ class _Evidence:
         model = self._model
         ask = model.asked.requests.get(model.versions[number].manifest)
         if ask is None or ask.newest + SETTLED <= model.version:
-            return self.has_usual_sites(number)
+            return self._has_usual_sites(number)
         asked = {site for site in self._valid if ask.sites is None or model.sites[site].number in ask.sites}
         is_answered = not ask.was_scored and asked <= self._columns[number].keys()
-        return is_answered and self.has_usual_sites(number)
+        return is_answered and self._has_usual_sites(number)
 
 
 def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
@@ -82,7 +82,7 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
     awaited = tuple(number for number in sorted(columns) if not evidence.is_whole(number))
     since = sorted(number for number in model.versions if number > (best or 0))
     judged = {number for number in known.stale if number not in model.versions and best == known.best}
-    if best is not None and evidence.has_usual_sites(best):
+    if best is not None and best not in awaited:
         compared = (number for number in since if are_alike(number, best) and number not in awaited)
         judged.update(number for number in compared if model.versions[number].restores is None)
     displaced = (old for old, new in ((known.spared, spared), (was.best, best)) if old and old != new)
