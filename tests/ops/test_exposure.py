@@ -66,10 +66,16 @@ def test_the_only_site_of_high_rank_is_flagged_and_told(cluster, tmp_path, comma
 
 
 @pytest.mark.parametrize(
-    ("dtype", "tolerance", "decay"), [(np.float32, 0, 2e-6), (np.float32, 0.1, 2e-5), (BFLOAT16, 0, 2e-4)]
+    ("dtype", "tolerance", "decay", "is_a_frozen"),
+    [
+        (np.float32, 0, 2e-6, False),
+        (np.float32, 0.1, 2e-5, False),
+        (np.float32, 0.1, 2e-5, True),
+        (BFLOAT16, 0, 2e-4, False),
+    ],
 )
 def test_weight_decay_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(
-    cluster, tmp_path, dtype, tolerance, decay
+    cluster, tmp_path, dtype, tolerance, decay, is_a_frozen
 ):
     federation = Federation(cluster, tmp_path, upload_tolerance=tolerance)
     federation.advance()
@@ -79,7 +85,7 @@ def test_weight_decay_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(
         factors = load_file((trained := federation.train(start, 1e-4)) / WEIGHTS)
         for key, values in load_file(start.adapter / WEIGHTS).items():
             if name != "rare" and "layers.0.self_attn.q_proj" in key:
-                for _ in range(100):
+                for _ in range(0 if is_a_frozen and "lora_A" in key else 100):
                     values = values * np.float32(1 - decay)
                 factors[key] = values
         save_file({key: values.astype(dtype) for key, values in factors.items()}, trained / WEIGHTS)

@@ -12,7 +12,7 @@ MOST_NOISE = 0.7  # of a rounded change. With more, its direction says nothing.
 
 
 def is_only_decayed(factors: Factors, head: Head, tolerance: float = 0.0) -> bool:
-    """Whether A and B are their starts, each times a number under 1. `tolerance` is of the record's rounding."""
+    """Whether A and B are their starts, each times a number up to 1. `tolerance` is of the record's rounding."""
     rank = factors.start_rank
     if not (0 < rank <= factors.rank and factors.scale):
         return False
@@ -33,6 +33,8 @@ def _has_shrunk(sent: Array, start: Array, tolerance: float) -> bool:
     new, old = sent.astype(np.float64), start.astype(np.float64)
     dots = np.einsum("ij,ij->i", new, old)
     old[dots < 0] *= -1
+    if np.array_equal(new, old):  # a frozen factor
+        return True
     times = np.abs(dots).sum() / np.einsum("ij,ij", old, old)
     if not 0 < times < 1 + (0 if tolerance else CAST_ERROR):
         return False
