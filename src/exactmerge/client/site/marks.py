@@ -37,9 +37,15 @@ class MachineMark:
     """How many rounds the budget has paid for that a site last used on this machine, in whichever folder."""
 
     def __init__(self, model_id: str, site: str) -> None:
-        self.path = state_folder() / "private-sites" / digest(encode([model_id, site]))[:32]
+        self._name = digest(encode([model_id, site]))[:32]
+
+    @property
+    def path(self) -> Path:
+        return state_folder() / "private-sites" / self._name
 
     def rounds(self) -> int:
+        if _is_homeless():
+            return 0
         with disk_errors(self.path.parent, SPARE_JOB):
             return decode(self.path.read_bytes(), int, f"the count in {self.path}") if exists(self.path) else 0
 
@@ -48,3 +54,12 @@ class MachineMark:
             with disk_errors(self.path.parent, SPARE_JOB):
                 self.path.parent.mkdir(parents=True, exist_ok=True)
                 write_whole(self.path, [encode(rounds)], mode=0o600)
+
+
+def _is_homeless() -> bool:
+    """An account that cannot reach its state folder cannot open a budget either, so it has counted no round."""
+    try:
+        state_folder().stat()
+    except (RuntimeError, OSError) as error:
+        return isinstance(error, RuntimeError | PermissionError)
+    return False
