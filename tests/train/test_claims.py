@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 
 from exactmerge import Site, Unavailable
+from exactmerge.client.http.body import Body
 from exactmerge.train import Round, carrier
 from tests.ops.tools import until
 from tests.train.marked import COUNT, Marked
@@ -148,3 +149,20 @@ def test_an_answer_that_is_marked_after_its_step_is_not_sent(federation, command
             command("--rounds", 1)
     federation.close()
     assert federation.seen_in(1) == {1}
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+def test_a_record_that_is_removed_between_two_requests_is_not_sent(federation, command, monkeypatch, rounds):
+    async def send(body, attempt, method, path, *arguments, real=Body.send, **options):
+        if "/uploads/" not in path:
+            return await real(body, attempt, method, path, *arguments, **options)
+        federation.write(range(1, COUNT))
+        monkeypatch.setattr(Body, "send", real)
+        raise Unavailable("no quorum")
+
+    federation.admin.set_policy(federation.model, close_at=1)
+    monkeypatch.setattr(Body, "send", send)
+    code, lines, _ = command("--rounds", rounds)
+    assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)][:rounds])
+    until(lambda: federation.admin.latest(federation.model).version, "version 1")
+    assert federation.seen_in(1) == set(range(1, COUNT))

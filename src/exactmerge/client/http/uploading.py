@@ -1,7 +1,9 @@
 """Sends bytes to the cluster. A cut upload goes on from where it stopped, through any node."""
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
 
@@ -21,6 +23,9 @@ from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 T = TypeVar("T")
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
+
+# Called in a thread before each try that sends bytes of an upload. It raises to end the upload.
+before_sending: ContextVar[Callable[[], object] | None] = ContextVar("before_sending", default=None)
 
 
 class Lost(ExactMergeError):
@@ -65,6 +70,8 @@ async def send_upload(
             # Socket buffers take bytes long before a node does, so this can advance while `furthest` cannot.
             attempt.touch(advanced=offset > known_offset)
             known_offset = max(known_offset, offset)
+        if check := before_sending.get():
+            await asyncio.to_thread(check)
         query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
         return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
 
