@@ -3,9 +3,11 @@
 import hashlib
 import logging
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 
 from exactmerge.errors import Refused
+from exactmerge.limits import MIB
 from exactmerge.train.records import FILE_BYTES, Record, read_records
 
 log = logging.getLogger(__name__)
@@ -20,6 +22,7 @@ class Source:
         self.path, self._field, self._ignore = path.expanduser(), field, ignore
         self._is_pipe = self.path.exists() and not self.path.is_file()  # It can be read only once.
         self._digest: bytes | None = None
+        self._size = 0  # once it had been read
         self.records: list[Record] = []
 
     def changed(self) -> list[Record] | None:
@@ -27,7 +30,10 @@ class Source:
         before, self._digest = self._digest, self._look()
         if self.records and (self._is_pipe or (self._digest is not None and self._digest == before)):
             return None
-        return read_records(self.path, self._field, self._ignore)
+        records = read_records(self.path, self._field, self._ignore)
+        with suppress(OSError):
+            self._size = self.path.stat().st_size
+        return records
 
     def take(self, records: list[Record] | None) -> bool:
         """What `changed` gave, in this process or another. True if there was a change."""
@@ -41,13 +47,22 @@ class Source:
 
     def guard(self) -> Callable[[], None]:
         """Raises Withdrawn once the file lacks any of the present `records`. Any thread may call it."""
-        records, digest = self.records, self._digest
+        records, digest, size = self.records, self._digest, self._size
 
         def check() -> None:
+            if digest and self._begins_with(digest, size):  # What is being appended may be half written.
+                return
             if self._look() != digest and not _has_all(read_records(self.path, self._field, self._ignore), records):
                 raise Withdrawn(f"records were removed from {self.path}, so the work on them is not sent")
 
         return check
+
+    def _begins_with(self, digest: bytes, size: int) -> bool:
+        start = hashlib.sha256()
+        with suppress(OSError), self.path.open("rb") as file:
+            while block := file.read(min(MIB, size - file.tell())):
+                start.update(block)
+        return start.digest() == digest
 
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""

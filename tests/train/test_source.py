@@ -1,0 +1,38 @@
+"""A file of records that changes between a round's steps and its upload."""
+
+import pytest
+
+from exactmerge import Refused
+from exactmerge.train import source
+from exactmerge.train.source import Source, Withdrawn
+
+ONE, TWO, HALF = '{"text": "one"}\n', '{"text": "two"}\n', '{"text": "a longer no'
+
+
+def guard_of(path, text):
+    path.write_text(text)
+    notes = Source(path)
+    notes.take(notes.changed())
+    return notes.guard()
+
+
+def test_a_half_written_line_stops_an_upload_only_if_earlier_lines_changed(tmp_path):
+    check = guard_of(path := tmp_path / "notes.jsonl", ONE + TWO)
+    path.write_text(ONE + TWO + HALF)
+    check()
+    path.write_text(ONE + HALF)
+    with pytest.raises(Refused, match="not valid JSON"):
+        check()
+
+
+def test_a_record_that_was_appended_during_the_read_is_guarded_too(tmp_path, monkeypatch):
+    def read(path, *arguments, real=source.read_records):
+        monkeypatch.setattr(source, "read_records", real)
+        path.write_text(ONE + TWO)
+        return real(path, *arguments)
+
+    monkeypatch.setattr(source, "read_records", read)
+    check = guard_of(path := tmp_path / "notes.jsonl", ONE)
+    path.write_text(ONE + ONE)
+    with pytest.raises(Withdrawn):
+        check()
