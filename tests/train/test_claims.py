@@ -10,6 +10,7 @@ from unittest import mock
 import pytest
 
 from exactmerge import Site, Unavailable
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.body import Body
 from exactmerge.train import Round, carrier
 from tests.ops.tools import until
@@ -166,3 +167,18 @@ def test_a_record_that_is_removed_between_two_requests_is_not_sent(federation, c
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)][:rounds])
     until(lambda: federation.admin.latest(federation.model).version, "version 1")
     assert federation.seen_in(1) == set(range(1, COUNT))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outbox does not know an upload's records")
+def test_an_upload_that_a_restore_lost_is_not_sent_again_with_removed_records(federation, command, tmp_path):
+    federation.token("site")
+    federation.token("idle")
+    back_up(admin := federation.admin, tmp_path / "backup")
+    command("--rounds", 1)
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, tmp_path / "backup", [federation.model])
+    admin.set_policy(federation.model, close_at=1)
+    federation.write(range(1, COUNT))
+    command("--until", 1)
+    until(lambda: admin.latest(federation.model).version, "version 1")
+    assert 0 not in federation.seen_in(1)

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from exactmerge import Refused
+from exactmerge.train.records import read_records
 from tests.train.test_records import CHAT, read
 
 NOTES = ["Fièvre.\nRest.", 'Said "no pain".']
@@ -93,3 +94,8 @@ def test_a_number_is_an_answer_as_it_is_written_and_nan_is_an_empty_cell(tmp_pat
 def test_a_number_that_answers_a_text_is_not_dropped(tmp_path):
     with pytest.raises(Refused, match="'answer' would not be trained on"):
         read(tmp_path, "notes.jsonl", '{"text": "Dose?", "answer": 4}')
+
+
+def test_a_number_that_answers_nothing_can_be_ignored(tmp_path):
+    (path := tmp_path / "notes.jsonl").write_text('{"text": "Rest.", "output": 1200, "response": true}')
+    assert read_records(path, ignore=["output", "response"]) == read_records(path, "text") == ["Rest."]
