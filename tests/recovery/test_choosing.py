@@ -7,7 +7,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, lineage, tokens
+from exactmerge.rounds import admin, ended_tokens, lineage, tokens, trail
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -202,6 +202,28 @@ def test_each_loss_is_named_once_and_the_closes_hide_no_revocation():
     survey = survey_of(*views, toy.view(), blobs=set(map(str, views[0].blobs)))
     losses = ["versions 1 to 45 of m", "the admin's revoke_token (m: 'y')", "45 more of the admin's actions"]
     assert survey.given_up(survey.candidates[0]) == losses
+
+
+@pytest.mark.parametrize("lines_since", [0, 5])
+def test_a_lost_action_is_named_whatever_its_time_and_however_far_the_log_has_gone_on(lines_since):
+    def log(action, time):
+        line = admin.logged(Transaction((), ()), time, action, f"m: {toy.revision}")
+        assert toy.commit(trail.chained(toy.view(), line, trail.Actor("a"), lambda _: "salt"))
+
+    toy = Toy()
+    while chaining := trail.chain_loose_lines(toy.view()):
+        assert toy.commit(trail.chained(toy.view(), chaining, trail.Actor("a"), lambda _: "salt"))
+    log("close", 1000), log("close", 1000)
+    copy = dict(toy.keys)
+    log("exclude", 1)
+    left = toy.view()
+    roll_back(toy, copy)
+    for _ in range(lines_since):
+        log("close", 2000)
+    for key in list(toy.view().log)[:-1]:  # They have gone into a book.
+        del toy.keys[f"log/{key}"]
+    (loss,) = survey_of(left).pruning(toy.view()).losses
+    assert "exclude" in loss
 
 
 def test_carrying_over_many_revocations_looks_at_each_token_only_a_few_times(monkeypatch):

@@ -5,8 +5,11 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import sys
+import time
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,10 +17,31 @@ from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
+from exactmerge.recovery import command
+from exactmerge.recovery.settings import Settings
 from tests.client.roles import auditor
 from tests.drivers import programs
 from tests.ops.tools import logs_of, request, until
 from tests.recovery.scenes import EXACTMERGE, copy_database, recover
+
+# Runs a node whose watch brings no upload until the node has been told to stop, and has ended its other work.
+LAGGING = """
+import asyncio
+from exactmerge.cli.main import main
+from exactmerge.server.ledger.sqlite import SqliteLedger
+from exactmerge.server.node import node
+watch, cancel, ended = SqliteLedger.watch, node.cancel_spawned, asyncio.Event()
+async def lagging(*arguments):
+    async for changes in watch(*arguments):
+        if any(change.key.startswith("entry/") for change in changes):
+            await ended.wait()
+        yield changes
+async def ending():
+    await cancel()
+    ended.set()
+SqliteLedger.watch, node.cancel_spawned = lagging, ending
+main()
+"""
 
 
 def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_loss(one_machine):
@@ -72,6 +96,34 @@ def test_a_lost_file_costs_nothing(one_machine, damage):
             os.pwrite(file.fileno(), bytes(512), offset)
     done = scene.recover()
     assert done["is_lossless"] and done["unreadable"] and scene.state() == before
+
+
+def test_a_node_that_stops_notes_its_last_receipt_though_its_watch_lags(one_machine):
+    scene = one_machine()
+    scene.site("a")
+    down(scene.cluster.dir)
+    config = Path(scene.cluster.nodes[0].dir, "node.toml")
+    (
+        node := programs.Program([sys.executable, "-c", LAGGING, "node", "--config", config], scene.folder / "log")
+    ).start()
+    try:
+        receipt = scene.push("a")
+    finally:
+        node.process.terminate()
+        node.process.wait()
+    shutil.rmtree(scene.ledger.parent)
+    assert scene.recover()["is_lossless"] and scene.admin.model_status(scene.model).accepted == 1
+    assert scene.site("a").latest().receipt == receipt
+
+
+def test_an_operators_slow_clock_closes_no_round(one_machine, monkeypatch):
+    scene = one_machine(round_every="20m")
+    scene.push("a")
+    down(scene.cluster.dir)
+    shutil.rmtree(scene.ledger.parent)
+    monkeypatch.setattr(command, "time", SimpleNamespace(time=lambda: time.time() - 1800, monotonic=time.monotonic))
+    command.recover(Settings.of_folder(scene.cluster.dir), command.Request())
+    assert scene.push("b").round == 1
 
 
 def test_a_file_that_is_rolled_back_under_running_nodes_is_refused_though_another_node_has_moved_it_on(one_machine):

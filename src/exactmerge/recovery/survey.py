@@ -13,7 +13,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery.rewritten import superseded
-from exactmerge.rounds.lineage import NOWHERE, Position, is_fact
+from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.view import Model, View
@@ -292,9 +292,15 @@ def _lacking(view: View, other: View) -> Iterator[str]:
         else:
             yield from _lacking_of_model(own, theirs)
     known = set(map(identity, view.log.values()))
-    first = next(iter(view.log.values()), None)
-    since = first.time if first and first.number > 1 else -math.inf  # Earlier lines have left its ledger.
-    lines = [line for line in other.log.values() if identity(line) not in known and line.time >= since]
+    # Earlier lines have left its ledger. It lacks those of them that were written after the two histories parted.
+    first = next(iter(view.log.values())).number if view.log else 0
+    shared = (min(end, other.revision_of(f"{STRETCH}/{stretch}")) for stretch, end in view.lineage.ends.items())
+    parted = max(shared, default=0) or math.inf
+    lines = [
+        line
+        for key, line in other.log.items()
+        if identity(line) not in known and (not 0 < line.number < first or other.revision_of(f"log/{key}") > parted)
+    ]
     unseen = min((line.number for line in other.log.values()), default=0) - 1 - view.trail.lines
     named = [line for line in lines if line.action not in UNNAMED][:MOST_ACTIONS]
     yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in named)

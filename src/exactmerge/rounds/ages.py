@@ -57,6 +57,11 @@ class Age:
         return now - min(self._since, openings[view.quorum - 1])
 
 
+def is_reopened(view: View, model: str) -> bool:
+    """Whether a recovery opened its round. That was by the operator's clock, which no node can check."""
+    return view.revision_of(f"model/{model}") < view.revision_of("founding")
+
+
 def _has_run_longest(view: View, incarnation: int) -> bool:
     """Of the live nodes. An older one may have the whole count, and only be slow to tell it.
 

@@ -5,7 +5,7 @@ from contextlib import suppress
 from functools import partial
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ages import Which
+from exactmerge.rounds.ages import Which, is_reopened
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 
@@ -26,6 +26,8 @@ async def keep_openings(store: Store) -> None:
             openings[age.which] = host.wall() - age.at_least_s(host.now())
         elif (which := Which.of(model.round)) in mirror.openings:
             openings[which] = mirror.openings[which]
+        elif model.deadline is not None and is_reopened(mirror.view, name):
+            openings[which] = host.wall()
     if any(abs(at - mirror.openings.get(which, -math.inf)) > CLOCK_STEP_S for which, at in openings.items()):
         with suppress(Unavailable):  # Until a try succeeds, the ledger's time of the opening serves.
             await store.disk.wait_for(partial(store.memory.folder.save, OPENINGS, list(openings.items())))

@@ -14,7 +14,7 @@ from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import COMPANY_S, RETURN_S
 from exactmerge.rounds import lineage, trail
-from exactmerge.rounds.ages import Age, Which
+from exactmerge.rounds.ages import Age, Which, is_reopened
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
@@ -179,7 +179,8 @@ class Mirror:
         view, which = self.view, Which.of(self.view.model(model).round)
         if model not in self._ages or self._ages[model].which != which:
             saw_it_open = view.revision_of(f"model/{model}") > view.incarnation(self._node)
-            by_clock_s = host.wall() - self.openings.get(which, which.opened_at)
+            opened_at = host.wall() if is_reopened(view, model) else which.opened_at
+            by_clock_s = host.wall() - self.openings.get(which, opened_at)
             self._ages[model] = Age(which, host.now(), saw_it_open, by_clock_s)
         return self._ages[model]
 
@@ -219,6 +220,10 @@ class Mirror:
             await self._reach(revision)
         finally:
             self._reaching -= 1
+
+    async def catch_up(self, timeout_s: float) -> None:
+        """Wait until the view shows this node's last write, if the watch works."""
+        await self.changed.until(lambda: self._written == NOWHERE or bool(self.problem), timeout_s)
 
     async def _reach(self, revision: int) -> None:
         for _ in range(5):
