@@ -6,6 +6,7 @@ import shutil
 import time
 from collections import Counter
 
+import psutil
 import pytest
 
 from exactmerge import Admin, Refused, Site
@@ -210,3 +211,13 @@ def test_a_backup_lets_nobody_renew_an_expired_token(start_cluster, tmp_path):
     programme.go_to(40)
     key, now = json.loads(model["expiry"]["terms"])["key"], int(programme.began) + 40 * DAY
     assert programme.me(f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}").status == 401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two clocks cannot tell a slow one from a fast one")
+def test_a_token_is_renewed_while_one_node_is_down_and_another_is_slow(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path, nodes=3, token_lifetime="30d")
+    token = programme.admin.add_site(programme.model, "active")
+    psutil.Process(programme.cluster.nodes[2].pid).kill()
+    programme.set_clock(1, 0)
+    programme.set_clock(0, 25)
+    assert RENEWAL_HEADER in request(programme.urls[0], "GET", "/v1/me", token).headers
