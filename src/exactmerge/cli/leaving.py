@@ -28,7 +28,7 @@ def _history(args: argparse.Namespace) -> None:
         lines.append(f"Its upload was set aside in round {', '.join(map(str, found.set_aside))}.")
     if found.incomplete_until:
         lines.append(
-            f"Up to version {found.incomplete_until}, which is from before 0.7.0, only kept versions are on record."
+            f"Up to version {found.incomplete_until} the record has gaps: it is from before 0.7.0, or a file is lost."
         )
     show(args, found, "\n".join(lines))
 

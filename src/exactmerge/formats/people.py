@@ -39,7 +39,7 @@ class SiteHistory(Struct, frozen=True):
     alias: str  # that stands for the site once it is erased
     versions: list[SiteVersion]  # that it counted in
     set_aside: list[int]  # the rounds in which its upload was accepted and then set aside
-    incomplete_until: int = 0  # the last version that expired with no record of who counted, as before 0.7.0
+    incomplete_until: int = 0  # the last version with no record of who counted: it is lost, or from before 0.7.0
 
 
 class Erased(Struct, frozen=True):

@@ -85,7 +85,7 @@ def undone_versions(model: Model) -> set[int]:
     return undone
 
 
-def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]) -> SiteHistory:
+def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part], lost_until: int = 0) -> SiteHistory:
     undone, versions, set_aside = undone_versions(model), [], []
     for each in parts:
         if has(each.counted, enrolment.number):
@@ -96,4 +96,4 @@ def history(model: Model, site: str, enrolment: Enrolment, parts: Iterable[Part]
         set_aside.append(model.round.number)
     earlier = range(max(1, enrolment.first_round), enrolment.numbered_in)
     unknown = max((number for number in earlier if number not in model.versions), default=0)
-    return SiteHistory(model.name, site, alias(model, enrolment), versions, set_aside, unknown)
+    return SiteHistory(model.name, site, alias(model, enrolment), versions, set_aside, max(unknown, lost_until))

@@ -40,10 +40,10 @@ async def _history(call: Call, site: str) -> SiteHistory:
         for number, version in sorted(model.versions.items())
         if number < enrolment.numbered_in and number in model.versions
     ]
-    parts += [
-        each async for each in binding.rows(services.store, Title(model.name, participation.BOOK), participation.Part)
-    ]
-    return participation.history(model, site, enrolment, parts)
+    title = Title(model.name, participation.BOOK)
+    parts += [each async for each in binding.rows(services.store, title, participation.Part, skips_lost=True)]
+    lost = (each for each in books.volumes(services.view, title) if books.is_lost(services.view, title, each))
+    return participation.history(model, site, enrolment, parts, max((int(each.last) for each in lost), default=0))
 
 
 @routes.add("DELETE", SITE, Access.OWNER, query=ChangeQuery)

@@ -83,6 +83,8 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
     await bind(store, title, through)
     for index in range(len(books.volumes(store.mirror.view, title))):
         volume = store.mirror.view.volumes[f"{title.volumes}{index}"]
+        if books.is_lost(store.mirror.view, title, volume):
+            continue
         found = await _read(store, title, index, volume)
         if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
             await _write(store, title, index, volume, changed, ())
