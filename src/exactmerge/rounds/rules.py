@@ -336,7 +336,7 @@ def with_quorum(view: View, nodes: Collection[str]) -> tuple[Guard, ...]:
 
 
 def is_durable(view: View, blob: BlobId) -> bool:
-    return bool(view.live_holders(blob)) and len(view.blobs[blob].holders) >= view.quorum
+    return bool(view.live_holders(blob)) and len(view.members.keys() & view.blobs[blob].holders) >= view.quorum
 
 
 def complete_results(view: View, model: Model, count: int) -> list[Recorded] | None:
