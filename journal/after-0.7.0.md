@@ -1,0 +1,49 @@
+# What the fixes after 0.7.0 have not settled
+
+The README lists the open bugs. This lists what is unfinished, unchecked or only suspected.
+
+## Fixes that exist and were not taken
+
+| Patch in `code/unfinished/` | Why not |
+|---|---|
+| `left.patch`: `nodes forget` respects `left/`, deletions reach it, and `disk_bytes` counts it | It deletes files, nobody else has tried it, and its case's control gave no verdict: the earlier ledger was not listed under its old name. That may only be the candidates' new marks |
+| `extras-memory.patch`: true sizes for extras | Neither case confirmed it. The sparse one's node of 1,300 MiB is now refused as too small, probably by the float64 stack |
+
+## Breaking the fixes
+
+Three model-run tests had 15 to 25 minutes each, and found 17 faults in the fixes or beside them. Three things stood out:
+
+- **A new field in an old fact is dropped by the old release.** Five finds came of that. The backup's format is now 7. The ledger's is still 6, so the changelog bars some actions during an upgrade. Raising it would be the sound fix.
+- **A strict check needs a list of its own callers.** Refusing unknown queries broke the client's `fresh`.
+- **A file is evidence only as it was at the time.** A check of the named base refused every copied workspace.
+
+Nobody else has aimed at the fixes of seats and silent voters, S3, forms, take-overs, alerts, transfers, the dashboard, carried extras, stale master copies or the deal, or at the fixes of those 17.
+
+The same tests read the changed assertions, and found these narrower:
+
+- `test_it_names_a_damaged_copy` no longer damages a version's blob.
+- The heirs' test no longer closes before its fault is known.
+- `tests/recovery/test_choosing.py` bypasses `choose()` five times.
+- `tests/ops/test_takeover.py` no longer counts the old model's sites.
+- `test_an_upload_claims_no_example_twice` lost its case of a file that shrank, with `Claim.most`.
+- A sum that holds NaN only reports an error of 1. Uploads are checked for NaN before that.
+
+Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
+The witness in `tests/store/test_surviving.py` still has 10 s, and the fault that cuts off two whole hosts is still to be brought back.
+
+## Small gaps that have no test
+
+- The verifier misses flat master copies outside DeepSpeed, a token that is read from the config in each pass, and tables that a module rewrites. A `Learner` does not compare unsaved buffers.
+- A curl score without `turn` can land late. Work whose refusal was lost is carried, and judged again.
+- A `--forget` that is killed just after a prune raced it can leave a dropped snapshot. A killed prune's list stays in `condemned/`.
+- `erase --backup` gives no id for a backup that has not begun to copy. Momentum from an earlier round counts as changing a matrix.
+- `/metrics` answers 401 to a revoked token.
+
+## Leads
+
+- After restores and recoveries, erased sites' names were once still in `blobs/`, perhaps in rounds that were given up.
+- `test_a_recovery_that_is_killed_is_run_again[before_replacing_file]` failed once as `undecided`, before [the last note](bugs/last-note-lacks-a-receipt.md) was mended. That may have been its cause.
+- The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
+- A dense base of last resort is published without measuring promise 6.
+- The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
+- The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
