@@ -173,3 +173,14 @@ def test_it_names_the_snapshot_of_a_backup_that_is_still_copying(start_cluster, 
     monkeypatch.setattr(Archive, "add", erase_first)
     taken = back_up(federation.admin, backup).snapshot
     assert prune(backup, drop=named).dropped == [taken]
+
+
+def test_a_settings_value_is_not_taken_for_a_site(cluster, tmp_path):
+    one, other = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin = one.admin
+    admin.set_policy(one.model, settings={"ward": "cardiology"})
+    with pytest.raises(Refused, match="no site"):
+        admin.erase_site(one.model, "cardiology")
+    admin.add_site(other.model, "cardiology")
+    assert "site erase" not in str(admin.erase_site(other.model, "cardiology"))
+    assert [line.action for line in admin.log_lines() if "'ward': 'cardiology'" in line.detail] == ["set_policy"]

@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 
 from exactmerge.errors import quote
 from exactmerge.formats.api import Action, ClusterStatus
-from exactmerge.formats.chain import models_naming
+from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.people import SiteHistory
 
 MOST_NAMED = 20
@@ -33,7 +33,7 @@ def _some(items: Sequence[object]) -> str:
 
 
 def in_other_models(lines: Iterable[Action], site: str, present: Container[str]) -> Iterator[str]:
-    for model in sorted({model for line in lines for model in models_naming(line, site)}):
+    for model in sorted({model for line in lines for model in models_with_site(line, site)}):
         what = f"All that model {model} has" if model in present else f"What the log of the deleted model {model} has"
         yield f"{what} of a site of that name, until `exactmerge site erase {model} {shlex.quote(site)}`."
 

@@ -3,11 +3,11 @@
 from functools import partial
 
 from exactmerge.errors import unless_landed
-from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.names import check_site_name
+from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.people import SiteHistory
 from exactmerge.rounds import admin, books, erasure, participation, tokens
 from exactmerge.rounds.books import Title
@@ -79,7 +79,7 @@ async def erase_site(call: Call) -> None:
 
 async def _is_in_log(store: Store, name: str, site: str) -> bool:
     async for line in binding.rows(store, books.LOG, Action):
-        if name in chain.models_naming(line, site):
+        if name in models_with_site(line, site):
             return True
     return False
 
