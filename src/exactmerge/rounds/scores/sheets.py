@@ -55,6 +55,7 @@ class Sheet:
     manifest: str
     state: State
     columns: dict[str, Column] = field(default_factory=dict)  # by metric
+    rivals: dict[tuple[str, str], list[Value]] = field(default_factory=dict, compare=False)  # by metric and site
 
     def add(self, batch: Batch, names: Mapping[int, str]) -> None:
         lines = [(names[line.site], line) for line in batch.lines if line.site in names]
@@ -62,8 +63,15 @@ class Sheet:
             column = self.columns.setdefault(metric, {})
             for site, line in lines:
                 value = Value(line.measured_at, line.values[place], line.examples, line.turn)
-                if (old := column.get(site)) is None or (old.turn, old) < (value.turn, value):
-                    column[site] = value
+                column[site] = self._latest((metric, site), column[site], value) if site in column else value
+
+    def _latest(self, key: tuple[str, str], *values: Value) -> Value:
+        """Only their times can order the last value that has a turn and the last that has none. Both are kept."""
+        ordered = sorted((*values, *self.rivals.get(key, ())), key=lambda each: (each.turn, each))
+        if len(last := {bool(each.turn): each for each in ordered}) == 1:
+            return ordered[-1]
+        self.rivals[key] = list(last.values())
+        return max(last.values(), key=lambda each: (each.measured_at, each.turn))
 
     def scores(self) -> Iterator[Score]:
         rows = defaultdict[tuple[str, int], dict[str, Value]](dict)
