@@ -184,3 +184,21 @@ def test_a_settings_value_is_not_taken_for_a_site(cluster, tmp_path):
     admin.add_site(other.model, "cardiology")
     assert "site erase" not in str(admin.erase_site(other.model, "cardiology"))
     assert [line.action for line in admin.log_lines() if "'ward': 'cardiology'" in line.detail] == ["set_policy"]
+
+
+def test_its_list_can_be_dropped_though_a_backup_was_cut(start_cluster, tmp_path, monkeypatch, caplog):
+    federation = Federation(start_cluster(nodes=1), tmp_path, width=16)
+    admin, backup = federation.admin, tmp_path / "backup"
+    federation.site(LEAVER)
+    first = back_up(admin, backup)
+    federation.advance()
+    until(lambda: admin.whoami().time > first.time + 1, "another second")
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(Archive, "add", lambda *_: 1 / 0)
+        back_up(admin, backup)
+    named, cut_at = admin.erase_site(federation.model, LEAVER, [backup]).snapshots, admin.whoami().time
+    with pytest.raises(Refused, match="no snapshot"):  # It may still come.
+        prune(backup, drop=named)
+    until(lambda: admin.whoami().time > cut_at + 1, "another second")
+    back_up(admin, backup)
+    assert prune(backup, drop=named).dropped == [first.snapshot] and f"begins with {named[1]}" in caplog.text

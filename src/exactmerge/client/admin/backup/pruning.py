@@ -1,5 +1,7 @@
 """Deleting snapshots, and the blobs that only they needed."""
 
+import logging
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,6 +14,10 @@ from exactmerge.client.units import whole_number
 from exactmerge.rounds import snapshots
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.snapshots import Snapshot
+
+TIME = re.compile(r"\d{8}-\d{6}")  # with which an id begins
+
+log = logging.getLogger(__name__)
 
 
 class Pruned(msgspec.Struct, frozen=True):
@@ -40,6 +46,17 @@ def _whole_id(name: str, ids: Sequence[str]) -> str:
     return matching[0] if name and len(matching) == 1 else name
 
 
+def _without_cut_runs(names: list[str], ids: Sequence[str]) -> list[str]:
+    """An erasure also gives the times of backups that never ended. Those must not keep the others from going."""
+    times = {each.rpartition("-")[0] for each in ids}
+    cut = [name for name in names if TIME.fullmatch(name) and name not in times]
+    if cut == names:
+        return names
+    for name in cut:
+        log.warning("no snapshot's id here begins with %s, so that backup was cut or went elsewhere", name)
+    return [name for name in names if name not in cut]
+
+
 def prune(
     source: str | Path, keep: int | None = None, drop: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Pruned:
@@ -50,8 +67,12 @@ def prune(
     """
     keep = None if keep is None else whole_number(keep, "the number of snapshots to keep", 1)
     with archive_in(place_of(source), "the prune", key_file) as archive:
+        # Asked first, so that a run which ends meanwhile is not missed.
+        may_skip = any(map(TIME.fullmatch, drop)) and not archive.has_unfinished_run()
         found = archive.read() if archive.is_claimed() else archive.read_some()  # A cut prune may have left only blobs.
         dropped = list(dict.fromkeys(_whole_id(name, [each.id for each in found.snapshots]) for name in drop))
+        if may_skip:
+            dropped = _without_cut_runs(dropped, [*found.unreadable, *(each.id for each in found.snapshots)])
         for name in dropped:
             if not found.unreadable.pop(name, None):
                 found.snapshots.remove(*found.only(name))
