@@ -6,8 +6,8 @@ from exactmerge.errors import unless_landed
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
-from exactmerge.formats.names import check_site_name
 from exactmerge.formats.mentions import models_with_site
+from exactmerge.formats.names import check_site_name
 from exactmerge.formats.people import SiteHistory
 from exactmerge.rounds import admin, books, erasure, participation, tokens
 from exactmerge.rounds.books import Title
