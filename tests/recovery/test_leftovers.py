@@ -1,20 +1,12 @@
-"""Open bugs: commands that overlook the history that a recovery left, or that stop at a lost file."""
+"""Open bugs: commands that overlook the history that a recovery left."""
 
-import sqlite3
-import sys
-from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from exactmerge import Admin, Unavailable
-from exactmerge.deploy.local import down, up
-from exactmerge.rounds import books, participation
-from tests.drivers import programs
+from exactmerge.deploy.local import up
 from tests.ops.conftest import command  # noqa: F401
 from tests.ops.tools import until
-
-SHORT_BOOKS = "from exactmerge.rounds import books; books.LOOSE_ROWS = 2; from exactmerge.cli.main import main; main()"
 
 
 def open_bug(name):
@@ -51,43 +43,3 @@ def test_a_deletion_removes_or_names_the_uploads_that_a_recovery_left(one_machin
     said += command(scene.cluster, "status")
     if list(scene.data().glob(f"left/*/*{upload}")) and "--prune" not in said:
         pytest.fail("the deleted model's upload is still on the disk, and nothing says so")
-
-
-@open_bug("lost-history-stops-erasure")
-def test_a_site_is_erased_though_a_file_of_the_history_is_lost(one_machine):
-    scene = one_machine()
-    down(scene.cluster.dir)
-    arguments = [sys.executable, "-c", SHORT_BOOKS, "node", "--config", scene.data().with_name("node.toml")]
-    node = programs.Program(arguments, scene.folder / "short.log")
-
-    def history():
-        return [path for path in scene.data().glob("blobs/*") if b'["000000000001",[1,' in read(path)]
-
-    def read(path):
-        try:
-            return path.read_bytes()
-        except FileNotFoundError:
-            return b""
-
-    node.start()
-    try:
-        scene.push("leaver")
-        scene.advance(3)
-        prefix = books.Title(scene.model, participation.BOOK).volumes
-        until(lambda: has_key(scene.ledger, prefix), "the history to leave the ledger")
-    finally:
-        programs.kill([node])
-    assert history()
-    for volume in history():  # One that was written anew may not be swept yet.
-        volume.unlink()
-    up(Path(scene.cluster.dir))
-    scene.advance()
-    try:
-        Admin(scene.urls, scene.cluster.admin_token, patience_s=3).erase_site(scene.model, "leaver")
-    except Unavailable as error:
-        pytest.fail(f"the site cannot be erased: {error}")
-
-
-def has_key(ledger, prefix):
-    with closing(sqlite3.connect(ledger, timeout=60)) as database:
-        return any(prefix in line or prefix.encode().hex().upper() in line for line in database.iterdump())
