@@ -12,3 +12,6 @@ node saw.
 **Test:** `test_a_node_that_stops_notes_its_last_receipt_though_its_watch_lags` in `tests/recovery/test_one_machine.py`.
 
 **Cost:** A node whose watch hangs takes up to 3 s longer to stop.
+
+**The fix was taken back, so this is open,** and its test is expected to fail. With the fix (in f34f7ad7), the simulated `test_time_in_line_uses_up_no_patience` failed: a site gave up
+after 56 s. That test kills its node, so the new stop never ran, and it failed without the wait too. The new order of tasks probably exposes a separate fault in how a site counts its time in line. We did not trace that.

@@ -2,7 +2,7 @@
 
 import socket
 from collections.abc import Iterator, Sequence
-from itertools import groupby
+from itertools import count, groupby
 from operator import attrgetter
 from typing import Protocol
 
@@ -103,13 +103,29 @@ async def fill(ledger: NewLedger, view: View) -> None:
     mark = Put(f"filling/{view.founding.id}", b"1")
     revision = await _claim(ledger, view, mark)
     *batches, opening = _by_revision(view)
-    steps: list[tuple[str, tuple[Write, ...]]] = [("filling", (*facts, mark)) for facts in batches]
-    steps.append(("before_opening", (*opening, Delete(mark.key), Put(f"{STRETCH}/{view.founding.id}", b"1"))))
-    for step, writes in steps:
+    stretch = Put(f"{STRETCH}/{view.founding.id}", b"1")
+    steps: list[tuple[str, Sequence[Write], Put]] = [("filling", facts, mark) for facts in batches]
+    steps.append(("before_opening", (*opening, Delete(mark.key)), stretch))
+    for step, writes, own in steps:
         failpoints.reach(step)
-        if (landed := await ledger.commit(sealed(Transaction((Is(mark.key, revision),), writes)))) is None:
+        transaction = Transaction((Is(mark.key, revision),), (*writes, own))
+        if (landed := await _commit(ledger, transaction, own.key, revision)) is None:
             raise Unavailable("another recovery has taken over the new ledger", "conflict")
         revision = landed
+
+
+async def _commit(ledger: NewLedger, transaction: Transaction, own_key: str, after: int) -> int | None:
+    """Repeats a guarded write that got no answer. Only this recovery writes `own_key`, which shows if it landed."""
+    for failures in count():
+        try:
+            if (revision := await ledger.commit(sealed(transaction))) is not None or not failures:
+                return revision
+            written = View.of(await ledger.snapshot()).revision_of(own_key)
+            break
+        except Unavailable as error:
+            if error.code != "no_quorum" or failures == ATTEMPTS:
+                raise
+    return written if written > after else None
 
 
 def _by_revision(view: View) -> Iterator[Sequence[Put]]:
@@ -132,7 +148,7 @@ async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
         guards = (found.unchanged("cluster"), Is("founding", 0), NotWritten("log/", 0))
         deletes = (Delete(prefix, prefix=True) for prefix in (f"{STRETCH}/", "node/", *lineage.HEARTBEATS))
         writes: tuple[Write, ...] = (closed, Put("cluster", encode(view.cluster)), mark, *deletes)
-        if (revision := await ledger.commit(sealed(Transaction(guards, writes)))) is not None:
+        if (revision := await _commit(ledger, Transaction(guards, writes), mark.key, 0)) is not None:
             if found.cluster:
                 known = (view.founding.known or {}) | dict.fromkeys(found.lineage.ends, revision)
                 founding = replace(view.founding, replaces=(*view.founding.replaces, found.cluster.id), known=known)
