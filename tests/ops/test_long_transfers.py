@@ -55,7 +55,8 @@ def test_a_push_through_haproxy_leaves_a_node_that_freezes(start_cluster, tmp_pa
     assert time.monotonic() - began < SILENCE_S
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="nginx hides which node took the upload")
+# Not strict: a node that takes a copy receives as many bytes, so it may be the one that is frozen.
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="nginx hides which node took the upload")
 def test_so_does_one_through_nginx(start_cluster, tmp_path, link):  # noqa: F811
     federation = Federation(cluster := start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
     trained = federation.train(federation.site().pull(rank=256), step=1e-4)
