@@ -199,7 +199,8 @@ def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
     assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS, *overlap.PROMISES} == set(judge.PROMISES)
     for name, corruptions in (("plain", CORRUPTIONS), ("governed", misdeeds.CORRUPTIONS)):
         verdicts = judge.judge(true_records[name])
-        assert not any(faults for faults, _, _ in verdicts.values()), "\n".join(judge.lines(verdicts))
+        broken = {promise: verdict for promise, verdict in verdicts.items() if verdict[0]}
+        assert not broken, "\n".join(judge.lines(broken))
         for promise, ways in corruptions.items():
             for corrupt in ways:
                 events = copy.deepcopy(true_records[name])
