@@ -71,6 +71,14 @@ def test_a_member_does_not_vote_again_in_a_term_that_a_running_candidate_may_hav
     assert starts(member(0, 9, term=3, **running), member(1, 9, **running), member(2, 9))[2] == "wait"
 
 
+@pytest.mark.parametrize("vouched", [False, True])
+def test_no_member_starts_beside_one_that_runs_the_ledger_as_it_was_before_it_grew(vouched):
+    founder = replace(member(0, 5, vouched=True, running=True), charter=charter_of(1))
+    others = member(1, 9, vouched=vouched), member(2, 9, vouched=vouched)
+    assert starts(founder, *others)[1:] == ["wait"] * 2
+    assert starts(Standing(SEATS[0], None, founder.log), *others) == ["wait", "resume", "resume"]
+
+
 UNKNOWABLE = pytest.mark.xfail(strict=True, reason="nothing that these three hosts have tells of the growth")
 
 

@@ -140,6 +140,7 @@ def test_a_founder_that_ran_its_ledger_from_before_a_growth_gives_way_to_the_oth
         scene.start(1, 2)
         eventually(lambda: scene.said(0, "its data is from before the ledger grew"))
         scene.check_whole()
+        assert not scene.said(0, "etcd stopped by itself")  # As it does when it has taken the others' entries
 
 
 @pytest.mark.parametrize("fault", [Scene.wipe, Scene.roll_back])

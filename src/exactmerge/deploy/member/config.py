@@ -37,6 +37,10 @@ class Charter(Struct, frozen=True):
         """Its founders may never have learned the other's id, if all who had it were unreachable or emptied."""
         return other.id in self.replaces or (self.reseated > other.reseated and self.id not in other.replaces)
 
+    def outgrows(self, other: "Charter") -> bool:
+        """Before 0.7.0 a ledger grew under one id, so a member can be rolled back to when it had fewer seats."""
+        return self.id == other.id and len(self.seats) > len(other.seats)
+
 
 class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: str

@@ -104,6 +104,10 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     if not own.charter:
         return Decision(Start.WAIT, _without_charter(own, heard))
     heard = {**heard, own.seat: own}
+    # It may have used this ledger's terms for entries of its own. No etcd, and no rule below, could tell those apart.
+    for name, seat in own.charter.seats.items():
+        if seat in heard and (theirs := heard[seat].charter) and own.charter.outgrows(theirs):
+            return Decision(Start.WAIT, f"{name} has yet to hear that the ledger grew")
     silent = ", ".join(name for name, seat in own.charter.seats.items() if seat not in heard)
     ledger = _Ledger(own.charter, heard)
     if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):

@@ -183,8 +183,7 @@ class Member:
         return own, decision, charter, quorum
 
     def _is_outgrown(self, own: Charter) -> bool:
-        """Before 0.7.0 a ledger grew under one id, so a member can be rolled back to when it had fewer seats."""
-        return bool(self._invited and own.id == self._invited.id and len(own.seats) < len(self._invited.seats))
+        return bool(self._invited and self._invited.outgrows(own))
 
     async def _enrol(self, own: Standing, charter: Charter, quorum: Quorum) -> dict[str, str]:
         """Each step leaves a state from which the next start decides on a rejoin again."""
