@@ -26,7 +26,6 @@ The same tests read the changed assertions, and found these narrower:
 - `tests/recovery/test_choosing.py` bypasses `choose()` five times.
 - `tests/ops/test_takeover.py` no longer counts the old model's sites.
 - `test_an_upload_claims_no_example_twice` lost its case of a file that shrank, with `Claim.most`.
-- A sum that holds NaN only reports an error of 1. Uploads are checked for NaN before that.
 
 Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
 The witness in `tests/store/test_surviving.py` still has 10 s, and the fault that cuts off two whole hosts is still to be brought back.
@@ -45,7 +44,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 - `test_a_recovery_that_is_killed_is_run_again[before_replacing_file]` failed once as `undecided`. [The last note](bugs/last-note-lacks-a-receipt.md) may be its cause, and that entry has a lead on a site's patience.
 - The case of a wrong clock that made `train` miss rounds passed with its fix. It now stops in its set-up, where a claim of 10,000 examples is refused as far above the last round's. That is untraced.
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
-- A dense base of last resort is published without measuring promise 6.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
 - The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
 - `test_so_does_one_through_nginx` is expected to fail, and passed in one of three full runs. By reading, it can freeze the node that takes a copy. Its mark is not strict until it picks the right node. Its twin for haproxy has the same gap.

@@ -18,9 +18,7 @@ depends on the site's scale, is added at its worst: 2^-24 of the norm of `B`, ti
 | Calling the fold for each rank, from Python | Two more whole matrices in memory, and several passes over them for each rank |
 | Growing the tail by one component for each rank | A site sums its tail in float32 from the other end. Allowing for that takes two roundings an entry, and by our count saves nothing up to rank 64 |
 
-One case is still taken without a measure. If no steps pass with a head of zero, the version gets a dense base and the finest steps that
-cells can count, since nothing is nearer and the round must be published. Each entry is then within its own unit, plus 2^-27 of the largest
-remainder.
+One case was left without a measure, and [later proved wrong](last-resort-is-not-measured.md).
 
 **Test:** `test_a_large_matrix_that_the_dither_rounds_badly_starts_within_a_unit` and `test_the_merger_measures_the_very_starts_that_sites_make`
 in `tests/arithmetic/test_starts.py`.

@@ -9,6 +9,7 @@ from exactmerge import limits
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import Factors
+from exactmerge.errors import ExactMergeError
 from tests.arithmetic import twin
 from tests.arithmetic.twin import merge, random_head, size, trained
 
@@ -112,10 +113,13 @@ def test_products_outside_the_range_of_float32_are_exact(value, scale, weight):
     assert size(merge(sites, head, weight).update - exact) <= 1e-12 * size(exact)
 
 
-def test_nan_is_never_called_exact():
-    b, a = np.ones((5, 2), np.float32), np.ones((2, 6), np.float32)
-    b[3, 1] = np.nan
-    assert merge([(Factors(b, a, 1.0, 0), 1)], first_head(5, 6, 2, 0), 1).error == 1
+@pytest.mark.parametrize("side", [6, 60], ids=["dense", "stacked"])
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_a_sum_that_is_not_finite_gives_no_mean(value, side):
+    b, a = np.ones((side, 2), np.float32), np.ones((2, side), np.float32)
+    b[3, 1] = value
+    with pytest.raises(ExactMergeError, match="not finite"), np.errstate(invalid="ignore"):
+        merge([(Factors(b, a, 1.0, 0), 1)], first_head(side, side, 2, 0), 1)
 
 
 def test_sites_of_the_largest_rank_fit():

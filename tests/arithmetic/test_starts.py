@@ -10,7 +10,7 @@ from exactmerge.arithmetic.types import BFLOAT16, Head, raw_bytes
 from exactmerge.codec.finishing import finish_matrix
 from exactmerge.codec.patch import apply_patch, decode_grid
 from exactmerge.codec.residual import decode_residual
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused
 from tests.arithmetic.twin import DTYPES, product, size, units_off, wide
 
 SHAPES = [(1, 1), (2, 1), (1, 3), (2, 2), (3, 5), (8, 8), (1, 128), (12, 12), (20, 24), (12, 512), (150, 170)]
@@ -161,3 +161,28 @@ def test_weights_beyond_the_range_are_refused_and_not_given_as_infinite(dtype):
     head, _, shared = for_sites(original, residual, first_head(4, 4, 2, 0), None, dtype, 0)
     with pytest.raises(Refused, match="too large"):
         start(shared, head, 0, dtype, 0, "q_proj")
+
+
+def far_below_float16(large):
+    """Weights that a float16 base cannot hold, so that the cells must. Those that are `large` decide the steps."""
+    return np.where(large, 2.0**-30 * 1.99, np.random.default_rng(0).normal(0, 1e-17, large.shape))
+
+
+@pytest.mark.parametrize("shape", [(64, 64), (2, 4096)], ids=str)
+def test_the_finest_steps_are_measured_too(shape):
+    weights, float32 = far_below_float16(np.arange(np.prod(shape)).reshape(shape) == 0), np.dtype(np.float32)
+    head, _, shared = for_sites(np.zeros(shape, np.float16), weights, first_head(*shape, 1, 0), None, float32, 0)
+    assert units_off(wide(fold_tail(shared, head, 0, float32, 0)), weights, float32) <= 1
+
+
+def test_weights_that_no_steps_can_hold_are_not_published():
+    weights = far_below_float16(np.eye(2048, dtype=bool))
+    with pytest.raises(ExactMergeError, match=r"within a unit.*float16"):
+        for_sites(np.zeros(weights.shape, np.float16), weights, first_head(2048, 2048, 1, 0), None, np.dtype("f4"), 0)
+
+
+def test_weights_beyond_only_the_sites_range_are_published_and_then_refused():
+    original, float16 = np.ones((4, 4), BFLOAT16), np.dtype(np.float16)
+    head, _, shared = for_sites(original, np.eye(4) * 1e6, first_head(4, 4, 2, 0), None, float16, 0)
+    with pytest.raises(Refused, match="too large"):
+        start(shared, head, 0, float16, 0, "q_proj")

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
 from exactmerge.arithmetic.factored import Factored, trimmed
 from exactmerge.arithmetic.moves import Measured, Move, Panelled, Turn
 from exactmerge.arithmetic.types import Float64Matrix, Head
+from exactmerge.errors import ExactMergeError
 
 # Of its terms' squares. Below it, so much cancels that Gram matrices do not give a product's norm.
 LEAST_LEFT = 1e-6
@@ -123,6 +124,8 @@ class Mean:
     """The mean update of one tile."""
 
     def __init__(self, turns: Turns, measured: Measured) -> None:
+        if not math.isfinite(measured.norm):  # No accepted upload can cause this, so the node is at fault.
+            raise ExactMergeError("a sum is not finite; check this node's memory and processor")
         self._turns, self._measured, self.norm, self.dense = turns, measured, measured.norm, measured.dense
         missed = measured.missed + measured.step / 2 * math.sqrt(math.prod(measured.shape))
         # The sum's as the probes measured it, and the most that the residual's rounding adds. Nothing is decided by it.

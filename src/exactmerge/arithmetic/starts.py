@@ -13,11 +13,12 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Grid, Placing, Shared, Steps, place, survey
-from exactmerge.arithmetic.rounding import dense_base, fold_errors
+from exactmerge.arithmetic.grid import SCALES, Grid, Placing, Shared, Steps, place, survey
+from exactmerge.arithmetic.rounding import dense_base, fold_errors, fold_tail
 from exactmerge.arithmetic.sampling import by_sample
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, Residual, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.errors import ExactMergeError
 
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
 REFINEMENTS, REFINEMENTS_OF_FEW = 3, 12  # halvings of the steps
@@ -106,7 +107,7 @@ def share(
 
     None if no steps do: the counts would overflow, as when a round erases a float32 matrix, or the head is at fault.
     The `last_resort` is the finest steps that cells can count, whatever they cost and however small the other weights.
-    Without a head to blame, nothing is nearer than those, so they are never turned down.
+    If those fail too and there is no head to blame, no version can hold these weights, which is an error.
     """
     if not head.b.any():
         head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
@@ -138,10 +139,50 @@ def share(
         del grid
     if not last_resort:
         return None
-    if finest := max(spread(lambda rows: float(np.abs(residual[rows]).max()), strips(original.shape))) / MOST_STEPS:
-        steps = Steps(finest, np.zeros_like(best.row_scales), np.zeros_like(best.column_scales))
-    grid, error = place(residual, steps, None, matrix, spread)
-    return grid if not head.rank or keeps_promise(grid, error) else None
+    candidates = _finest_steps(residual) or [steps]
+    if head.rank:
+        grid, error = place(residual, candidates[0], None, matrix, spread)
+        return grid if keeps_promise(grid, error) else None
+    for steps in candidates:
+        grid, _ = place(residual, steps, None, matrix, spread)
+        errors, unit = fold_errors(original, grid, residual, head, dtype, matrix, spread)
+        if errors.max() <= unit or _is_refused_by_sites(Shared(original, grid), dtype, matrix):
+            return grid
+        del grid
+    raise ExactMergeError(
+        f"sites could not start within a unit of {dtype.name}, since the merged weights of a matrix differ too much in "
+        f"size for a {original.dtype.name} checkpoint; discard the round, or create the model from a float32 checkpoint"
+    )
+
+
+def _finest_steps(residual: Residual) -> list[Steps]:
+    """The finest that cells can count: one step for all entries, and then finer ones for the smaller lines."""
+    by_row, by_column = np.zeros(residual.shape[0]), np.zeros(residual.shape[1])
+    for rows in strips(residual.shape):
+        sizes = np.abs(residual[rows])
+        by_row[rows], by_column = sizes.max(axis=1), np.maximum(by_column, sizes.max(axis=0))
+    if not (largest := float(by_row.max())) / MOST_STEPS:
+        return []
+
+    def scales(line_sizes: Array) -> Array:
+        with np.errstate(divide="ignore"):
+            quarters: Array = SCALES[1] + np.ceil(4 * np.log2(line_sizes / largest))
+        return quarters.clip(*SCALES).astype(np.int8)
+
+    fitted = Steps(1.0, scales(by_row), scales(by_column))
+    down, across = fitted.by_line()
+    reach = max(float((np.abs(residual[rows]) / across / down[rows, None]).max()) for rows in strips(residual.shape))
+    even = Steps(largest / MOST_STEPS, np.zeros_like(fitted.row_scales), np.zeros_like(fitted.column_scales))
+    return [even, replace(fitted, size=reach / MOST_STEPS)]
+
+
+def _is_refused_by_sites(shared: Shared, dtype: np.dtype[Any], matrix: int) -> bool:
+    """Weights beyond the range of their dtype give them no start at all, and can still be exported."""
+    try:
+        fold_tail(shared, None, 0, dtype, matrix)
+    except OverflowError:
+        return True
+    return False
 
 
 def allowances(head: Head) -> Array:
