@@ -13,7 +13,7 @@ The README lists the open bugs. This lists what is unfinished, unchecked or only
 
 Three model-run tests had 15 to 25 minutes each, and found 17 faults in the fixes or beside them. Three things stood out:
 
-- **A new field in an old fact is dropped by the old release.** Five finds came of that. The backup's format is now 7. The ledger's is still 6, so the changelog bars some actions during an upgrade. Raising it would be the sound fix.
+- **A new field in an old fact is dropped by the old release.** Five finds came of that. The ledger and the backup are [now at format 7](bugs/old-node-drops-new-fields.md).
 - **A strict check needs a list of its own callers.** Refusing unknown queries broke the client's `fresh`.
 - **A file is evidence only as it was at the time.** A check of the named base refused every copied workspace.
 

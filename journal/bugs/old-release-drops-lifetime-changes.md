@@ -15,4 +15,4 @@
 
 **Test:** `tests/rounds/test_lifetimes.py`.
 
-**Cost:** One value of about 23 bytes for each distinct end, so 460 KB if 20,000 sites were enrolled one by one. A node of 0.7.0 still ignores changes, records none, and leaves the record out of a backup that it serves. So change the lifetime once every node is upgraded.
+**Cost:** One value of about 23 bytes for each distinct end, so 460 KB if 20,000 sites were enrolled one by one. A node of 0.7.0 still ignored changes, until [the ledger's format was raised](old-node-drops-new-fields.md).

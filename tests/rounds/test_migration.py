@@ -88,3 +88,11 @@ def test_discards_and_a_last_restore_are_recorded_from_the_log_once():
         assert toy.commit(write)
     assert {number: item.restores for number, item in toy.model().means.items()} == {1: 0}
     assert toy.model().round.forks == ((3, 3.0),)
+
+
+def test_raising_the_format_again_does_not_take_later_lines_for_those_of_an_early_release():
+    toy = Toy()
+    toy.round()
+    toy.put("log/1", Action(1, "restore", "m: version 1", hash="of 0.7.0"))
+    toy.put("cluster", replace(toy.view().cluster, format=Cluster.NEWEST))
+    assert migration.next_write(toy.view()) is None

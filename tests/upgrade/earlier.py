@@ -114,7 +114,8 @@ def main(folder, ledger, models):
         admin.close_round("merged", wait=False)
         while not (hook / "stalled").exists():
             time.sleep(0.05)
-        options = ["--url", cluster.url, "--token", cluster.admin_token, "--out", folder / "backup"]
+        token = admin.add_admin("backup", "auditor") if hasattr(admin, "add_admin") else cluster.admin_token
+        options = ["--url", cluster.url, "--token", token, "--out", folder / "backup"]
         subprocess.run([sys.executable, "-m", "exactmerge", "backup", *options], check=True)
     finally:
         down(folder / "cluster")

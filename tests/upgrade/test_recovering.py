@@ -9,11 +9,11 @@ import pytest
 from exactmerge import Admin, Unavailable
 from tests.client.federation import distance, weights
 from tests.recovery.scenes import recover
-from tests.upgrade.test_upgrade import LAST, ROOT, built
+from tests.upgrade.test_upgrade import ROOT, UNSHARDED, built
 
 
 def test_a_lost_ledger_is_refused_by_the_old_witness_and_recovered_from_the_old_note(start_cluster, tmp_path):
-    earlier, folder = built(LAST), tmp_path / "cluster"
+    earlier, folder = built(UNSHARDED), tmp_path / "cluster"
     script = [sys.executable, "-m", "tests.upgrade.earlier", tmp_path, "sqlite", "open", "merged"]
     subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     shutil.rmtree(folder / "ledger")

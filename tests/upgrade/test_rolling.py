@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from contextlib import contextmanager
@@ -9,11 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge import Admin
+from exactmerge import Admin, Unavailable
 from exactmerge.deploy import processes
 from exactmerge.deploy.local import down
 from tests.ops.tools import ROOT, request, until
-from tests.upgrade.test_upgrade import LAST, built, pytestmark  # noqa: F401
+from tests.upgrade.earlier import RANKS
+from tests.upgrade.test_upgrade import LAST, UNSHARDED, built, pytestmark  # noqa: F401
 
 
 class Hosts:
@@ -80,8 +82,9 @@ def under_load(folder, release, ledger):
 
 
 @pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
-def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, ledger):
-    with under_load(tmp_path, built(LAST), ledger) as hosts:
+@pytest.mark.parametrize("commit", [UNSHARDED, LAST])
+def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, commit, ledger):
+    with under_load(tmp_path, built(commit), ledger) as hosts:
         hosts.upgrade(0)
         hosts.until_it_says(0, "upgrade 'node1', 'node2' too")
         assert "upgrade 'node1', 'node2' too" in Path(hosts.nodes[0]["log"]).read_text()
@@ -94,6 +97,28 @@ def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, ledge
         for host in range(3):
             hosts.until_it_says(host, '"ready"')
         hosts.admin.set_policy("notes", allow_unverified=True)
+        (hosts.work / "training").unlink()
+        hosts.go_on()
+
+
+def test_an_older_node_that_slept_through_the_upgrade_writes_nothing_when_it_wakes(tmp_path):
+    with under_load(tmp_path, built(LAST), "etcd") as hosts:
+        (hosts.work / "training").touch()
+        sleeper = hosts.nodes[2]
+        os.kill(sleeper["pid"], signal.SIGSTOP)
+        try:
+            for host in (0, 1):
+                hosts.upgrade(host)
+            for host in (0, 1):
+                hosts.until_it_says(host, '"ready"')
+        finally:
+            os.kill(sleeper["pid"], signal.SIGCONT)
+        with pytest.raises(Unavailable):
+            Admin(sleeper["url"], hosts.admin.transport.token, patience_s=3).add_site("notes", "late")
+        until(lambda: "upgrade exactmerge" in Path(sleeper["log"]).read_text(), "it to ask for its upgrade")
+        hosts.upgrade(2)
+        hosts.until_it_says(2, '"ready"')
+        assert {each.name for each in hosts.admin.sites("notes")} == set(RANKS)
         (hosts.work / "training").unlink()
         hosts.go_on()
 

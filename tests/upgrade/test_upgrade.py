@@ -23,8 +23,10 @@ from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE,
 
 ROOT = Path(__file__).parents[2]
 ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that could round an upload
-LAST = "1e64b1e"  # 0.6.0, with ledger and backup 5
-SINCE_ROUNDING = (ROUNDING, "2ad6f79", LAST)
+UNSHARDED = "1e64b1e"  # 0.6.0, with ledger and backup 5, and the last without shards and positions
+LAST = "e14ea7f"  # 0.7.0, with ledger and backup 6
+BEFORE_SHARDS = (ROUNDING, "2ad6f79", UNSHARDED)
+SINCE_ROUNDING = (*BEFORE_SHARDS, LAST)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
 STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
 
@@ -140,7 +142,8 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
         assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
         assert restore(admin, out).snapshot == added.snapshot
         assert verify(out, first).versions == dict.fromkeys(models, 3)
-        assert (first in prune(out, keep=1).kept) == (cluster is upgraded)  # Only the restore has recorded its descent.
+        has_recorded_descent = cluster is restored or commit == LAST
+        assert (first in prune(out, keep=1).kept) != has_recorded_descent
 
     if commit in SINCE_ROUNDING:
         refused = run_as(earlier, upgraded.url, upgraded.admin_token, "backup", "--out", tmp_path / "x")
@@ -181,7 +184,7 @@ def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, co
         assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
-@pytest.mark.parametrize("commit", SINCE_ROUNDING)
+@pytest.mark.parametrize("commit", BEFORE_SHARDS)
 def test_a_client_of_an_earlier_release_is_told_to_upgrade_for_a_new_model(cluster, tmp_path, commit):
     earlier, federation = built(commit), Federation(cluster, tmp_path)
     federation.advance()
@@ -194,9 +197,10 @@ def test_a_client_of_an_earlier_release_is_told_to_upgrade_for_a_new_model(clust
         assert refused.returncode and "upgrade exactmerge" in refused.stderr and "Traceback" not in refused.stderr
 
 
-def test_an_admin_of_the_last_release_creates_a_model_that_new_sites_train(cluster, tmp_path):
+@pytest.mark.parametrize("commit", [UNSHARDED, LAST])
+def test_an_admin_of_an_earlier_release_creates_a_model_that_new_sites_train(cluster, tmp_path, commit):
     options = ("older", "--base", make_base(tmp_path / "base"), "--min-sites", "1")
-    run_as(built(LAST), cluster.url, cluster.admin_token, "model", "create", *options).check_returncode()
+    run_as(built(commit), cluster.url, cluster.admin_token, "model", "create", *options).check_returncode()
     admin = Admin(cluster.url, cluster.admin_token)
     site = Site(cluster.url, admin.add_site("older", "a"), tmp_path / "a")
     site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)

@@ -28,6 +28,7 @@ from exactmerge.rounds.facts import (
     Asked,
     BlobId,
     BlobKind,
+    Cluster,
     Enrolment,
     Entry,
     Placed,
@@ -64,7 +65,7 @@ class Life(Struct, frozen=True):
 
 
 class SavedModel(Document, frozen=True):
-    NEWEST: ClassVar[int] = 7  # Raise it with each new fact: a client stores only the fields that it knows.
+    NEWEST: ClassVar[int] = Cluster.NEWEST  # A client, too, stores only the fields that it knows.
     name: str
     revision: int  # of the ledger that it was read from
     round: Round

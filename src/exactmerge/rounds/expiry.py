@@ -5,8 +5,7 @@ waits for no write. `expiry/MODEL/DIGEST` is only for the admin's list: the end 
 
 A change of the lifetime is one write, so every stored end is read through the changes since. The key of a seen end has
 the number of those before it, as `DIGEST.NUMBER`. `expiry/MODEL/changes` has the changes with the ends they met, and
-`DIGEST.met` those that a token met before a take-over. They are facts of their own because 0.7.0 gives out tokens
-without knowing of changes, and drops the fields that it does not know from what it rewrites or backs up.
+`DIGEST.met` those that a token met before a take-over.
 """
 
 import math

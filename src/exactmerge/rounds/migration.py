@@ -112,7 +112,7 @@ def _unrecorded(view: View, model: Model) -> Iterator[Put]:
     for key, line in view.log.items():
         if view.revision_of(f"log/{key}") > view.revision_of("cluster"):  # That key is written as the format is raised.
             break
-        if not (found := said.match(line.detail)):
+        if line.hash or not (found := said.match(line.detail)):  # Their lines are read before they are chained.
             continue
         if line.action in ("discard", "rollback") and found[2]:
             restores[int(found[1])] = int(found[2])
