@@ -6,7 +6,6 @@ The README lists the open bugs. This lists what is unfinished, unchecked or only
 
 | Patch in `code/unfinished/` | Why not |
 |---|---|
-| `left.patch`: `nodes forget` respects `left/`, deletions reach it, and `disk_bytes` counts it | It deletes files, nobody else has tried it, and its case's control gave no verdict: the earlier ledger was not listed under its old name. That may only be the candidates' new marks |
 | `extras-memory.patch`: true sizes for extras | Neither case confirmed it. The sparse one's node of 1,300 MiB is now refused as too small, probably by the float64 stack |
 
 ## Breaking the fixes
@@ -40,7 +39,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 
 ## Leads
 
-- After restores and recoveries, erased sites' names were once still in `blobs/`, perhaps in rounds that were given up.
 - `test_a_recovery_that_is_killed_is_run_again[before_replacing_file]` failed once as `undecided`. [The last note](bugs/last-note-lacks-a-receipt.md) may be its cause, and that entry has a lead on a site's patience.
 - The case of a wrong clock that made `train` miss rounds passed with its fix. It now stops in its set-up, where a claim of 10,000 examples is refused as far above the last round's. That is untraced.
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.

@@ -1,11 +1,14 @@
-# A deleted model stays on the disks after a recovery, unmentioned
+# A deleted model stayed on the disks after a recovery
 
 **Found by:** a model-run test of suspected bugs.
 
-**How it showed:** After a recovery that gave up a round, and `model delete`, all three nodes kept an upload under `left/`. Neither the command nor `status` said so.
+**How it showed:** After a recovery that gave up a round, and `model delete`, all three nodes kept an upload under `left/`. Neither the command nor `status` said so, and `disk_bytes` did not count it.
 
-**Cause:** A deletion does not reach `left/`, and the command does not name `recover --prune`.
+**Cause:** Only a prune looked at `left/`.
 
-**Fix:** None. The bug is open, and no fix has been tried.
+**Fix:** Each node counts those files, and removes the ones of a model that was deleted since the ledger's founding. An earlier deletion came with the chosen history, so it must not destroy the undo.
+The command names those files before it deletes. The earlier ledger and the notes keep the sites' names and metrics until a prune, since they are also the other models' undo.
 
-**Test:** An expected failure in `tests/recovery/test_leftovers.py`.
+**Test:** `test_they_count_as_used_and_go_with_their_model` in `tests/recovery/test_leftovers.py`, and the next one for a deletion that must spare them.
+
+**Cost:** No undo brings back a model that was deleted after the recovery, even if it was deleted in order to restore it. A node reaches `disk_bytes` sooner.

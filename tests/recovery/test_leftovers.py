@@ -1,45 +1,95 @@
-"""Open bugs: commands that overlook the history that a recovery left."""
-
-from pathlib import Path
+"""The files that a recovery or a restore leaves behind, beside drains, deletions, erasures and a disk's limit."""
 
 import pytest
 
-from exactmerge.deploy.local import up
+from exactmerge import Admin, Refused
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.deploy.local import down, up
+from tests.ledger.members import files_in
 from tests.ops.conftest import command  # noqa: F401
-from tests.ops.tools import until
+from tests.ops.tools import logs_of, until
+from tests.recovery.scenes import noted
+
+NAME = "clinic-that-leaves"
 
 
-def open_bug(name):
-    """Only `pytest.fail` is expected, so a failed assertion in the set-up still counts."""
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{name}.md")
+def left(scene):
+    return [path for path in scene.data().glob("left/*/*") if "note" not in path.name]
 
 
-def give_up_a_round(scene):
+def go_back(scene):
     copy = scene.copy_ledger()
-    upload = scene.push("a").upload
-    scene.close()
+    scene.advance(2)
+    assert not scene.choose_copy(copy)["is_lossless"]
+    scene.wait_for('"ready"')
+    assert left(scene)
+
+
+def test_a_node_is_not_forgotten_with_the_undo_of_a_recovery_until_that_is_pruned(one_machine, command):  # noqa: F811
+    go_back(scene := one_machine())
+    up(scene.cluster.dir, nodes=2)
+    scene.admin.drain("node0")
+    until(lambda: scene.admin.status().nodes[0].state == "drained", "the drain")
+    assert "recover --prune" in command(scene.cluster, "status")
+    with pytest.raises(Refused, match="recover --prune"):
+        scene.admin.forget_node("node0")
+    scene.recover("--prune", "--id", scene.recover("--prune", code=3)["message"].split()[-1])
+    until(lambda: "left/node0" not in noted(scene.data()).raw, "the node to say so")
+    scene.admin.forget_node("node0")
+
+
+def test_they_count_as_used_and_go_with_their_model(one_machine):
+    go_back(scene := one_machine())
+    size = sum(path.stat().st_size for path in left(scene))
+    for path in scene.data().glob("blobs/*.[12].*"):  # as the sweep does, once the new history has passed them
+        path.unlink()
+    until(lambda: "joins again" in logs_of(scene.cluster), "the node to miss them")
+    until(lambda: (usage := scene.admin.status().nodes[0].usage) and usage.disk_bytes >= size, "them to count")
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    until(lambda: not left(scene), "the deletion to reach them")
+
+
+def test_a_deletion_that_only_came_with_the_chosen_history_spares_them(one_machine):
+    scene = one_machine()
+    back_up(scene.admin, scene.folder / "backup")
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    copy = scene.copy_ledger()
+    restore(scene.admin, scene.folder / "backup")
+    right = scene.state()
     scene.choose_copy(copy)
-    assert list(scene.data().glob(f"left/*/*{upload}"))
-    return upload
+    until(lambda: not scene.blobs(0), "the removal of the deleted model")
+    scene.recover("--from", scene.candidate(0))
+    assert scene.state()[:4] == right[:4]
 
 
-@open_bug("drain-leaves-undo-behind")
-def test_a_drain_moves_or_names_the_history_that_a_recovery_left(one_machine, command):  # noqa: F811
-    upload = give_up_a_round(scene := one_machine(keep_uploads=2))
-    scene.cluster = up(Path(scene.cluster.dir), nodes=2)
-    said = command(scene.cluster, "nodes", "drain", "node0")
-    until(lambda: "drained" in command(scene.cluster, "status"), "the drain")
-    said += command(scene.cluster, "status")
-    if not list(scene.data(1).rglob(f"*{upload}")) and "--prune" not in said and "left/" not in said:
-        pytest.fail("the drained node has the only files that can undo the recovery, and nothing says so")
-
-
-@open_bug("deleted-model-stays-under-left")
-def test_a_deletion_removes_or_names_the_uploads_that_a_recovery_left(one_machine, command):  # noqa: F811
-    upload = give_up_a_round(scene := one_machine(keep_uploads=2))
-    model_id = scene.admin.model_status(scene.model).id
-    said = command(scene.cluster, "model", "delete", scene.model, "--id", model_id)
-    until(lambda: not list(scene.data().glob(f"blobs/{model_id}.*")), "the sweep")
-    said += command(scene.cluster, "status")
-    if list(scene.data().glob(f"left/*/*{upload}")) and "--prune" not in said:
-        pytest.fail("the deleted model's upload is still on the disk, and nothing says so")
+@pytest.mark.parametrize("way_back", ["recovery", "restore"])
+def test_an_erasure_reaches_the_files_of_rounds_that_were_given_up(one_machine, way_back):
+    scene = one_machine(keep_uploads=2)
+    blobs = scene.data() / "blobs"
+    scene.site(NAME)
+    copy = scene.copy_ledger()
+    back_up(scene.admin, scene.folder / "backup")
+    for _ in range(2):
+        scene.push(NAME)
+        scene.close()
+    down(scene.cluster.dir)
+    given_up = {blobs / name: data for name, data in files_in(blobs).items() if NAME.encode() in data}
+    assert len(given_up) >= 2
+    if way_back == "recovery":
+        scene.choose_copy(copy)
+    else:
+        up(scene.cluster.dir)
+        scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+        restore(scene.admin, scene.folder / "backup")
+        down(scene.cluster.dir)
+        for path, data in given_up.items():  # as on a node that was away meanwhile
+            path.write_bytes(data)
+        up(scene.cluster.dir)
+        scene.admin = Admin(scene.urls, scene.cluster.admin_token)
+    scene.admin.erase_site(scene.model, NAME)
+    until(lambda: not any(path.exists() for path in given_up), "the erasure to reach them")
+    scene.unlock()
+    scene.advance()
+    if way_back == "recovery":
+        scene.recover("--from", scene.candidate(2))
+        assert scene.state()[2] == (0, []) and scene.admin.latest(scene.model).version == 2

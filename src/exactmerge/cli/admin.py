@@ -180,7 +180,8 @@ def _delete(args: argparse.Namespace) -> None:
             else "what has been sent of its unfinished base"
         )
         raise Refused(
-            f"deleting {model.name} destroys {loss}. To go ahead: exactmerge model delete {model.name} --id {model.id}"
+            f"deleting {model.name} destroys {loss}, and any of its files that were kept to undo a recovery. "
+            f"To go ahead: exactmerge model delete {model.name} --id {model.id}"
         )
     admin.delete_model(args.model, args.id)
     text = f"The model {args.model} with the id {args.id} is deleted. A node that is down erases its share on return."

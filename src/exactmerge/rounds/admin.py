@@ -18,6 +18,7 @@ from exactmerge.rounds import (
     obstacles,
     participation,
     placement,
+    retention,
     room,
     rules,
     sampling,
@@ -498,9 +499,16 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
             "from a backup",
             "conflict",
         )
-    writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat", "saved"))
+    if retention.has_left(view, node) and not disk_lost:
+        raise Refused(
+            f"node {node} keeps files under left/ that the undo of a recovery may need, and a drain does not move "
+            "them. Once you are sure of that recovery, run `exactmerge recover --prune` while the node is up. If its "
+            "disk is gone for good, forget it with --disk-lost (disk_lost)",
+            "conflict",
+        )
+    writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat", "saved", "left"))
     # The other holders were counted. One that is forgotten meanwhile leaves no key to guard, but a line in the log.
-    guards = (view.unchanged(f"node/{node}"), NotWritten("log/", view.revision))
+    guards = (view.unchanged(f"node/{node}"), view.unchanged(f"left/{node}"), NotWritten("log/", view.revision))
     detail = f"{node}, with the only copy of: {lost}" if lost else node
     return logged(Transaction(guards, writes), now, "forget_node", detail)
 

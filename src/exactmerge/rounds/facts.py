@@ -9,6 +9,7 @@ saved/NAME                      a revision that the node's saved witness has rea
 node/NAME                       Member; the revision of this key is the node's incarnation
 alive/NAME                      Presence, under a lease
 drain/NAME                      empty
+left/NAME                       empty; the node keeps files that can undo a recovery
 beat/NAME                       empty; written to learn that a view is current
 model/MODEL                     Round
 policy/MODEL                    Policy

@@ -151,6 +151,23 @@ def is_orphan(view: View, blob: BlobId) -> bool:
     return blob.model_id != LOG_ID and all(model.round.model_id != blob.model_id for model in view.models.values())
 
 
+def has_left(view: View, node: str) -> bool:
+    """Whether the node's disk keeps a history that a recovery has left. No drain moves that."""
+    return f"left/{node}" in view.raw
+
+
+def note_left(view: View, node: str, has_any: bool) -> Transaction | None:
+    if has_left(view, node) == has_any:
+        return None
+    key = f"left/{node}"
+    return Transaction((view.unchanged(key),), (Put(key, b"1") if has_any else Delete(key),))
+
+
+def deleted_since_founding(view: View) -> set[str]:
+    """Ids of models. A deletion that came with the chosen history is part of that choice, which may yet be undone."""
+    return {each for each in view.gone if view.revision_of(f"deleted/{each}") > view.revision_of("founding")}
+
+
 def set_holding(view: View, blobs: Iterable[BlobId], node: str, incarnation: int, holds: bool) -> Transaction | None:
     """A node says that it has, or no longer has, these blobs."""
     guards: list[Guard] = [Is(f"node/{node}", incarnation)]

@@ -301,6 +301,8 @@ def node_problem(view: View, node: str) -> str | None:
         short = (copies for copies in held.values() if not placement.is_surplus(view, copies, node))
         if not all(placement.can_be_copied(view, copies) for copies in short):
             return f"its drain waits until {view.copies} other nodes are up and have room"
+        if retention.has_left(view, node) and not view.presence[node].failed:
+            return "no drain moves the files that can undo a recovery; keep its disk until `exactmerge recover --prune`"
     return "it is running, and its disk hangs or cannot be written" if view.presence[node].failed else None
 
 

@@ -134,6 +134,7 @@ class Disk:
         self._warm_bytes = 0
         self._full_until = self._tight_until = 0.0
         self.staged_bytes = 0  # of bodies that arrive in pieces
+        self.left_bytes = 0  # of files that only a history which a recovery has left still has
         self.added_at: dict[BlobId, float] = {}
         self._bad_starts: set[Path] = set()
         self._to_look_for: list[BlobId] = []
@@ -336,7 +337,7 @@ class Disk:
     @property
     def used_bytes(self) -> int:
         pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
-        return self._stored_bytes + pending + self.staged_bytes + sum(self._litter.copy().values())
+        return self._stored_bytes + pending + self.staged_bytes + self.left_bytes + sum(self._litter.copy().values())
 
     @property
     def awaited_bytes(self) -> int:

@@ -11,7 +11,7 @@ Each document is one line of JSON, and a second with its digest and any padding.
 """
 
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -21,6 +21,7 @@ from msgspec import Struct
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
+from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.migration import OldNote, OldWitness
 from exactmerge.rounds.witness import Note, Witness
 from exactmerge.server.files import File, Files
@@ -159,6 +160,18 @@ class Folder:
     def bring_back(self, blobs: set[str]) -> None:
         for kept in (self.path / LEFT / which for which in self.left()):
             self._link(kept, self.path / "blobs", blobs.intersection(self._names(kept)))
+
+    def sift_left(self, deleted: Collection[str]) -> dict[BlobId, int]:
+        """Removes the blobs of the models with these ids from `left/`, and returns the sizes of the others."""
+        sizes = {}
+        for kept in (self.path / LEFT / which for which in self.left()):
+            for name in self._names(kept):
+                with suppress(ValueError, FileNotFoundError):  # It is no blob, or is being pruned.
+                    if (blob := BlobId.parse(name)).model_id in deleted:
+                        self._files.remove(kept / name)
+                    else:
+                        sizes[blob] = self._files.size(kept / name)
+        return sizes
 
     def prune(self) -> None:
         self._files.remove_folder(self.path / LEFT)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.limits import MIB
-from exactmerge.rounds import ended_tokens
+from exactmerge.rounds import ended_tokens, retention
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.migration import OldNote
 from exactmerge.rounds.view import View
@@ -76,6 +76,7 @@ class Memory:
             tell(MISSED)
             await asyncio.Event().wait()
         if await disk.wait_for(self.folder.left):
+            await self._mirror.transact(partial(retention.note_left, node=self._holdings.node, has_any=True))
             log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
             await self._end_tokens(old.view())

@@ -14,6 +14,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.binding import keep_bound
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.leftovers import Leftovers
 from exactmerge.server.store.repair import Repair
 from exactmerge.server.store.shedding import SWEPT_BLOBS_PER_S, Shedding
 from exactmerge.server.store.waiting import all_of, forever
@@ -33,6 +34,7 @@ class Upkeep:
         self._store, self._mirror, self._disk, self._node = store, store.mirror, store.disk, store.node
         self._repair = Repair(store)
         self._shedding = Shedding(store, self._repair)
+        self._leftovers = Leftovers(store)
         self._waiting_since: dict[BlobId, float] = {}
         self._swept = self._collected = -1  # revisions
 
@@ -48,6 +50,7 @@ class Upkeep:
             forever(self._store.health.look_at_calls, HANG_LOOK_S, "the look for files that hang"),
             forever(self._reclaim, 1, "the removal of what a round has dropped"),
             forever(self._purge, 1, "the removal of deleted models and litter"),
+            forever(self._leftovers.tend, 1, "the care of what a recovery has left"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
             forever(partial(keep_bound, self._store), 2, "moving records out of the ledger"),
@@ -117,23 +120,29 @@ class Upkeep:
         return blob not in view.blobs and retention.is_under_way(view, blob)
 
     async def _reclaim(self) -> None:
-        """On a full disk, what the round under way does not name, such as the merge from before an exclusion.
+        """On a full disk, what the round under way does not name, such as the merge from before an exclusion. After an
+        erasure, what is left of rounds that were given up.
 
         A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
         """
         disk, holdings = self._disk, self._store.holdings
-        if self._mirror.problem or not holdings.incarnation or not disk.is_full:
+        if self._mirror.problem or not holdings.incarnation:
             return
         now = host.now()
-        dropped = {blob: at for blob, at in disk.added_at.items() if now - at > RETURN_S and self._is_dropped(blob)}
+        unwanted = [
+            *filter(self._is_dropped, disk.added_at if disk.is_full else ()),
+            *sorted(self._leftovers.to_erase()),
+        ]
+        dropped = {blob: at for blob in unwanted if now - (at := disk.added_at[blob]) > RETURN_S}
         if not dropped:
             return
-        log.warning("the disk is full, so this node joins again without %d blobs that no round needs", len(dropped))
+        cause = "the disk is full" if disk.is_full else "a site was erased"
+        log.warning("%s, so this node joins again without %d blobs that no round needs", cause, len(dropped))
         holdings.incarnation = 0
         while not holdings.incarnation:
             await asyncio.sleep(TICK_S)
         for blob, at in dropped.items():
-            if disk.added_at.get(blob) == at and not self._mirror.problem and self._is_dropped(blob):
+            if disk.added_at.get(blob) == at and not self._mirror.problem and blob not in self._mirror.view.blobs:
                 await disk.delete(blob)
         await asyncio.sleep(RETURN_S)
 
