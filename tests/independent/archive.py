@@ -5,8 +5,8 @@ import os
 import shutil
 import subprocess
 
-from exactmerge import Admin
-from tests.drivers.programs import run
+from exactmerge import Admin, Refused
+from tests.drivers.programs import run, wait_until
 from tests.independent import tensors
 from tests.independent.hosts import EXACTMERGE
 from tests.independent.line import Line
@@ -87,7 +87,12 @@ def _go_on(load, admin, line, event):
             admin.cap_site(model, site.name, None)
     status = admin.model_status(model)
     if status.version > version or status.accepted or not status.open:
-        admin.close_round(model, round=version + 1, wait=True, timeout=60)
+        try:
+            admin.close_round(model, round=version + 1, wait=True, timeout=60)
+        except Refused as refusal:  # The snapshot may lie between a rollback and its publish. The verdict checks that.
+            if refusal.code != "conflict" or not wait_until(lambda: admin.latest(model).version > version, 60):
+                raise
+            event["rolled_back"] = True
         receipts = json.loads(line.ask(f"{load.path}/versions/{version + 1}/receipts"))
         admin.export(model, out, version=version + 1, dtype="float64")
         event.update(counted=receipts["counted"], dropped=receipts["dropped"])

@@ -162,6 +162,10 @@ def restored(seen):
         problems += [f"it lacks {r}" for r in owed if r not in found["counted"] + found["dropped"]]
         gone = {e["site"] for e in seen.done("exclude", round=version + 1) if e["ended"] < began}
         problems += [f"it counts the excluded {r}" for r in found["counted"] if r["site"] in gone]
+        if found.get("rolled_back"):
+            to = seen.restores.get(version + 1)
+            if to is None or found["counted"] or not _same(seen.exports[to], found["tensors"]):
+                problems.append("its round was rolled back, and not as the admin asked")
         if found["counted"]:
             step = {key: found["tensors"][key] - found["base"][key] for key in seen.exports[0]}
             problems += rounding.step_faults(seen.sent(found["counted"]), found["counted"], step, tolerance)
