@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from contextlib import suppress
+from unittest import mock
 
 import aiohttp
 import numpy as np
@@ -9,9 +11,9 @@ import pytest
 
 from benchmarks.crowd import MATRICES, MODEL, RANK, WIDTH, create_model
 from exactmerge.arithmetic.types import Factors
-from exactmerge.client.http.transport import QUIET_S, Transport
+from exactmerge.client.http.transport import PATIENCE_S, QUIET_S, Transport
 from exactmerge.client.http.uploading import send_upload
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import LONGEST_RETURN_S
 from exactmerge.formats.upload import Cover, upload_buffers
 from exactmerge.server.gateway import admission, door
@@ -108,6 +110,35 @@ def test_those_in_line_hear_of_a_close():
 def test_time_in_line_uses_up_no_patience():
     told, took_s, _ = simulate(rush, 1, "restart", "restart", sync_s=2.5)
     assert told == {"accepted"} and took_s > 104 + LONGEST_RETURN_S
+
+
+def restarts_under_a_queued_upload(cluster, away_s):
+    """The first restart ends the site's first attempt, which never counts. The second finds it 18 s into the queue."""
+    token, pack = next(iter(set_up(cluster, 1, sync_s=0.002).items()))
+    (node,) = cluster.nodes
+
+    def restart_twice():
+        with mock.patch.object(admission.Admission, "_wait", lambda *_: asyncio.Event().wait()):
+            for up_s, down_s in ((1, 0), (18, away_s)):
+                time.sleep(up_s)
+                node.kill()
+                time.sleep(down_s)
+                node.start()
+
+    async def one():
+        async with Transport(cluster.urls, token) as transport:
+            with suppress(Unavailable):
+                return await push(transport, pack)
+        return "gave up"
+
+    cluster.after(0, restart_twice)
+    time.sleep(0.1)
+    return cluster.world.wait_for(one())
+
+
+@pytest.mark.parametrize(("away_s", "outcome"), [(18, "accepted"), (PATIENCE_S + 2, "gave up")])
+def test_only_the_outage_counts_after_a_wait_in_the_queue(away_s, outcome):
+    assert simulate(restarts_under_a_queued_upload, away_s) == outcome
 
 
 def first_choices(cluster):

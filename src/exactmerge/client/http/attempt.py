@@ -103,13 +103,14 @@ class Attempt:
         self._outflow: Outflow | None = None
         self._session, self._links = session, links
         self._first: Attempt | None = None  # that this one is a fork of
-        self._quiet_s, self._probes = quiet_s, probes
+        self._quiet_s, self._hold_s, self._probes = quiet_s, hold_s, probes
         self._is_slow = hold_s > limits.IDLE_S
         self._longest_s = hold_s + (limits.IDLE_S if probes else quiet_s)
         self._loop = asyncio.get_running_loop()
         self._began_at = self._heard_at = self._drained_at = self._loop.time()
         self.may_move = False  # to another node, without loss
         self.may_wait = self.has_waited = False  # in a node's line
+        self.held_at = 0.0  # when a probe last showed that a live node kept the request waiting, within `hold_s`
         self._is_uninvited = self._is_connecting = self._is_in_line = self._has_body = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
@@ -287,8 +288,10 @@ class Attempt:
                     allow_redirects=False,
                     **self.link.options,
                     **options,
-                ),
+                ) as response,
             ):
+                if response.status < 500 and self.silent_s < self._hold_s:  # A proxy with no node answers too.
+                    (self._first or self).held_at = self._loop.time()
                 return True
         except (aiohttp.ClientError, OSError) as error:
             if self._is_uninvited and isinstance(error, TimeoutError):

@@ -191,6 +191,8 @@ class Transport:
                 backoff_s = FIRST_BACKOFF_S
             elif attempt.has_waited:
                 alive_at = now
+            elif not isinstance(failure, Postponed):  # The node failed before it could say that it was only busy.
+                alive_at = max(alive_at, attempt.held_at)
             tried = [*(other for other in tried if other != url), url]
             if failure.code != "resume":
                 self.nodes.avoid(url, now)
