@@ -39,7 +39,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 
 ## Leads
 
-- `test_a_recovery_that_is_killed_is_run_again[before_replacing_file]` failed once as `undecided`. [The last note](bugs/last-note-lacks-a-receipt.md) may be its cause, and that entry has a lead on a site's patience.
 - The case of a wrong clock that made `train` miss rounds passed with its fix. It now stops in its set-up, where a claim of 10,000 examples is refused as far above the last round's. That is untraced.
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.

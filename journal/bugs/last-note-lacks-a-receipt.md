@@ -13,5 +13,6 @@ node saw.
 
 **Cost:** A node whose watch hangs takes up to 3 s longer to stop.
 
-**The fix was taken back, so this is open,** and its test is expected to fail. With the fix (in f34f7ad7), the simulated `test_time_in_line_uses_up_no_patience` failed: a site gave up
-after 56 s. That test kills its node, so the new stop never ran, and it failed without the wait too. The new order of tasks probably exposes a separate fault in how a site counts its time in line. We did not trace that.
+We took the fix back once, since a simulated test failed with it. That was [a fault of the client](queue-uses-up-patience.md), which the new order of tasks had exposed.
+
+`test_a_recovery_that_is_killed_is_run_again[before_replacing_file]` had once failed as `undecided`, and its output was not kept. With a watch that lags by 0.4 s, it failed so in 6 of 10 runs without the fix, and in none of 10 with it.

@@ -98,7 +98,6 @@ def test_a_lost_file_costs_nothing(one_machine, damage):
     assert done["is_lossless"] and done["unreadable"] and scene.state() == before
 
 
-@pytest.mark.xfail(strict=True, reason="its watch ends with its other work, before the last write is seen")
 def test_a_node_that_stops_notes_its_last_receipt_though_its_watch_lags(one_machine):
     scene = one_machine()
     scene.site("a")

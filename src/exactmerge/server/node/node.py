@@ -141,13 +141,15 @@ class Node:
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
         work = _work(self._membership, self._tools, services)
         following = [self._seats.follow(mirror)] if self._seats else []
-        working = asyncio.ensure_future(all_of(mirror.run(), work, history, *following))
+        mirroring = asyncio.ensure_future(mirror.run())
+        working = asyncio.ensure_future(all_of(work, history, *following))
         self._measure()
         self._host.aside(self._watch_cores)
         try:
-            await asyncio.wait([working, stop], return_when=asyncio.FIRST_COMPLETED)
-            if working.done():
-                working.result()
+            await asyncio.wait([mirroring, working, stop], return_when=asyncio.FIRST_COMPLETED)
+            for task in (mirroring, working):
+                if task.done():
+                    task.result()
         finally:
             self._measuring.cancel()
             services.stopping = True
@@ -156,8 +158,13 @@ class Node:
             stop_listening()
             await self._runner.cleanup()
             working.cancel()
-            await asyncio.wait([working])
-            await cancel_spawned()
+            try:
+                await asyncio.wait([working])
+                await cancel_spawned()
+                await mirror.catch_up(STOP_S)  # so that the note has every write that this node has confirmed
+            finally:
+                mirroring.cancel()
+            await asyncio.wait([mirroring])
             with suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
                 await asyncio.wait_for(services.presence.save(), STOP_S)

@@ -221,6 +221,10 @@ class Mirror:
         finally:
             self._reaching -= 1
 
+    async def catch_up(self, timeout_s: float) -> None:
+        """Wait until the view shows this node's last write, if the watch works."""
+        await self.changed.until(lambda: self._written == NOWHERE or bool(self.problem), timeout_s)
+
     async def _reach(self, revision: int) -> None:
         for _ in range(5):
             before = self.view.revision
