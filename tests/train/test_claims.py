@@ -169,16 +169,30 @@ def test_a_record_that_is_removed_between_two_requests_is_not_sent(federation, c
     assert federation.seen_in(1) == set(range(1, COUNT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the outbox does not know an upload's records")
-def test_an_upload_that_a_restore_lost_is_not_sent_again_with_removed_records(federation, command, tmp_path):
-    federation.token("site")
+@pytest.fixture
+def lost(federation, command, tmp_path):
+    """A site whose accepted upload for round 1 a restore has lost."""
+    token = federation.token("site")
     federation.token("idle")
     back_up(admin := federation.admin, tmp_path / "backup")
     command("--rounds", 1)
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
     restore(admin, tmp_path / "backup", [federation.model])
     admin.set_policy(federation.model, close_at=1)
-    federation.write(range(1, COUNT))
-    command("--until", 1)
-    until(lambda: admin.latest(federation.model).version, "version 1")
-    assert 0 not in federation.seen_in(1)
+    with Site(federation.url, token, tmp_path / "site") as site:
+        yield site
+
+
+@pytest.mark.parametrize(("now", "trains"), [(range(1, COUNT), True), (range(COUNT)[::-1], False)], ids=str)
+def test_an_upload_that_a_restore_lost_is_not_sent_again_with_removed_records(federation, command, lost, now, trains):
+    federation.write(now)
+    assert lost.latest().receipt is None
+    _, lines, _ = command("--until", 1)
+    until(lambda: federation.admin.latest(federation.model).version, "version 1")
+    assert (federation.seen_in(1), bool(lines)) == (set(now), trains)
+
+
+def test_any_command_sends_it_again_if_the_file_has_only_grown(federation, lost):
+    with (federation.folder / "notes.txt").open("a") as notes:
+        notes.write("coughs coughs")
+    assert lost.latest().receipt.examples == COUNT

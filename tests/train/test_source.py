@@ -36,3 +36,12 @@ def test_a_record_that_was_appended_during_the_read_is_guarded_too(tmp_path, mon
     path.write_text(ONE + ONE)
     with pytest.raises(Withdrawn):
         check()
+
+
+def test_a_later_run_judges_by_its_own_file_though_the_old_one_is_still_there(tmp_path):
+    (old := tmp_path / "old.jsonl").write_text(ONE + TWO)
+    (new := tmp_path / "new.jsonl").write_text(TWO)
+    (notes := Source(old)).take(notes.changed())
+    assert not Source(new).has(notes.basis())
+    new.write_text(TWO + ONE)
+    assert Source(new).has(notes.basis())

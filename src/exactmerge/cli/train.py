@@ -110,6 +110,7 @@ def run(args: argparse.Namespace) -> int | None:
         if options.hours is None:
             return work(options, report, Tally())
         with open_site(args, args.dir) as site:
+            site.workspace.outbox.has_records = source.has
             work_in_shifts(site, options.hours, options, work, report)
         return None
     return 143
@@ -127,7 +128,7 @@ def _train(
     with open_site(args, args.dir) as site, telling_progress(), needing_torch():
         from exactmerge.train.job import run_job
 
-        site.base = args.base
+        site.base, site.workspace.outbox.has_records = args.base, source.has
         run_job(site, options, source, held_out, report, tally)
 
 

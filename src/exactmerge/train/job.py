@@ -432,8 +432,15 @@ class Job:
             if answer.code == "outlier":  # If all sites follow one bad setting, no next round would come.
                 raise Mendable(f"round {round.number} refused this site: {MISSED[answer.code]}", answer.code)
 
-        if not self._budget:
-            round.before_upload = self._check_privacy
+        def prepare() -> None:
+            if not self._budget:
+                self._check_privacy()
+            outbox = self._site.workspace.outbox
+            with files.disk_errors(outbox.folder, "this push"):
+                outbox.keep_basis(model_id, round.number, self._site.name, basis)
+
+        basis, model_id = self._source.basis(), self._learner.held.stamp.model_id
+        round.before_upload = prepare
         round.before_attempt, round.after_upload = self._source.guard(), report
         round.after_answer = self._tally.add
         round.push(examples, metrics)

@@ -2,15 +2,18 @@
 
 import hashlib
 import logging
+import os
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
+from exactmerge.client.site.basis import Basis
 from exactmerge.errors import Refused
-from exactmerge.limits import MIB
 from exactmerge.train.records import FILE_BYTES, Record, read_records
 
 log = logging.getLogger(__name__)
+
+HASH_BYTES = 8
 
 
 class Withdrawn(Refused):
@@ -23,6 +26,7 @@ class Source:
         self._is_pipe = self.path.exists() and not self.path.is_file()  # It can be read only once.
         self._digest: bytes | None = None
         self._size = 0  # once it had been read
+        self._hashes = b""
         self.records: list[Record] = []
 
     def changed(self) -> list[Record] | None:
@@ -39,30 +43,32 @@ class Source:
         """What `changed` gave, in this process or another. True if there was a change."""
         if records is not None:
             log.info("read %d records from %s", len(records), self.path)
-            self.records = records
+            self.records, self._hashes = records, _hashes(records)
         return records is not None
 
     def lacks_any(self, records: list[Record]) -> bool:
-        return records is not self.records and not _has_all(self.records, records)
+        return records is not self.records and not _has_all(self.records, _hashes(records))
+
+    def basis(self) -> Basis:
+        """Of work on the present `records`."""
+        return Basis(os.fsencode(self.path.absolute()), self._size, self._digest, self._hashes)
+
+    def has(self, basis: Basis) -> bool:
+        """Whether the file has all of those records now. Any thread may ask."""
+        if basis.begins(self.path):
+            return True
+        now = self.records if self._is_pipe else read_records(self.path, self._field, self._ignore)
+        return _has_all(now, basis.records)
 
     def guard(self) -> Callable[[], None]:
-        """Raises Withdrawn once the file lacks any of the present `records`. Any thread may call it."""
-        records, digest, size = self.records, self._digest, self._size
+        """Raises Withdrawn once the file lacks any of the present `records`."""
+        basis = self.basis()
 
         def check() -> None:
-            if digest and self._begins_with(digest, size):  # What is being appended may be half written.
-                return
-            if self._look() != digest and not _has_all(read_records(self.path, self._field, self._ignore), records):
+            if not self.has(basis):
                 raise Withdrawn(f"records were removed from {self.path}, so the work on them is not sent")
 
         return check
-
-    def _begins_with(self, digest: bytes, size: int) -> bool:
-        start = hashlib.sha256()
-        with suppress(OSError), self.path.open("rb") as file:
-            while block := file.read(min(MIB, size - file.tell())):
-                start.update(block)
-        return start.digest() == digest
 
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""
@@ -75,9 +81,14 @@ class Source:
             return None
 
 
-def _has_all(records: list[Record], wanted: list[Record]) -> bool:
-    return set(map(_content, records)).issuperset(map(_content, wanted))
+def _has_all(records: list[Record], hashes: bytes) -> bool:
+    return set(map(_hash, records)).issuperset(hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES))
 
 
-def _content(record: Record) -> str:
-    return record if isinstance(record, str) else repr((record.messages, record.untrained))
+def _hashes(records: list[Record]) -> bytes:
+    return b"".join(map(_hash, records))
+
+
+def _hash(record: Record) -> bytes:
+    content = ascii(record if isinstance(record, str) else (record.messages, record.untrained))
+    return hashlib.sha256(content.encode()).digest()[:HASH_BYTES]

@@ -1,15 +1,14 @@
 """Sends what a round trained, from a copy, so that the model is free meanwhile."""
 
-import contextlib
 import logging
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.http.uploading import before_sending
+from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.site import Site
 from exactmerge.errors import ExactMergeError, Refused
@@ -39,29 +38,6 @@ CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it
 
 def last_pushed(latest: Latest) -> int:
     return latest.receipt.round if latest.receipt else 0
-
-
-class _Halted(Exception):
-    """Carries a guard's error through the push, which would take it for a node's answer."""
-
-
-@contextlib.contextmanager
-def _guarded_by(allow: Callable[[], object]) -> Iterator[None]:
-    """One push makes many tries in an outage."""
-
-    def check() -> None:
-        try:
-            allow()
-        except ExactMergeError as error:
-            raise _Halted(error) from None
-
-    token = before_sending.set(check)
-    try:
-        yield
-    except _Halted as halt:
-        raise halt.args[0] from None
-    finally:
-        before_sending.reset(token)
 
 
 class Answer(NamedTuple):
@@ -127,7 +103,7 @@ class Uploader:
             nonlocal tries
             tries += 1
             allow_attempt()
-            with _guarded_by(allow_attempt), mendable():
+            with guarded_by(allow_attempt), mendable():
                 return self.site.push_factors(
                     records,
                     upload.claim.examples,

@@ -1,8 +1,9 @@
 """Sends bytes to the cluster. A cut upload goes on from where it stopped, through any node."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextvars import ContextVar
 from functools import partial
 from typing import TypeVar
@@ -32,6 +33,29 @@ class Lost(ExactMergeError):
     """The adapter is accepted in another coding, of which the cluster has no copy. Only those bytes will do."""
 
     code = "lost"
+
+
+class _Halted(Exception):
+    """Carries a guard's error through the push, which would take it for a node's answer."""
+
+
+@contextlib.contextmanager
+def guarded_by(allow: Callable[[], object]) -> Iterator[None]:
+    """One push makes many tries in an outage."""
+
+    def check() -> None:
+        try:
+            allow()
+        except ExactMergeError as error:
+            raise _Halted(error) from None
+
+    token = before_sending.set(check)
+    try:
+        yield
+    except _Halted as halt:
+        raise halt.args[0] from None
+    finally:
+        before_sending.reset(token)
 
 
 async def send_upload(

@@ -1,10 +1,11 @@
 """The uploads that a site keeps until their round is published, in case the cluster loses every copy.
 
 A file is called MODEL_ID-ROUND.NAME, or ROUND.NAME if a release before 0.6.0 wrote it.
+`train` keeps what a site's upload was trained on in MODEL_ID-ROUND.records-HASH, with a hash of the site's name.
 """
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
@@ -12,9 +13,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactmerge.client.files import DRAFT, read_whole, sync, write_whole
+from exactmerge.client.site.basis import Basis
 from exactmerge.errors import Damaged, Refused
-from exactmerge.formats.documents import decode
-from exactmerge.formats.pack import Buffer, Header
+from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.pack import Buffer, Header, digest
 from exactmerge.formats.upload import Cover, factors_digest
 
 ABANDONED_S = 3600  # A draft that nobody has written to for this long was left by a kill.
@@ -23,6 +25,7 @@ ABANDONED_S = 3600  # A draft that nobody has written to for this long was left 
 class Outbox:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
+        self.has_records: Callable[[Basis], bool | None] = Basis.is_in_its_file  # `train` asks its own file.
 
     def _paths(self, round: int, name: str = "?" * 64) -> list[Path]:
         """Of any model, since a name is a hash."""
@@ -71,6 +74,20 @@ class Outbox:
         for part, size in enumerate(header.sizes):
             header.check(part, data[header.offsets[part] :][:size])
         return data[: header.total_size]
+
+    def keep_basis(self, model_id: str, round: int, site: str, basis: Basis) -> None:
+        write_whole(self._basis_path(model_id, round, site), [encode(basis)], mode=0o600)
+
+    def basis(self, model_id: str, round: int, site: str) -> Basis | None:
+        """None if the upload is not one of `train`."""
+        path = self._basis_path(model_id, round, site)
+        try:
+            return decode(path.read_bytes(), Basis, str(path))
+        except FileNotFoundError:
+            return None
+
+    def _basis_path(self, model_id: str, round: int, site: str) -> Path:
+        return self.folder / f"{model_id}-{round}.records-{digest(site.encode())[:16]}"
 
     def discard(self, round: int, name: str) -> None:
         for path in self._paths(round, name):

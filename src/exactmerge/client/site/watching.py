@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
 from exactmerge.client.site.history import Accepted, History
 from exactmerge.client.site.notes import Teller
@@ -35,6 +36,10 @@ class Heard:
 
     teller: Teller = field(default_factory=Teller)
     unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
+
+
+class _OnlyTrainCanTell(ExactMergeError):
+    """Whether the site still has an upload's records."""
 
 
 def has_turn(latest: Latest) -> bool:
@@ -106,13 +111,28 @@ class Watcher:
         """Whether the upload counts once more. After an outage, the next call tries again."""
         round, name = accepted.receipt.round, accepted.receipt.upload
         lost = f"the cluster no longer has the upload that it accepted from this site for round {round}"
+
+        def check_records() -> None:
+            outbox = self._workspace.outbox
+            basis = outbox.basis(latest.model_id, round, self._site)
+            if (has_all := outbox.has_records(basis) if basis else True) is None:
+                raise _OnlyTrainCanTell("Run `exactmerge train`, which sends it again unless records were removed")
+            if not has_all:
+                raise Refused("records that it was trained on have been removed")
+
         try:
             if round < latest.receipts_from:
                 raise Refused("a site of this name was erased", "set_aside")
             if latest.version >= round:
                 raise Refused("the cluster was restored, and has published that round without it", "round_closed")
             kept = self._workspace.outbox.read(round, name)
-            send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
+            with guarded_by(check_records):
+                send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
+        except _OnlyTrainCanTell as advice:
+            if name != self._heard.unsendable:
+                log.warning("%s. %s", lost, advice)
+            self._heard.unsendable = name
+            return False
         except (Refused, Damaged) as error:
             log.warning("%s, and it cannot be sent again: %s", lost, error)
             self._give_up(accepted, origin)

@@ -1,0 +1,30 @@
+"""The records that an upload of `train` holds steps on. See journal/bugs/resend-holds-removed-records.md."""
+
+import hashlib
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from exactmerge.formats.documents import Document
+from exactmerge.limits import MIB
+
+
+class Basis(Document, frozen=True):
+    path: bytes
+    size: int  # of the file, once it had been read
+    digest: bytes | None  # of the file before it was read; None for a pipe
+    records: bytes  # a short hash of each
+
+    def begins(self, path: Path) -> bool:
+        """Whether the file has at most grown. What is being appended may be half written."""
+        start = hashlib.sha256()
+        with suppress(OSError):
+            if self.digest and path.is_file():
+                with path.open("rb") as file:
+                    while block := file.read(min(MIB, self.size - file.tell())):
+                        start.update(block)
+        return start.digest() == self.digest
+
+    def is_in_its_file(self) -> bool | None:
+        """None if the file was rewritten, since only `train` can read records."""
+        return self.begins(Path(os.fsdecode(self.path))) or None
