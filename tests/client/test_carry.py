@@ -250,6 +250,17 @@ def test_an_upload_that_a_restore_lost_is_sent_again_or_its_site_is_told(federat
     assert close(federation) == ([0] if event == "none" else [])
 
 
+def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, caplog):
+    back_up(admin := federation.admin, federation.folder / "backup")
+    admin.set_policy(federation.model, seal_uploads=True)
+    receipt = site.push(step(site, 0), 1)
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, federation.folder / "backup", [federation.model])
+    assert site.latest().receipt is None and "--seal-uploads" in caplog.text
+    admin.set_policy(federation.model, seal_uploads=True)
+    assert site.latest().receipt == receipt
+
+
 @pytest.mark.parametrize(
     ("event", "reason"),
     [

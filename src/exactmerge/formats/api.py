@@ -207,6 +207,7 @@ class Latest(Struct, frozen=True):
     refuse_outliers: bool = False
     # A site of the caller's name was erased, with its receipts. So `receipt` says nothing of the rounds before this.
     receipts_from: int = 0
+    sealed: bool = False  # nobody may read the uploads to this round
 
 
 class UploadState(Struct, frozen=True):

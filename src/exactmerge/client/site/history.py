@@ -24,6 +24,7 @@ class Accepted(Struct, frozen=True):
 
     receipt: Receipt
     metrics: Metrics
+    was_sealed: bool = False
 
     def is_forgotten_in(self, latest: Latest) -> bool:
         """The answer must be to this site, and younger than the receipt."""

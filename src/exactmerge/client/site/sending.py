@@ -205,7 +205,7 @@ class Sender:
         # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
         if outbox.names(offer.round) and (kept := outbox.find(offer.draft.cover, exact)):
             try:
-                return self._attempt(offer, kept, [outbox.read(offer.round, kept)], is_repeat=True)
+                return self._attempt(offer, kept, [outbox.read(offer.round, kept)], now, is_repeat=True)
             except Refused as refusal:
                 if refusal.code not in RECODED:
                     raise
@@ -220,7 +220,7 @@ class Sender:
             return self._withhold(offer, now, refusal, outbox.has_adapter(offer.draft.cover))
         outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
         try:
-            return self._attempt(offer, header.name, buffers, self._was_sent(offer))
+            return self._attempt(offer, header.name, buffers, now, self._was_sent(offer))
         except Refused as refusal:
             if refusal.code != "tolerance" or self._latest().upload_tolerance >= tolerance:
                 raise
@@ -260,7 +260,7 @@ class Sender:
         """Early releases noted an upload only by keeping it."""
         return self._was_sent(offer) or self._workspace.outbox.find(offer.draft.cover, exact=False) is not None
 
-    def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], is_repeat: bool) -> Receipt:
+    def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], now: Latest, is_repeat: bool) -> Receipt:
         workspace, cover, round = self._workspace, offer.draft.cover, offer.round
         try:
             workspace.pushes.add(offer.pushed, cover.vouched)
@@ -277,7 +277,7 @@ class Sender:
             raise
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
-        accepted = Accepted(receipt, offer.metrics)
+        accepted = Accepted(receipt, offer.metrics, now.sealed)
         workspace.remember(lambda history: history.saw(cover.version).with_receipt(accepted), offer.origin)
         return receipt
 

@@ -38,8 +38,8 @@ class Heard:
     unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
 
 
-class _OnlyTrainCanTell(ExactMergeError):
-    """Whether the site still has an upload's records."""
+class _NotYet(ExactMergeError):
+    """Why a lost upload is kept back, though a later call may send it."""
 
 
 def has_turn(latest: Latest) -> bool:
@@ -116,7 +116,7 @@ class Watcher:
             outbox = self._workspace.outbox
             basis = outbox.basis(latest.model_id, round, self._site)
             if (has_all := outbox.has_records(basis) if basis else True) is None:
-                raise _OnlyTrainCanTell("Run `exactmerge train`, which sends it again unless records were removed")
+                raise _NotYet("Run `exactmerge train`, which sends it again unless records were removed")
             if not has_all:
                 raise Refused("records that it was trained on have been removed")
 
@@ -125,16 +125,18 @@ class Watcher:
                 raise Refused("a site of this name was erased", "set_aside")
             if latest.version >= round:
                 raise Refused("the cluster was restored, and has published that round without it", "round_closed")
+            if accepted.was_sealed and not latest.sealed:
+                raise _NotYet("It is kept back until the admin sets --seal-uploads again, which was lost with it")
             kept = self._workspace.outbox.read(round, name)
             with guarded_by(check_records):
                 send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
-        except _OnlyTrainCanTell as advice:
+        except _NotYet as advice:
             if name != self._heard.unsendable:
                 log.warning("%s. %s", lost, advice)
             self._heard.unsendable = name
             return False
         except (Refused, Damaged) as error:
-            log.warning("%s, and it cannot be sent again: %s", lost, error)
+            log.warning("%s, and it will not count: %s", lost, error)
             self._give_up(accepted, origin)
             return False
         log.warning("%s, as after a restore. It has been sent again, and counts", lost)

@@ -129,6 +129,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",
         paused=model.policy.paused,
+        sealed=model.seals(model.version + 1),
         refuse_outliers=model.policy.refuse_outliers,
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
     )
