@@ -31,7 +31,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 
 ## Small gaps that have no test
 
-- The verifier misses flat master copies outside DeepSpeed, a token that is read from the config in each pass, and tables that a module rewrites. A `Learner` does not compare unsaved buffers.
 - A curl score without `turn` can land late. Work whose refusal was lost is carried, and judged again.
 - A `--forget` that is killed just after a prune raced it can leave a dropped snapshot. A killed prune's list stays in `condemned/`.
 - `erase --backup` gives no id for a backup that has not begun to copy. Momentum from an earlier round counts as changing a matrix.

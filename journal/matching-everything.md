@@ -33,7 +33,7 @@ So each step now sums the whole base where it lies, as 64-bit words by row, with
 
 ## What no check can see
 
-A patched `forward` is any program at all, and right runs patch it too, as for fused kernels. An earlier base that a cast has made equal to the same cast of the pulled one is, in memory, the pulled one:
+A patched `forward` is any program at all, so it can only be [tried on an input](altered-code.md). An earlier base that a cast has made equal to the same cast of the pulled one is, in memory, the pulled one:
 the run is bit for bit the right run.
 
 ## Both ways, across the architectures

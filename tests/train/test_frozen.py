@@ -1,5 +1,6 @@
 """A Learner notices state that no upload carries."""
 
+import contextlib
 import copy
 import functools
 import itertools
@@ -36,9 +37,15 @@ def another_base(folder):
     return AutoModelForCausalLM.from_config(AutoModelForCausalLM.from_pretrained(folder).config)
 
 
+def with_other_frequencies(folder):
+    (model := AutoModelForCausalLM.from_pretrained(folder)).model.rotary_emb.inv_freq.div_(4)
+    return model
+
+
 def test_a_model_that_is_not_the_checkpoint_is_refused_before_any_training(federation):
     for load, cause in [
         (resized, "embed_tokens.*another shape"),
+        (with_other_frequencies, "inv_freq has changed"),
         (another_base, "embed_tokens.*has changed"),
         (AutoModelForSequenceClassification.from_pretrained, "score.weight is not in the checkpoint"),
     ]:
@@ -67,6 +74,7 @@ def test_a_change_during_a_round_is_refused_at_the_push(federation):
         "embed_tokens.weight has changed": lambda body, _: body.model.embed_tokens.weight.data[7].mul_(2),
         "norm.weight has changed": lambda body, _: body.model.norm.weight.data.add_(1e-4),
         "up_proj.weight has changed": lambda body, _: body.model.layers[0].mlp.up_proj.weight.data.mul_(1.01),
+        "inv_freq has changed": lambda body, _: body.model.rotary_emb.inv_freq.div_(4),
         "probe.weight.* is not in": lambda body, _: body.add_module("probe", torch.nn.Linear(2, 2)),
         "vocabulary": lambda _, tokenizer: tokenizer.add_tokens(["tachycardic"]),
         "chat template": lambda _, tokenizer: setattr(tokenizer, "chat_template", "{{ messages }}"),
@@ -78,6 +86,16 @@ def test_a_change_during_a_round_is_refused_at_the_push(federation):
         change(round.model.get_base_model(), learner.tokenizer)
         with pytest.raises(Refused, match=cause):
             round.push(5)
+
+
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_hook_is_judged_by_the_answers(federation, times):
+    federation.admin.set_policy(federation.model, allow_unverified=False)
+    round = next((learner := federation.learner("site")).rounds())
+    round.model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: times * output)
+    train(learner, round, count=1)
+    with contextlib.nullcontext() if times == 1 else pytest.raises(Refused, match="the model's answers are 100%"):
+        assert round.push(5)
 
 
 def test_harmless_changes_pass(federation):

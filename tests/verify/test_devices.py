@@ -193,14 +193,16 @@ class Fused(torch.nn.Module):
     """Hands a weight to a kernel, as Mamba's mixer does."""
 
     def forward(self, inputs):
-        return torch.nn.functional.linear(self.gate_proj(inputs) * self.up_proj(inputs), self.down_proj.weight)
+        hidden = self.act_fn(self.gate_proj(inputs)) * self.up_proj(inputs)
+        return torch.nn.functional.linear(hidden, self.down_proj.weight) if self.training else self.down_proj(hidden)
 
 
 class Routed(torch.nn.Module):
     """Leaves a layer out, as for an expert with no tokens, and asks another for its dtype, as T5 does."""
 
     def forward(self, inputs):
-        return self.down_proj(self.up_proj(inputs)).to(self.down_proj.weight.dtype)
+        gate = 1 if self.training else self.act_fn(self.gate_proj(inputs))
+        return self.down_proj(gate * self.up_proj(inputs)).to(self.down_proj.weight.dtype)
 
 
 @pytest.mark.parametrize(("kind", "state"), [(Fused, "unverified"), (Routed, "verified")])

@@ -203,6 +203,7 @@ def test_a_proof_has_room_for_the_longest_stamp():
         ("EsmForMaskedLM", {"mask_token_id": 9}, {"hidden_dropout_prob": 0.3}, {"token_dropout": True}),
         ("PhimoeForCausalLM", {}, {"input_jitter_noise": 0.1, "pad_token_id": 0}, {"router_jitter_noise": 0.0}),
         ("RobertaForMaskedLM", {}, {"eos_token_id": 0}, {"pad_token_id": 0}),
+        ("DPRQuestionEncoder", {}, {"eos_token_id": 0}, {"pad_token_id": 3}),
         ("OPTForCausalLM", {}, {"layerdrop": 1e-9}, {"_remove_final_layer_norm": True}),
     ],
 )
@@ -258,13 +259,6 @@ def test_a_pull_is_noticed_though_its_archive_gives_it_the_last_ones_time():
     os.utime(PULL_FILE, (0, 0))
     model = pull.load()
     assert pull.outcome(model, pull_again) == "verified"
-
-
-@pytest.mark.xfail(strict=True, reason="right runs patch `forward` too, and what a program computes cannot be judged")
-def test_a_patched_forward_ends_the_proof():
-    pull = Pulled(LLAMA)
-    (model := pull.load()).get_base_model().model.norm.forward = lambda hidden: hidden
-    assert pull.outcome(model) != "verified"
 
 
 @pytest.mark.xfail(strict=True, reason="some kinds of RoPE read this setting, so it is compared for all")

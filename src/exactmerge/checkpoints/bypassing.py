@@ -40,7 +40,14 @@ def is_table_read(model: Any, module: str) -> bool:
 
 def built_in_tokens(model: Any) -> dict[str, Any]:
     """The special tokens that its passes use, by their places. RoBERTa counts positions from its padding token."""
-    return {
+    in_configs = {
+        f"{path}.config.{name}".lstrip("."): getattr(module.config, name, None)
+        for path, module in model.named_modules()
+        if _is_of_the_library(module) and isinstance(module, transformers.PreTrainedModel)
+        for name in ("pad_token_id", "eos_token_id")
+        if _uses(module, rf"input_ids( [=!]= |\.(eq|ne)\()self\.config\.{name}\b")
+    }
+    return in_configs | {
         f"{path}.{name}": value
         for path, module in model.named_modules()
         if _is_of_the_library(module) and not isinstance(module, torch.nn.Embedding)
@@ -73,6 +80,16 @@ def is_rewritten(module: Any, buffer: str) -> bool:
     if re.search("dynamic|longrope", str(getattr(module, "rope_type", ""))):
         return "original" not in buffer
     return _uses(module, rf"register_buffer|self\.{buffer}( [-+*/]?= |\.\w+_\()") is not False
+
+
+def rewritten_tables(model: Any) -> dict[str, tuple[Any, str]]:
+    """The buffers of transformers' own modules that are such working memory, each with its module and its name."""
+    return {
+        f"{path}.{leaf}": (module, leaf)
+        for path, module in model.named_modules()
+        for leaf in module._non_persistent_buffers_set
+        if _is_of_the_library(module) and module._buffers.get(leaf) is not None and is_rewritten(module, leaf)
+    }
 
 
 def _uses(module: Any, pattern: str) -> bool | None:

@@ -3,6 +3,7 @@
 It is compared with the checkpoint once, when the model is loaded, and watched from then on.
 """
 
+import copy
 import functools
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -16,6 +17,7 @@ from exactmerge.checkpoints import config
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import rows_of_parts
 from exactmerge.checkpoints.padding import reads_padding
+from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.checkpoints.tokenizer import Loaded, check_loaded_tokenizer, load_tokenizer
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
@@ -23,6 +25,9 @@ from exactmerge.formats.pack import digest
 from exactmerge.train.precision import undo_cast_in_load
 from exactmerge.train.watch import CHANGED, ROUNDED, Seen, State, Watch, hash_of
 from exactmerge.train.weights import dequantized, quantized_bits, shape_of, unthreaded
+from exactmerge.verify.trainer.comparing import is_computed_as
+from exactmerge.verify.trainer.shards import Weight, buffers_of
+from exactmerge.verify.trainer.twin import computed, library_class
 
 QUANTIZED_ERROR = 0.3  # Four bits leave about 0.1 of a weight's norm, and another weight differs by 1.4.
 
@@ -62,6 +67,8 @@ class Setup:
     def __init__(self, model: Any, folder: Path) -> None:
         self._model, self._config, self._folder = model, _config_of(model), folder
         self._tokenizers: list[tuple[Any, Loaded]] = []
+        self._tokens, self._unsaved = built_in_tokens(model), _unsaved(model)
+        self._watch = Watch({name: each.values() for name, each in self._unsaved.items()})
 
     def watch(self, holder: Any) -> None:
         """A tokenizer, or a processor."""
@@ -72,6 +79,8 @@ class Setup:
         for holder, published in self._tokenizers:
             check_loaded_tokenizer("the Learner's tokenizer", _facts(holder), published, self._folder)
         _check_config(self._model, self._config)
+        _check_tokens(self._model, self._tokens)
+        refuse(self._watch.changes({name: each.values() for name, each in self._unsaved.items()}))
 
     def check_other(self, holder: Any) -> None:
         """What a Trainer tokenizes with. It may have loaded that by itself."""
@@ -101,6 +110,24 @@ def _check_config(model: Any, published: Mapping[str, Any]) -> None:
     config.check_config(_config_of(model), published, reads_padding(type(model)))
 
 
+def _check_tokens(model: Any, published: Mapping[str, Any]) -> None:
+    refuse({place: CHANGED for place, own in built_in_tokens(model).items() if own != published.get(place, own)})
+
+
+def _unsaved(model: Any) -> dict[str, Weight]:
+    """The buffers that loading computes, such as RoPE's frequencies."""
+    return {name: each for name, each in buffers_of(model) if not (each.is_saved or each.values().is_meta)}
+
+
+def _check_unsaved(model: Any, twin: Any) -> None:
+    """The twin's own may have been computed in fewer bits."""
+    with quietly(), torch.device("meta"):
+        skeleton = type(twin)(copy.deepcopy(twin.config))
+    own = _unsaved(model)
+    right = computed(skeleton, ()) if own and library_class(model) else {}
+    refuse({name: CHANGED for name in own if name in right and not is_computed_as(own[name], right[name])})
+
+
 def hold_statistics(model: Any) -> None:
     """Batch norm uses the checkpoint's statistics in training too, as the merged model will."""
     for module in model.modules():
@@ -117,13 +144,13 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     stored = {key: tensor for path in folder.glob("*.safetensors") for key, tensor in load_file(path).items()}
     state = state_of(model)
     published: State = stored
-    settings = {}
+    settings, tokens = {}, {}
     if _config_of(model):
         twin, published = _published(model, folder, stored)
         settings = _config_of(twin)
         undo_cast_in_load(model, twin)
         tokens = built_in_tokens(twin)
-        refuse({place: CHANGED for place, own in built_in_tokens(model).items() if own != tokens.get(place, own)})
+        _check_unsaved(model, twin)
     stored |= {part.key: stored[part.stored_key][rows] for part, rows in rows_of_parts(layout.tensors)}
     set_anew = {id(state[name]) for name in matrices.values()}
     state = {name: tensor for name, tensor in state.items() if id(tensor) not in set_anew}
@@ -138,6 +165,7 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     )
     refuse({name: CHANGED for name in state.keys() - plain if not _is_quantized_from(state[name], published[name])})
     _check_config(model, settings)
+    _check_tokens(model, tokens)
     # A matrix under a name that is not known here would stay at this version for ever.
     absent = [spec for number, spec in enumerate(layout.matrices) if number not in matrices and not spec.whole]
     shapes = {spec.stored_shape for spec in absent}

@@ -31,7 +31,7 @@ def noting_reads(weight: Any) -> property:
 
 
 def _note_call(layer: Any, _: Any) -> None:
-    if not torch.compiler.is_compiling() and (hook := _read.get(layer)):
+    if not torch.compiler.is_compiling() and torch.is_grad_enabled() and (hook := _read.get(layer)):
         hook.remove()
         _read[layer] = None
 

@@ -32,7 +32,7 @@ from exactmerge.verify.trainer.comparing import (
     steps,
 )
 from exactmerge.verify.trainer.experts import is_transposed, stored_stack
-from exactmerge.verify.trainer.held import Held, Pair
+from exactmerge.verify.trainer.held import WRAPPER, Held, Pair
 from exactmerge.verify.trainer.shards import Buffer, Weight
 
 try:
@@ -306,8 +306,10 @@ class Examination:
                 )
         # A whole part may be dropped, such as a vision tower. Then it is not used.
         kinds = set(map(_unnumbered, held.weights))
+        places = {WRAPPER.sub("", f"{path}.weight") for path, _ in held.model().named_modules()}
+        stood_in = places & self._twin.norms if self._twin else ()
         for name in self._twin.parameters if self._twin else ():
-            if name not in held.weights and _unnumbered(name) in kinds:
+            if name not in held.weights and (_unnumbered(name) in kinds or name in stood_in):
                 yield Verdict("unverified", f"the model lacks {name}, which the merged model has. {RELOAD}")
                 return
 

@@ -111,7 +111,7 @@ def _find_models(stepper: Any) -> tuple[set[int], weakref.WeakSet[Verifier]]:
 
 def _after_step(stepper: Any, *_: Any) -> None:
     for verifier in _steppers[stepper][1] if stepper in _steppers else ():
-        verifier.after_step()
+        verifier.after_step(stepper)
 
 
 def _prove_all() -> None:

@@ -9,7 +9,6 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from exactmerge.verify.trainer.chain import print_of
 from exactmerge.verify.trainer.held import Held
 from exactmerge.verify.trainer.shards import Weight
 
@@ -17,7 +16,10 @@ STALE = (
     "the optimizer steps copies of the adapter that it made before the adapter was set, so it would undo what earlier "
     "rounds taught. Make a new optimizer, or DeepSpeed engine, each time that you have loaded the adapter"
 )
-DEPTH = 4  # of lists and dicts within an optimizer
+DEPTH = 7  # of lists, dicts and other optimizers within an optimizer
+WATCHED_WEIGHTS = 8  # An adapter is set as a whole, so a few of its tensors tell.
+WATCHED_STEPS = 1000  # Lookahead writes its slow weights after about 5, and DiLoCo after 500.
+TRIED_PLACES = 64  # of one weight in a flat tensor
 
 
 def has_stale_zero_copies(held: Held) -> bool:
@@ -37,39 +39,67 @@ def _of_zero(weight: Weight) -> Iterator[tuple[Tensor, Tensor]]:
         yield optimizer.get_local_fp32_param(parameter).reshape(-1)[: len(values)], values
 
 
-class FirstStep:
-    """Of any other optimizer. Its copies are those of its tensors that equal a parameter after the step."""
+class Copies:
+    """Of any other optimizer. They are those of its tensors, or of their parts, that equal a parameter after a step.
 
-    def __init__(self, optimizer: Any, held: Held) -> None:
-        self._weights = [weight for _, weight in held.trained_weights()]
-        self._kinds = {(values.numel(), values.dtype) for values in (weight.values() for weight in self._weights)}
-        self._own = list(_tensors(vars(optimizer), DEPTH))
-        self._before = self._look()
+    Slow copies rightly lag in the middle of a run, so they are judged only if the optimizer is met at the start.
+    """
+
+    def __init__(self, optimizer: Any, held: Held, is_at_the_start: bool) -> None:
+        adapted = [weight for each in held.adapted.values() for weight in (each.b, each.a)]
+        self._weights = adapted[:: len(adapted) // WATCHED_WEIGHTS | 1]
+        self._starts = [weight.values().flatten().clone() for weight in self._weights]
+        taken = {_memory(each) for group in optimizer.param_groups for each in group["params"]}
+        sizes = {weight.values().numel() for _, weight in held.trained_weights()}
+        watched = {len(start) for start in self._starts}
+        own = {id(each): each for each in _tensors(optimizer, DEPTH) if _memory(each) not in taken}.values()
+        fitting = (it for it in own if it.numel() in watched or (it.numel() > min(watched) and it.numel() not in sizes))
+        # One that is still empty was not copied from any adapter.
+        self._own = [(each, each.data.flatten().to("cpu", copy=True)) for each in fitting if each.any()]
+        self._steps_left = WATCHED_STEPS if is_at_the_start else 1
+
+    @property
+    def are_in_doubt(self) -> bool:
+        return bool(self._own and self._steps_left)
 
     def began_elsewhere(self) -> bool:
-        (weights, own), (weights_now, own_now) = self._before, self._look()
-        starts: dict[object, set[object]] = {}
-        for then, now in zip(own, own_now, strict=True):
-            starts.setdefault(now, set()).add(then)
-        moved = (pair for pair in zip(weights, weights_now, strict=True) if pair[0] != pair[1])
-        return any(now in starts and then not in starts[now] for then, now in moved)
+        """Ask after each step."""
+        self._steps_left -= 1
+        for weight, start in zip(self._weights, self._starts, strict=True):
+            if (now := weight.values().flatten()).equal(start := start.to(now)):
+                continue
+            began = [then[at : at + len(now)].to(now) for each, then in self._own for at in _places(now, each.data)]
+            if began:
+                self._steps_left = 0
+                if not any(map(start.equal, began)):
+                    return True
+        return False
 
-    def _look(self) -> tuple[list[object], list[object]]:
-        own = [each.data.to(dtype) for each in self._own for size, dtype in self._kinds if each.numel() == size]
-        return [_look(weight.values()) for weight in self._weights], list(map(_look, own))
+
+def _places(part: Tensor, whole: Tensor) -> list[int]:
+    """Where a flat tensor holds these values, once it is cast as they are. Their largest entries are the rarest."""
+    if (room := whole.numel() - len(part) + 1) < 1:
+        return []
+    whole, (first, *others) = whole.flatten().to(part), part.abs().topk(min(4, len(part))).indices.tolist()
+    places = (whole[first : first + room] == part[first]).nonzero().flatten()
+    for other in others:
+        places = places[whole[places + other] == part[other]]
+    return [at for at in places[:TRIED_PLACES].tolist() if whole[at : at + len(part)].equal(part)]
 
 
 def may_keep_copies(stepper: Any) -> bool:
     return isinstance(stepper, torch.optim.Optimizer) and not type(stepper).__module__.startswith("torch.")
 
 
-def _look(values: Tensor) -> object:
-    return values.numel(), values.dtype, values.numel() and int(print_of([values]))
+def _memory(values: Tensor) -> int:
+    return values.untyped_storage().data_ptr() if type(values.data) is Tensor else 0
 
 
 def _tensors(holder: Any, depth: int) -> Iterator[Tensor]:
-    if type(holder) is Tensor and holder.is_floating_point():
+    if type(holder) in (Tensor, torch.nn.Parameter) and holder.is_floating_point():
         yield holder
+    elif depth and isinstance(holder, torch.optim.Optimizer):
+        yield from _tensors(vars(holder), depth - 1)
     elif depth and isinstance(holder, dict | list | tuple):
         for each in holder.values() if isinstance(holder, dict) else holder:
             yield from _tensors(each, depth - 1)

@@ -51,6 +51,9 @@ class Twin:
         self.tokens = built_in_tokens(own.model)
         self._stored, self._parts = stored, by_stored_key(layout.tensors)
         self.parameters = [name for name, _ in own.model.named_parameters()]
+        self.norms = {
+            name for name, each in own.model.named_parameters() if each.ndim == 1 and name.endswith(".weight")
+        }
         self.keys = {name: key for key, name in own.names.items()}
         self._sources: dict[str, list[str]] = defaultdict(list)  # the stored keys, by the first name made of them
         for key in sorted(self._parts, key=dot_natural_key):
@@ -75,16 +78,20 @@ class Twin:
         return values
 
     def computed(self, names: Collection[str]) -> dict[str, Tensor]:
-        """What loading gives these tensors, which the checkpoint lacks. Those that it draws differ each time."""
-        model, made = copy.deepcopy(self._skeleton.model), {}
-        own = dict(model.named_parameters(remove_duplicate=False)) | dict(model.named_buffers(remove_duplicate=False))
-        for name in (own.keys() & names) | dict(model.named_buffers()).keys():  # One may be computed from another.
-            path, _, leaf = name.rpartition(".")
-            room = torch.zeros_like(own[name], device="cpu")
-            is_parameter = isinstance(own[name], torch.nn.Parameter)
-            setattr(owner := model.get_submodule(path), leaf, torch.nn.Parameter(room, False) if is_parameter else room)
-            made[name] = owner, leaf
-        with quietly(), unsharded(), torch.device("cpu"):
-            torch.default_generator.manual_seed(secrets.randbits(63))
-            model.initialize_weights()
-        return {name: getattr(*place).data for name, place in made.items()}
+        return computed(self._skeleton.model, names)
+
+
+def computed(skeleton: Any, names: Collection[str]) -> dict[str, Tensor]:
+    """What loading gives these tensors, which the checkpoint lacks. Those that it draws differ each time."""
+    model, made = copy.deepcopy(skeleton), {}
+    own = dict(model.named_parameters(remove_duplicate=False)) | dict(model.named_buffers(remove_duplicate=False))
+    for name in (own.keys() & names) | dict(model.named_buffers()).keys():  # One may be computed from another.
+        path, _, leaf = name.rpartition(".")
+        room = torch.zeros_like(own[name], device="cpu")
+        is_parameter = isinstance(own[name], torch.nn.Parameter)
+        setattr(owner := model.get_submodule(path), leaf, torch.nn.Parameter(room, False) if is_parameter else room)
+        made[name] = owner, leaf
+    with quietly(), unsharded(), torch.device("cpu"):
+        torch.default_generator.manual_seed(secrets.randbits(63))
+        model.initialize_weights()
+    return {name: getattr(*place).data for name, place in made.items()}

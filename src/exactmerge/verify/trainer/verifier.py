@@ -24,6 +24,11 @@ from exactmerge.verify.trainer.claims import Candidate, candidates
 from exactmerge.verify.trainer.examining import Compared, Examination
 from exactmerge.verify.trainer.held import Held
 
+try:
+    from exactmerge.verify.trainer.probing import Probe
+except ImportError:  # transformers 4, whose models cannot be built without their weights in this way
+    Probe = None  # type: ignore[assignment, misc]
+
 DISTURBED = "something other than a step of a torch optimizer has changed the adapter, or the base under it"
 REASON_LETTERS = 1000
 SOUND = Verdict("verified")
@@ -46,6 +51,7 @@ class Run:
     origin: Proof  # of the state that the chain begins at
     chain: Chain | None  # None if the run is unverified, since no step changes that
     has_stepped: bool = False
+    has_moved: bool = False  # by steps before the model was last looked at whole
     steppers: weakref.WeakSet[Any] = field(default_factory=weakref.WeakSet)
     proven: Proof | None = None  # of the last state that has left the model
 
@@ -62,7 +68,8 @@ class Verifier:
         self._pulls: object = None
         self._said = ""
         self._stopped_for = ""
-        self._first_step: masters.FirstStep | None = None
+        self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
+        self._probe = None if Probe is None else Probe(self._model)
         model.register_state_dict_pre_hook(self)
         verifiers.add(self)
 
@@ -107,17 +114,21 @@ class Verifier:
                 raise ExactMergeError("the optimizer's step is replayed from a CUDA graph")
             if is_first or self._pulls != self._pulls_now() or (chain and not chain.looks_undisturbed()):
                 self._begin(stepped)
-            elif chain:
+            elif self.run and chain:
                 chain.before_step()
+                if self._ends_by_its_code(self.run, is_first=False):
+                    self._tell(self.run)
             if self.run:
                 self._stepped_from = self.run.stamp
                 self._meet(stepper, self.run)
 
-    def after_step(self) -> None:
+    def after_step(self, stepper: Any) -> None:
         with self._harmless():
-            step, self._first_step = self._first_step, None
-            if self.run and step and step.began_elsewhere():
-                self._stop(self.run, masters.STALE)
+            if self.run and (copies := self._copies.pop(stepper, None)):
+                if copies.began_elsewhere():
+                    self._stop(self.run, masters.STALE)
+                if copies.are_in_doubt:
+                    self._copies[stepper] = copies
             if not (run := self.run) or not run.chain:
                 return
             run.chain.after_step()
@@ -205,9 +216,18 @@ class Verifier:
         if last and (last.stamp, last.origin.state, origin.state) == (start.stamp, "wrong", "unverified"):
             origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
         self.run = _run_from(start, held, origin)
+        if last and last.stamp == start.stamp:
+            self.run.has_moved = last.has_moved or last.has_stepped
+        self._ends_by_its_code(self.run, is_first=True)
         self._pulls = self._pulls_now()
-        if not last or (last.stamp, last.origin.state) != (start.stamp, origin.state):
+        if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
             self._tell(self.run)
+
+    def _ends_by_its_code(self, run: Run, is_first: bool) -> bool:
+        if self._probe and run.origin.state == "verified" and (reason := self._probe.objection(run.held, is_first)):
+            run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
+            return True
+        return False
 
     def _meet(self, stepper: Any, run: Run) -> None:
         if stepper in run.steppers or run.origin.state == "wrong":
@@ -216,7 +236,8 @@ class Verifier:
         if isinstance(stepper, torch.nn.Module) and masters.has_stale_zero_copies(run.held):
             self._stop(run, masters.STALE)
         if masters.may_keep_copies(stepper):
-            self._first_step = masters.FirstStep(stepper, run.held)
+            is_at_the_start = not (run.has_stepped or run.has_moved or run.origin.marks)
+            self._copies[stepper] = masters.Copies(stepper, run.held, is_at_the_start)
 
     def _stop(self, run: Run, reason: str) -> None:
         """A program that goes on all the same gets proofs of a wrong start."""

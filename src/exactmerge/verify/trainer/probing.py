@@ -1,0 +1,132 @@
+"""Judges a script's patches and hooks by what they do to the model's answers. See journal/altered-code.md."""
+
+import contextlib
+import copy
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import torch
+import transformers
+from torch import Tensor
+from torch.nn import Module
+
+from exactmerge.checkpoints.bypassing import rewritten_tables
+from exactmerge.checkpoints.skeleton import quietly
+from exactmerge.verify.trainer import twin
+from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_published, lift, on_loan
+from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
+
+LENGTH = 16
+# Of an answer's norm. Another kernel rounds otherwise, and may work in fewer bits than the weights have.
+APART_IN_FLOAT32, APART_IN_HALVES = 0.02, 0.1
+
+
+class Probe:
+    """A model that nobody has altered is never run."""
+
+    def __init__(self, model: Callable[[], Any]) -> None:
+        self._model = model
+        self._built: dict[str, Module] = {}
+        self._judged: tuple[set[object], str | None] | None = None
+
+    def objection(self, held: Held, is_first: bool) -> str | None:
+        if any(weight.is_shard for weight in held.weights.values()):  # A pass would wait for the other processes.
+            return None
+        self._build()
+        model = self._model()
+        parts = {module: self._built.get(_unwrapped(path)) for path, module in model.named_modules()}
+        found = alterations(parts)
+        if is_first or not self._judged or found != self._judged[0]:
+            self._judged = found, self._measure(parts) if found or rewritten_tables(model) else None
+        return self._judged[1]
+
+    def _build(self) -> None:
+        """A model with code of its own has no counterpart."""
+        name = twin.library_class(model := self._model())
+        if name and (kind := as_published(getattr(transformers, name))) is not type(self._built.get("")):
+            with quietly(), torch.device("meta"):
+                self._built = dict(kind(copy.deepcopy(model.config)).named_modules())
+
+    def _measure(self, parts: Counterparts) -> str | None:
+        """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
+        model = self._model()
+        bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
+        with quietly(), torch.compiler.set_stance("force_eager"):
+            with on_loan(model):
+                here = [_answer(body) for body in bodies]
+            with on_loan(model):
+                self._reset_tables()
+                lift(parts)
+                published = [_answer(body) for body in bodies]
+        is_wide = all(each.dtype.itemsize > 2 for each in model.parameters())
+        if (apart := max(map(_apart, here, published))) <= (APART_IN_FLOAT32 if is_wide else APART_IN_HALVES):
+            return None
+        return (
+            f"the model's answers are {apart:.0%} from those of the published model with the same weights, through a "
+            "hook, a patched function, or a module that was edited or replaced. No upload carries that, so leave it out"
+        )
+
+    def _reset_tables(self) -> None:
+        if self._built and (tables := rewritten_tables(self._model())):
+            computed = twin.computed(self._built[""], ())
+            for path, (module, leaf) in tables.items():
+                if (values := computed.get(_unwrapped(path))) is not None:
+                    module._buffers[leaf] = values.to(module._buffers[leaf])
+
+
+@functools.cache
+def _unwrapped(path: str) -> str:
+    return COPY.sub("", WRAPPER.sub("", f"{path}."))[:-1]
+
+
+def _answer(model: Any) -> Tensor | None:
+    """As in inference, so that noise for training is no change. None if the model does not take this input."""
+    for module in model.modules():
+        # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.
+        vars(module).update(training=False, support_avx512bf16_for_cpu=False, _rescale_layers=lambda: None)
+    device = next(model.parameters()).device
+    half = next((each.dtype for each in model.parameters() if each.dtype in (torch.bfloat16, torch.float16)), None)
+    with (
+        contextlib.suppress(Exception),
+        torch.random.fork_rng({each.device for each in model.parameters() if each.is_cuda}),
+        torch.autocast(device.type, half, cache_enabled=False) if half else contextlib.nullcontext(),
+    ):
+        answer: Tensor = model(**{name: each.to(device) for name, each in _inputs(model).items()})[0]
+        return answer.float().cpu()
+    return None
+
+
+def _inputs(model: Any) -> dict[str, Tensor]:
+    config, name, draw = model.config, model.main_input_name, torch.Generator().manual_seed(0)
+
+    def tokens() -> Tensor:
+        """Special ones are at either end."""
+        words = config.get_text_config().vocab_size
+        length = min(LENGTH, getattr(config, "max_position_embeddings", None) or LENGTH)
+        return torch.randint(
+            words // 4, words // 2, (1, length if length > 0 else LENGTH), generator=draw, device="cpu"
+        )
+
+    def noise(*shape: int) -> Tensor:
+        return torch.randn((1, *shape), generator=draw, device="cpu")
+
+    def image() -> Tensor:
+        own = getattr(config, "vision_config", config)
+        size = getattr(own, "image_size", 224)
+        return noise(getattr(own, "num_channels", 3), *((size, size) if isinstance(size, int) else size))
+
+    makers: dict[str, Callable[[], Tensor]] = {
+        "input_ids": tokens,
+        "pixel_values": image,
+        "input_values": lambda: noise(16_000),
+        "input_features": lambda: noise(config.num_mel_bins, 2 * config.max_source_positions),
+    }
+    return {name: makers[name]()} | ({"decoder_input_ids": tokens()} if config.is_encoder_decoder else {})
+
+
+def _apart(here: Tensor | None, published: Tensor | None) -> float:
+    """At the median position, since a rounding can send one token to other experts."""
+    if here is None or published is None or here.shape != published.shape:
+        return 0.0
+    return float(((here - published).norm(dim=-1) / published.norm(dim=-1)).nan_to_num(0).median())

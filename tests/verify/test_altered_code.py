@@ -1,0 +1,180 @@
+"""A script's patches, hooks and optimizers are judged by what they do. Each wrong one has a right one beside it."""
+
+import functools
+
+import pytest
+import torch
+from transformers.models.llama import modeling_llama as llama
+
+from exactmerge.verify.trainer.verifier import Verifier, WrongStart
+from tests.train.architectures import TOKENS
+from tests.verify.test_matching import LLAMA, Pulled, alone, tensor
+
+__all__ = ["alone"]
+pytestmark = pytest.mark.filterwarnings("ignore")
+OTHER_ANSWERS = "unverified: the model's answers are"
+
+
+def fused_norm(norm, hidden, times):
+    return times * torch.nn.functional.rms_norm(hidden, hidden.shape[-1:], norm.weight, 1e-6)
+
+
+def own_forward(body, times, _):
+    body.embed_tokens.forward = lambda tokens: body.embed_tokens.weight[tokens] + (times - 1)
+
+
+def wrapped_forward(body, times, _):
+    real = body.embed_tokens.forward
+    body.embed_tokens.forward = functools.wraps(real)(lambda tokens: real(tokens) + (times - 1))
+
+
+def forward_under_accelerate(body, times, _):
+    from accelerate.hooks import AlignDevicesHook, add_hook_to_module
+
+    own_forward(body, times, _)
+    add_hook_to_module(body.embed_tokens, AlignDevicesHook("cpu"))
+
+
+def forward_of_the_class(_, times, monkeypatch):
+    monkeypatch.setattr(llama.LlamaRMSNorm, "forward", lambda norm, hidden: fused_norm(norm, hidden, times))
+
+
+def function_of_the_file(_, times, monkeypatch):
+    real = llama.rotate_half
+    monkeypatch.setattr(llama, "rotate_half", lambda hidden: times**6 * real(hidden))
+
+
+def own_class(body, times, _):
+    class Norm(torch.nn.Module):
+        def forward(self, hidden):
+            return fused_norm(self, hidden, times)
+
+    weight, body.norm = body.norm.weight, Norm()
+    body.norm.weight = weight
+
+
+def activation(body, times, _):
+    for layer in body.layers:
+        layer.mlp.act_fn = torch.nn.SiLU() if times == 1 else torch.nn.Softplus(0.1)
+
+
+def attribute(body, times, _):
+    body.norm.variance_epsilon = 1.001e-6 * times**16
+
+
+def hook(body, times, _):
+    body.norm.register_forward_hook(lambda _, __, output: times * output)
+
+
+def hook_before(body, times, _):
+    body.norm.register_forward_pre_hook(lambda _, inputs: inputs[0] + (times - 1))
+
+
+WAYS = [own_forward, wrapped_forward, forward_under_accelerate, forward_of_the_class, function_of_the_file]
+WAYS += [own_class, activation, attribute, hook, hook_before]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("alter", WAYS)
+def test_altered_code_ends_the_proof_only_if_it_changes_the_answers(alter, dtype):
+    pull = Pulled(LLAMA)
+    for times, expected in ((1, "verified"), (2, OTHER_ANSWERS)):
+        for is_late in (False, True):
+            with pytest.MonkeyPatch.context() as patches:
+                model = pull.load(dtype=dtype)
+                change = functools.partial(alter, model.get_base_model().model, times, patches)
+                outcome = pull.outcome(model, change) if is_late else change() or pull.outcome(model)
+            assert outcome.startswith(expected), (times, is_late)
+
+
+def test_noise_for_training_keeps_the_proof_and_the_probe_changes_no_step(monkeypatch):
+    def trained():
+        torch.manual_seed(0)
+        (model := pull.load()).get_input_embeddings().register_forward_hook(
+            lambda layer, _, output: output + layer.training * torch.randn_like(output)
+        )
+        return pull.outcome(model), tensor(model, "lora_B.default.weight")
+
+    pull = Pulled(LLAMA)
+    outcome, probed = trained()
+    monkeypatch.setenv("EXACTMERGE_VERIFY", "0")
+    assert outcome == "verified" and probed.any() and probed.equal(trained()[1])
+
+
+def test_a_norm_that_is_taken_out_ends_the_proof():
+    pull = Pulled(LLAMA)
+    (model := pull.load()).get_base_model().model.norm = torch.nn.Identity()
+    assert "the model lacks model.norm.weight" in pull.outcome(model)
+
+
+def test_a_table_that_its_module_rewrites_may_grow_but_not_change():
+    pull = Pulled("XGLMForCausalLM", max_position_embeddings=16)
+    table = (model := pull.load()).get_base_model().model.embed_positions
+    table.make_weights(64, table.embedding_dim, table.padding_idx)
+    assert pull.outcome(model) == "verified"
+    tensor(model := pull.load(), "embed_positions.weights").neg_()
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+@pytest.mark.xfail(strict=True, reason="no few inputs can show what a program does with all others")
+def test_a_hook_that_acts_only_on_some_inputs_ends_the_proof():
+    pull = Pulled(LLAMA)
+    norm = (model := pull.load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: len(output) * output)
+    assert pull.outcome(model) != "verified"
+
+
+class Flat(torch.optim.Optimizer):
+    def __init__(self, weights):
+        super().__init__(weights, {})
+        self.flat = torch.nn.utils.parameters_to_vector(weights).detach().double()
+
+    def step(self):
+        weights = self.param_groups[0]["params"]
+        for each, own in zip(weights, self.flat.split([each.numel() for each in weights]), strict=True):
+            each.data.copy_(own.sub_(1e-3 * each.grad.flatten().sign()).view_as(each))
+
+
+class Nested(torch.optim.Optimizer):
+    def __init__(self, weights):
+        super().__init__(weights, {})
+        self.inner = torch.optim.AdamW([torch.nn.Parameter(each.detach().clone()) for each in weights])
+
+    def step(self):
+        pairs = list(zip(self.param_groups[0]["params"], self.inner.param_groups[0]["params"], strict=True))
+        for each, own in pairs:
+            own.grad = each.grad
+        self.inner.step()
+        for each, own in pairs:
+            each.data.copy_(own)
+
+
+class Lookahead(torch.optim.Optimizer):
+    def __init__(self, weights):
+        super().__init__(weights, {})
+        self.slow, self.count = [each.detach().clone() for each in weights], 0
+
+    def step(self):
+        self.count += 1
+        for each, slow in zip(self.param_groups[0]["params"], self.slow, strict=True):
+            each.data.sub_(1e-3 * each.grad.sign())
+            if self.count % 3 == 0:
+                each.data.copy_(slow.lerp_(each.data, 0.5))
+
+
+@pytest.mark.parametrize("kind", [Flat, Nested, Lookahead])
+def test_an_optimizers_copies_must_be_of_the_start_however_it_keeps_them(kind):
+    def state(is_set_later):
+        model = pull.load()
+        optimizer = kind(weights := [each for each in model.parameters() if each.requires_grad])
+        for each in weights if is_set_later else ():
+            each.data *= 2
+        for _ in range(4):
+            model(TOKENS)[0].square().mean().backward()
+            optimizer.step()
+        return Verifier.of(model.get_base_model()).verdict().state
+
+    pull = Pulled(LLAMA)
+    assert state(is_set_later=False) == "verified"
+    with pytest.raises(WrongStart, match="steps copies of the adapter"):
+        state(is_set_later=True)
