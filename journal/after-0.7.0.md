@@ -2,12 +2,6 @@
 
 The README lists the open bugs. This lists what is unfinished, unchecked or only suspected.
 
-## Fixes that exist and were not taken
-
-| Patch in `code/unfinished/` | Why not |
-|---|---|
-| `extras-memory.patch`: true sizes for extras | Neither case confirmed it. The sparse one's node of 1,300 MiB is now refused as too small, probably by the float64 stack |
-
 ## Breaking the fixes
 
 Three model-run tests had 15 to 25 minutes each, and found 17 faults in the fixes or beside them. Three things stood out:

@@ -21,4 +21,4 @@ These are bytes a weight, for bfloat16 weights with float32 starts. The peak is 
 | 65536 x 32 | 8 | 232 | 177 | 103 |
 
 One excess is left. A strip holds whole runs of the packed residual, so with an odd number of columns it has 1,024 rows, and a few threads hold the whole matrix in float64.
-An embedding of 4096 x 151665 is planned at 27.7 GB against 26.3, and the worst shape that was tried at 14% more. Strips that begin within a run would end that.
+An embedding of 4096 x 151665 is planned at 27.7 GB against 26.3, and the worst shape that was tried at 14% more. Strips that begin within a run would end that. [Taking them one at a time](bugs/long-strips-outgrow-nodes.md) ended most of it.

@@ -67,7 +67,7 @@ def least_memory_of_0_6_0(rows, columns, rank, dtype):
 
 
 SIDES = (1, 16, 17, 32, 64, 128, 256, 512, 768, 1024, 2048, 4096, 8192, 14_336, 28_672, 128_256, 262_144, 1 << 22)
-LONG_STRIPS = pytest.mark.xfail(strict=True, reason="With an odd number of columns, a strip has 1,024 rows.")
+TWO_STRIPS = pytest.mark.xfail(strict=True, reason="At rank 256, two strips of 1,024 rows take up to 3% more.")
 
 
 @pytest.mark.parametrize(
@@ -75,9 +75,10 @@ LONG_STRIPS = pytest.mark.xfail(strict=True, reason="With an odd number of colum
     [
         [(rows, columns) for rows, columns in product(SIDES, SIDES) if rows * columns <= 1 << 30],
         [(768, 50_257), (4096, 32_001), (128_257, 4096)],
-        pytest.param([(4096, 128_257)], marks=LONG_STRIPS),
+        list(product((768, 1024, 1536, 3072, 4096, 6144), (32_001, 50_257, 128_257, 128_258, 151_668))),
+        pytest.param([(2048, 128_257), (4096, 151_665)], marks=TWO_STRIPS),
     ],
-    ids=["usual", "odd", "huge and odd"],
+    ids=["usual", "odd", "huge and odd", "two strips"],
 )
 def test_a_model_needs_no_larger_a_node_than_in_0_6_0(shapes):
     dtypes, larger = ("BF16", "F32"), []
@@ -89,6 +90,25 @@ def test_a_model_needs_no_larger_a_node_than_in_0_6_0(shapes):
         kept, cut = (round(memory.least_memory(shard, unit=1) / before, 4) for shard in shards)
         larger += [(shape, dtype, site_dtype, rank, kept, cut)] * (kept > 1 or cut > 1.01)  # Only new models are cut.
     assert not larger
+
+
+def stack_bytes_of_0_7_0(rows, columns, rank, _is_dense, is_cut):
+    sides, sums = rows + columns, 8 * (rank + 8)
+    if min(rows, columns) <= 16:
+        return (2048 + sums) * sides
+    stacked = max(256, min(512, rows * columns // (4 * sides)))
+    counted = max(256, min(3072, max(1 << 25, rows * columns) // sides))
+    return (max(4 * stacked + 5 * counted // 3 + sums, 2048) + sums + is_cut * 4 * (256 + rank)) * sides
+
+
+@pytest.mark.parametrize("rank", [8, 64, 256])
+def test_a_model_needs_no_larger_a_node_than_in_0_7_0(monkeypatch, rank):
+    shapes = [shape for shape in product((*SIDES, 2560, 50_257, 65_536), repeat=2) if shape[0] * shape[1] <= 1 << 30]
+    layouts = [Layout((), (), (Matrix("key", "module", "linear", "BF16", *shape),), max_rank=rank) for shape in shapes]
+    shards = [memory.largest_shard(each) for layout in layouts for each in (layout, layout.sharded())]
+    now = list(map(memory.merge_bytes, shards))
+    monkeypatch.setattr(memory, "stack_bytes", stack_bytes_of_0_7_0)
+    assert not [shard.shapes for shard, size in zip(shards, now, strict=True) if size > memory.merge_bytes(shard)]
 
 
 def test_every_share_follows_the_machine():

@@ -204,7 +204,7 @@ def rounds_under_a_data_limit(shape, dtype, kind):
 
 
 @pytest.mark.parametrize(("dtype", "kind"), [("F32", "ordinary"), ("BF16", "far move"), ("F32", "erased")])
-@pytest.mark.parametrize("shape", [(1536, 1536), (4096, 4096), (768, 10_001), (32_768, 128)], ids=str)
+@pytest.mark.parametrize("shape", [(1536, 1536), (4096, 4096), (768, 10_001), (3072, 5505), (32_768, 128)], ids=str)
 def test_finishing_keeps_to_the_plan_for_float32_starts_and_for_a_far_move(shape, dtype, kind):
     with forking().Pool(1) as pool:
         assert pool.apply(rounds_under_a_data_limit, (shape, dtype, kind)) == (kind == "erased")  # It takes a base.

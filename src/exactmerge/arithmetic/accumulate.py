@@ -3,6 +3,7 @@
 A tile is a range of rows. Each site is stacked once, whatever the tiles.
 """
 
+import math
 import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -25,6 +26,7 @@ from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
 
 THIN = 16  # rows or columns
 SMALL_STACK = 1 << 25  # counts. A larger stack has no more of them than its matrix has weights, if one site still fits.
+MOST_CEDED = 1024  # bytes for each row and column. See journal/bugs/float64-stack-outgrows-nodes.md.
 
 Site = tuple[Factors | Counts, int]  # with its weight
 Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
@@ -37,7 +39,10 @@ def few(rows: int, columns: int) -> int:
 
 def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
     if kind is IntegerBatch:
-        return max(FLOAT_COMPONENTS, min(INTEGER_COMPONENTS, max(SMALL_STACK, rows * columns) // (rows + columns)))
+        # Beside a small sum the stacks are most of the memory, and the integers give way to the floats.
+        ceded = min(max(8 * FLOAT_COMPONENTS - rows * columns // (4 * (rows + columns)) * 4, 0), MOST_CEDED)
+        most = min(INTEGER_COMPONENTS, max(SMALL_STACK, rows * columns) // (rows + columns))
+        return max(FLOAT_COMPONENTS, most - math.ceil(3 * ceded / 5))
     return FLOAT_COMPONENTS
 
 

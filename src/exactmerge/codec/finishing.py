@@ -19,6 +19,7 @@ from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
 from exactmerge.formats.manifest import Kind
 from exactmerge.formats.pack import Buffer, digest
+from exactmerge.formats.shards import TILE_WEIGHTS
 
 
 class Finished(NamedTuple):
@@ -61,6 +62,7 @@ def finish_matrix(
     """
     if not len(residual) and (not move or move.is_zero):
         return head, Finished({})
+    spread = map if _has_long_strips(*original.shape) else spread
     moved = _moved(residual, move, original.shape, last, spread)
     while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
         moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
@@ -85,9 +87,14 @@ def work_bytes_with_sum(rows: int, columns: int, head_rank: int) -> int:
 
 
 def _strip_bytes(rows: int, columns: int) -> int:
-    """Four strips in float64. With an odd number of columns they are long, and a matrix may have fewer."""
+    """Four strips in float64, or two that are long. A matrix may have fewer."""
     strip: int = strips((rows, columns))[0].stop * columns
-    return min(32 * strip, 8 * rows * columns + 32 * STRIP_ENTRIES)
+    return min((16 if _has_long_strips(rows, columns) else 32) * strip, 8 * rows * columns + 32 * STRIP_ENTRIES)
+
+
+def _has_long_strips(rows: int, columns: int) -> bool:
+    """With an odd number of columns a strip has 1,024 rows. A large matrix without tiles takes those one at a time."""
+    return columns % 2 == 1 and rows * columns > TILE_WEIGHTS
 
 
 def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...], last: Grid | None, spread: Spread) -> Packing:

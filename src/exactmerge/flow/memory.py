@@ -117,6 +117,15 @@ def few_components(layout: Layout, shards: Iterable[Shard]) -> int:
     return min((0 if spec.whole else few(spec.rows, spec.columns) for spec in specs), default=0)
 
 
+def record_bytes(layout: Layout, shards: Iterable[Shard]) -> int:
+    """For one record of each tensor that is sent whole, as it is read and decoded. It can be larger than any buffer.
+
+    A merge that is alone needs no more for that, since it has not begun to use its memory for finishing.
+    """
+    whole = {matrix for shard in shards for matrix in shard.matrices if layout.matrices[matrix].whole}
+    return sum(2 * 4 * layout.largest_rank(matrix) * layout.sides[matrix] for matrix in whole)
+
+
 def head_bytes(layout: Layout, matrix: int) -> int:
     """Decoded, in bfloat16."""
     return 2 * layout.head_rank(matrix) * (layout.matrices[matrix].rows + layout.matrices[matrix].columns)

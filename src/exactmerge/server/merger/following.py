@@ -2,15 +2,18 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Collection, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from exactmerge.arithmetic.types import Array
 from exactmerge.flow.constants import GATHER_BYTES, GATHER_S, WAVE_LOOK_S, WAVES
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.pack import ROW
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
@@ -28,23 +31,37 @@ class Slice:
     records: dict[int, memoryview]  # by part
 
 
+class _Changed(NamedTuple):
+    """Those of some matrices that an upload changes."""
+
+    share: float  # of the rows and columns of all that it changes
+    adapted_sides: int
+    whole_values: int  # at most
+
+
 class Shares:
-    """About how many of an upload's bytes some matrices take. `sides` has each matrix's rows plus its columns."""
+    """About the most bytes that some matrices take of an upload, whatever the ranks of its other records."""
 
-    def __init__(self, sides: Sequence[int], matrices: Collection[int]) -> None:
-        self._sides, self._matrices = np.array(sides), list(matrices)
-        self._by_changes: dict[bytes | None, float] = {None: self._share(self._sides)}
+    def __init__(self, layout: Layout, matrices: Collection[int]) -> None:
+        self.header_bytes = ROW.size * len(layout.parts)  # that come with every slice
+        self._sides, self._matrices = np.array(layout.sides), list(matrices)
+        self._whole_ranks = np.array([layout.matrices[at].whole * layout.largest_rank(at) for at in self._matrices])
+        self._by_changes: dict[bytes | None, _Changed] = {None: self._changed(self._sides)}
 
-    def _share(self, sides: Array) -> float:
-        return float(sides[self._matrices].sum() / max(1, sides.sum()))
+    def _changed(self, sides: Array) -> _Changed:
+        own, ranks = sides[self._matrices], self._whole_ranks
+        return _Changed(float(own.sum() / max(1, sides.sum())), int(own[ranks == 0].sum()), int(own @ ranks))
 
     def bytes_of(self, view: View, model: Model, receipt: Receipt) -> float:
         """Its bytes lie in the matrices that it changes, or in all if it has sent the others too."""
-        changes = model.entries[receipt.site].measures.changes
-        if changes is not None and changes not in self._by_changes:
-            changed = np.unpackbits(np.frombuffer(changes, np.uint8), count=len(self._sides))
-            self._by_changes[changes] = max(self._by_changes[None], self._share(self._sides * changed))
-        return self._by_changes[changes] * view.upload_copies(model.blob(receipt.upload)).size
+        measures, size = model.entries[receipt.site].measures, view.upload_copies(model.blob(receipt.upload)).size
+        if (changes := measures.changes) is not None and changes not in self._by_changes:
+            bits = np.unpackbits(np.frombuffer(changes, np.uint8), count=len(self._sides))
+            self._by_changes[changes] = self._changed(self._sides * bits)
+        changed, rank = self._by_changes[changes], measures.rank or 0
+        evenly = max(self._by_changes[None].share, changed.share) * size
+        by_rank = (1 if measures.rounding_error else 4) * rank * changed.adapted_sides + 4 * changed.whole_values
+        return min(size, max(evenly, by_rank))
 
 
 async def follow(
@@ -53,10 +70,11 @@ async def follow(
     """Yields whatever has come, and ends once the round is closed and all its uploads have been yielded.
 
     `parts` may shrink meanwhile. Reads run ahead, but together with the wave that the caller is working on they
-    stay within about `window_bytes`.
+    stay within about `window_bytes`, or one slice. A wave is emptied when the next is asked for.
     """
     mirror, signals = store.mirror, store.mirror.signals(name)
     waves: deque[asyncio.Task[list[Slice]]] = deque()
+    held_bytes = deque[float]()  # of the wave that the caller has, and of those
     note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
     started, next_wave_at = 0, host.now() + GATHER_S
     gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
@@ -75,12 +93,14 @@ async def follow(
         if model.round.number != number:
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
         counted, most = model.counted, WAVE_UPLOADS * min(MOST_TIMES, max(1, len(mirror.view.live) // WAVE_NODES))
-        while started < len(counted) and len(waves) < WAVES:
+        while started < len(counted) and len(waves) < WAVES and sum(held_bytes) < window_bytes():
             room = window_bytes() / (WAVES + 1)
             for receipt in counted[started + len(sizes) : started + most]:
                 if sizes and gathered_bytes >= room:
                     break
-                sizes[model.blob(receipt.upload)] = size = shares.bytes_of(mirror.view, model, receipt)
+                sizes[model.blob(receipt.upload)] = size = shares.header_bytes + shares.bytes_of(
+                    mirror.view, model, receipt
+                )
                 gathered.append(receipt)
                 gathered_bytes += size
             is_worth_it = len(sizes) >= most or gathered_bytes >= min(room, GATHER_BYTES)
@@ -88,6 +108,7 @@ async def follow(
                 break
             next_wave_at = host.now() + GATHER_S
             waves.append(spawn(read(gathered, sizes)))
+            held_bytes.append(gathered_bytes)
             started += len(sizes)
             gathered, sizes, gathered_bytes = [], {}, 0.0
         return started < len(counted) or model.round.open
@@ -102,6 +123,8 @@ async def follow(
                 wave = waves.popleft().result()
                 start_waves()
                 yield wave
+                wave.clear()
+                held_bytes.popleft()
     finally:
         for task in waves:
             task.cancel()

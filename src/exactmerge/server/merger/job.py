@@ -10,7 +10,7 @@ from functools import partial
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.errors import ExactMergeError
 from exactmerge.flow.constants import LONGEST_PAUSE_S, SAMPLES, TICK_S
-from exactmerge.flow.memory import Urgency, few_components
+from exactmerge.flow.memory import Urgency, few_components, record_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
@@ -39,7 +39,7 @@ class Job:
         self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._inputs = Inputs(tools, model, layout, self._note)
-        self._shares = Shares(layout.sides, {matrix for shard in self._specs() for matrix in shard.matrices})
+        self._shares = Shares(layout, {matrix for shard in self._specs() for matrix in shard.matrices})
 
     @property
     def _model(self) -> Model:
@@ -111,7 +111,8 @@ class Job:
     @asynccontextmanager
     async def _room(self, is_dense: bool) -> AsyncIterator[None]:
         tools = self._tools
-        async with tools.sums.reserve(tools.memory.need(self._specs(), is_dense), self._urgency):
+        need = tools.memory.need(self._specs(), is_dense) + record_bytes(self._layout, self._specs())
+        async with tools.sums.reserve(min(need, tools.memory.sums), self._urgency):
             tools.summing[self] = None
             try:
                 yield

@@ -8,7 +8,7 @@ from typing import Any
 from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.types import Factors, Head
-from exactmerge.codec.upload import Parsed, decode_to_merge, in_runs
+from exactmerge.codec.upload import RUN_VALUES, Parsed, decode_to_merge, in_runs
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
 from exactmerge.formats.upload import parse_record, records_in
@@ -17,6 +17,7 @@ from exactmerge.server.merger.following import Slice
 from exactmerge.server.merger.results import seed_for
 
 RUNS_AHEAD = 16  # about a batch of a large matrix, and at most one wave
+VALUES_A_BYTE = 8  # at most, are decoded ahead. A wave counts coded bytes, and a sparse change takes hardly any.
 
 
 class Sums:
@@ -62,9 +63,14 @@ class Sums:
         def add(decoded: Iterable[Iterable[Factors | Counts]]) -> None:
             total.add_all([(one, next(weights)) for one in chain.from_iterable(decoded)], cores.spread)
 
+        if layout.matrices[matrix].whole:  # Its job has reserved the memory for one record.
+            for run in runs:
+                add([decode_to_merge(run, layout)])
+            return
         # Only one core can stack, so idle ones decode the next runs meanwhile. A single run stays in this core's cache.
+        ahead = min(RUNS_AHEAD, 1 + VALUES_A_BYTE * sum(len(record) for record, _ in records) // RUN_VALUES)
         decoded: list[Any] = []
-        while some := list(islice(runs, RUNS_AHEAD if cores.idle else 1)):
+        while some := list(islice(runs, ahead if cores.idle else 1)):
             steps: list[Callable[[], Any]] = [partial(add, decoded)]
             steps += (partial(decode_to_merge, run, layout) for run in some)
             _, *decoded = cores.spread(lambda step: step(), steps)
