@@ -1,4 +1,4 @@
-"""A file whose name was never synced is no copy, however well it reads."""
+"""A file whose name was never synced is no copy, and a sync that is only slow is waited for."""
 
 import errno
 import time
@@ -45,3 +45,19 @@ def name_is_not_synced(cluster, then):
 @pytest.mark.parametrize("then", ["a holder dies", "the node restarts"])
 def test_a_copy_counts_only_once_its_name_is_synced(then):
     assert simulate(name_is_not_synced, then) == (0, True)
+
+
+def slow_syncs(cluster, sync_s, slowed):
+    nodes = cluster.add_nodes(3)
+    _, (site,) = create(cluster)
+    for node in nodes[:slowed]:
+        node.disk.wait = lambda _, latency_s, wait=node.disk.wait: wait(0, latency_s and sync_s)
+    assert push(site) == "done"
+    admin = cluster.admin()
+    admin.close_round(admin.status().models[0].name, round=1)
+    return wait_until(lambda: any(model.version == 1 for model in cluster.ledger.view().models.values()), 12 * sync_s)
+
+
+@pytest.mark.parametrize(("sync_s", "slowed"), [(8, 3), (12, 2), (20, 3)])
+def test_a_round_goes_on_while_syncs_are_slow_on_most_disks(sync_s, slowed):
+    assert simulate(slow_syncs, sync_s, slowed)

@@ -11,6 +11,7 @@ from exactmerge.flow.constants import (
     HEDGE_SHARE,
     HEDGE_TIMES,
     LAPSED_SILENCE_S,
+    LONGEST_SYNCS_S,
     RETURN_S,
     SILENCE_S,
 )
@@ -21,6 +22,7 @@ class Verdict(Enum):
     ON_TIME = auto()
     LATE = auto()  # It gets a twin if the budget allows.
     FAILING = auto()  # Its node is known to be at fault, so a twin takes over, whatever the budget.
+    OVERDUE = auto()  # It is being synced. It gets a twin whatever the budget, but no other disk may be quicker.
     LOST = auto()
 
 
@@ -38,6 +40,12 @@ def judge(step_s: float, silent_s: float, others_s: Collection[float], is_live: 
     if is_degraded:
         return Verdict.FAILING
     return Verdict.LATE if step_s > HEDGE_S and step_s > patience_s(others_s) else Verdict.ON_TIME
+
+
+def judge_syncing(verdict: Verdict, silent_s: float, is_live: bool) -> Verdict:
+    """For a copy that has been sent in full. To wait for it takes nothing from the link."""
+    is_overdue = verdict in (Verdict.FAILING, Verdict.LOST) and is_live and silent_s <= LONGEST_SYNCS_S
+    return Verdict.OVERDUE if is_overdue else verdict
 
 
 class Move(Enum):
@@ -61,8 +69,13 @@ class Race:
     def twin_failed(self) -> None:
         self._has_twin, self._twin_failed = False, True
 
-    def observe(self, now: float, verdict: Verdict, is_singled_out: bool) -> Move:
-        """`is_singled_out` says that the node has lost such a race lately, as few others have."""
+    def observe(self, now: float, verdict: Verdict, is_singled_out: bool, is_heard: bool) -> Move:
+        """`is_singled_out` says that the node has lost such a race lately, as few others have.
+
+        `is_heard` says that it has lately answered anything at all.
+        """
+        if verdict is Verdict.OVERDUE and self._twin_failed and not is_heard:
+            return Move.GIVE_UP
         if verdict is Verdict.LOST or (self._has_twin and verdict is Verdict.FAILING):
             return Move.GIVE_UP
         if self._has_twin and verdict is Verdict.ON_TIME and self._is_send:
@@ -70,6 +83,6 @@ class Race:
             return Move.STOP_TWIN  # Two copies would follow a slow site for minutes.
         if self._has_twin or self._twin_failed or verdict is Verdict.ON_TIME:
             return Move.WAIT
-        is_free = verdict is Verdict.FAILING or (is_singled_out and not self._has_recovered)
+        is_free = verdict in (Verdict.FAILING, Verdict.OVERDUE) or (is_singled_out and not self._has_recovered)
         self._has_twin = is_free or self._twins.spend(now)
         return Move.START_TWIN if self._has_twin else Move.WAIT

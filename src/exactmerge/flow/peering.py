@@ -1,12 +1,13 @@
 """Which peer to ask, and how many requests may be under way. See journal/retry-storm.md."""
 
+import math
 from collections import Counter
 from collections.abc import Collection, Hashable, Mapping
 from itertools import count
 from random import Random
 from typing import Generic, Protocol, TypeVar
 
-from exactmerge.flow.constants import MOST_AVOIDED, RETURN_S
+from exactmerge.flow.constants import MOST_AVOIDED, RETURN_S, SILENCE_S
 
 T = TypeVar("T", bound=Hashable)
 
@@ -38,6 +39,9 @@ class Roster:
 
     def heard(self, node: str, now: float) -> None:
         self._heard_at[node] = now
+
+    def is_heard(self, node: str, now: float) -> bool:
+        return now - self._heard_at.get(node, -math.inf) <= SILENCE_S
 
     def failed(self, node: str, now: float) -> None:
         self._avoid_until[node] = now + RETURN_S

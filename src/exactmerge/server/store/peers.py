@@ -240,7 +240,8 @@ class Peers:
                         twin = None
                         race.twin_failed()
                     view, now = self._mirror.view, host.now()
-                    move = race.observe(now, transfer.verdict(view), self._roster.is_singled_out(node, view, now))
+                    is_singled_out = self._roster.is_singled_out(node, view, now)
+                    move = race.observe(now, transfer.verdict(view), is_singled_out, self._roster.is_heard(node, now))
                     if move is Move.GIVE_UP:
                         self.avoid(node)
                         first.cancel()

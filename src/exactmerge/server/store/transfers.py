@@ -52,4 +52,6 @@ class Transfer:
         others_s = (
             [seconds for node, seconds in self._steps[self._kind] if node != self.node] if step_s > HEDGE_S else []
         )
-        return hedging.judge(step_s, silent_s, others_s, self.node in view.live, view.is_degraded(self.node))
+        is_live = self.node in view.live
+        verdict = hedging.judge(step_s, silent_s, others_s, is_live, view.is_degraded(self.node))
+        return hedging.judge_syncing(verdict, silent_s, is_live) if self._kind == "sync" else verdict
