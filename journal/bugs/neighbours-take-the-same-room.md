@@ -6,6 +6,16 @@
 
 **Cause:** `Disk.begin` holds room only in its own memory, so each node admits a piece into the same last room.
 
-**Fix:** None. The bug is open, and no fix has been tried.
+**Fix:** Each write of a blob, a form or a staged piece asks the file system before and after itself whether the reserve is whole, with the room for the next versions. If not, it fails and its file is removed.
+Two writers can pass the first look together, but the later one cannot pass the second. A staged piece also holds its room while it is written.
 
-**Test:** An expected failure in `tests/store/test_shared_storage.py`. It shows the double admission, on a volume whose size is simulated.
+| Option | Verdict |
+|---|---|
+| `posix_fallocate` at the admission | A cut upload's length is its file's size, which that would change. Two nodes would still pass the check together, by whole blobs |
+| A lock for the file system | A paused node would stop its neighbours |
+
+For a moment, the reserve can still lack one step of at most 8 MiB for each writer.
+
+**Test:** `tests/store/test_shared_storage.py`.
+
+**Cost:** Two calls of `statvfs` for each step. On a nearly full disk, an upload that was admitted can be turned away midway, and is sent again.

@@ -6,6 +6,7 @@ import threading
 import pytest
 
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Reserve
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
@@ -20,7 +21,7 @@ async def test_a_cancelled_write_leaves_no_unknown_file(tmp_path, monkeypatch, s
         threading.Event(),
         threading.Event(),
     )
-    partial = disk.begin(BlobId("m", 1, "hash"), 4)
+    partial = disk.begin(BlobId("m", 1, "hash"), 4, Reserve())
 
     def hold(*_):
         reached.set()

@@ -105,7 +105,7 @@ def stored_bytes(folder):
 
 
 async def written(disk):
-    partial = disk.begin(BLOB, 4)
+    partial = disk.begin(BLOB, 4, Reserve())
     await partial.extend([b"data"])
     return partial
 

@@ -12,6 +12,7 @@ from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, LONGEST_READ_BYTES, M
 from exactmerge.flow.hangs import Hangs, Read
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Reserve
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
@@ -42,7 +43,7 @@ def hanging(disk, number):
 
 
 async def write(disk, blob):
-    arriving = disk.begin(blob, HEADER.total_size)
+    arriving = disk.begin(blob, HEADER.total_size, Reserve())
     await arriving.extend([HEADER.raw, b"data"])
     await arriving.commit()
 

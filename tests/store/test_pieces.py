@@ -9,6 +9,7 @@ from blake3 import blake3
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import HELD_BYTES, SMALL_BYTES, Checker, Header, digest
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Reserve
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store import disk
@@ -59,7 +60,7 @@ async def test_what_is_kept_of_a_cut_copy_is_its_true_start(tmp_path, files, arr
     async def chunks():
         yield data[:arrived]
 
-    partial, source = store.begin(BlobId("m", 1, header.name), header.total_size), Source(chunks())
+    partial, source = store.begin(BlobId("m", 1, header.name), header.total_size, Reserve()), Source(chunks())
     with pytest.raises(Cut):
         await keeping_the_rest(partial, source, copy_in(partial, header, source))
     size, path = store.longest_start(partial.blob)
@@ -97,7 +98,7 @@ async def test_only_the_newest_blobs_stay_cached_and_all_read_back_whole(tmp_pat
         parts = [bytes([number]) * 40, b"", b"other"]
         header = Header.of(parts)
         blobs.append(BlobId("m", 1, header.name))
-        partial = store.begin(blobs[-1], header.total_size)
+        partial = store.begin(blobs[-1], header.total_size, Reserve())
         await partial.append(lambda pack=(header.raw, *parts): pack)
         await partial.commit()
     threads.shutdown()
@@ -134,7 +135,7 @@ async def test_a_cold_blob_leaves_the_cache_as_it_is_written(tmp_path, monkeypat
         [os.urandom(950), b"", b"other"],
     )
     header = Header.of(parts)
-    partial = store.begin(BlobId("m", 1, header.name), header.total_size, is_cold=True)
+    partial = store.begin(BlobId("m", 1, header.name), header.total_size, Reserve(), is_cold=True)
     await partial.extend([header.raw, *parts])
     await partial.commit()
     assert let_go[-1] == header.total_size and all(b - a < 200 for a, b in pairwise([0, *let_go]))

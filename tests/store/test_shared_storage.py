@@ -1,11 +1,10 @@
-"""Open bugs of nodes whose storage is slow or shared."""
+"""Nodes that share a file system."""
 
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.hedging import Verdict, judge
 from exactmerge.limits import MIB
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.room import Reserve
@@ -25,21 +24,33 @@ class SmallVolume(Files):
         return 64 * MIB - sum(path.stat().st_size for path in folder.parent.rglob("*"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-syncs-stop-uploads.md")
-def test_a_copy_is_not_given_up_during_two_syncs_that_are_as_slow_on_every_node():
-    syncs_s = 2 * 8.0
-    assert judge(syncs_s, syncs_s, [syncs_s] * 20, is_live=True, is_degraded=False) is not Verdict.LOST
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/neighbours-take-the-same-room.md")
-async def test_nodes_on_one_volume_leave_an_eighth_of_it_free(tmp_path):
-    size, threads = 30 * MIB, Threads(1, "disk")
+@pytest.fixture
+def neighbours(tmp_path):
+    threads = Threads(2, "disk")
     with closing(SmallVolume()) as one, closing(SmallVolume()) as other:
-        disks = []
-        for name, files in (("a", one), ("b", other)):
-            (tmp_path / name).mkdir()
-            disks.append(disk := Disk(tmp_path / name, None, Meter(), files, threads, threads))
-            with suppress(Unavailable):
-                await disk.check_room(size, Reserve(0, 0))
-                disk.begin(BlobId("m", 0, name), size)
-        assert sum(disk.awaited_bytes for disk in disks) / MIB == 30  # Two would leave 4 MiB of the promised 8.
+        yield [
+            Disk(tmp_path / name, None, Meter(), files, threads, threads) for name, files in (("a", one), ("b", other))
+        ]
+
+
+async def admitted(disks, size, reserve):
+    for disk in disks:
+        await disk.check_room(size, reserve)
+    return [disk.begin(BlobId("m", 0, "blob"), size, reserve) for disk in disks]
+
+
+@pytest.mark.parametrize(("size", "reserved"), [(30 * MIB, 0), (20 * MIB, 20 * MIB)], ids=["ledger", "next version"])
+async def test_nodes_on_one_volume_leave_the_room_of_what_is_more_needed(neighbours, size, reserved):
+    first, second = await admitted(neighbours, size, Reserve(0, reserved))
+    await first.extend([bytes(size)])
+    with pytest.raises(Unavailable, match="too full"):
+        await second.extend([bytes(size)])
+    assert neighbours[0].files.free_bytes(neighbours[0].folder) >= 8 * MIB + reserved
+
+
+def test_two_nodes_that_write_at_the_same_moment_do_not_both_keep_the_last_room(neighbours):
+    one, other = neighbours
+    with pytest.raises(Unavailable, match="too full"), one.taking(30 * MIB, Reserve()):
+        with other.taking(30 * MIB, Reserve()):
+            (other.folder / "piece").write_bytes(bytes(30 * MIB))
+        (one.folder / "piece").write_bytes(bytes(30 * MIB))

@@ -47,7 +47,7 @@ class Spool:
 
     def _write(self, path: Path, data: bytes) -> None:
         self._hashes[path].update(data)
-        with path.open("ab") as file:
+        with self._call.services.store.disk.taking(len(data), self._room.reserve), path.open("ab") as file:
             file.write(data)
 
     async def receive(self) -> None:

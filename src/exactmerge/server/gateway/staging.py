@@ -14,7 +14,8 @@ from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.flow.staged import LAST, Oversized, Waiting, to_drop
 from exactmerge.formats.staging import Range, gaps, joined
-from exactmerge.rounds.room import Need, Request
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.room import Need, Request, Reserve
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import FORMS
@@ -74,7 +75,19 @@ class Staging:
         is_command = model_id is None and offset + len(data) <= limits.JSON_BYTES
         need = Need.URGENT if is_command else Need.NEW
         held_bytes = self._bodies[key].size if key in self._bodies else 0
-        await self._store.writer.check_room(model_id, 2 * len(data) + held_bytes, need, name)
+        reserve = await self._store.writer.check_room(model_id, 2 * len(data) + held_bytes, need, name)
+        room = disk.begin(BlobId("staged", 0, "piece"), len(data), reserve)  # until the piece is counted
+        try:
+            await self._write(key, offset, data, model_id, reserve)
+        finally:
+            room.abandon(keep=False)
+
+    async def _write(self, key: str, offset: int, data: bytes, model_id: str | None, reserve: Reserve) -> None:
+        def write() -> None:
+            with disk.taking(len(data), reserve):
+                pieces.write(data, offset)
+
+        disk = self._store.disk
         if key not in self._bodies:
             made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id))
             if self._bodies.setdefault(key, made) is made:
@@ -85,7 +98,7 @@ class Staging:
         pieces.added_at, pieces.round = host.now(), self._round_of(model_id)
         if len(pieces.ranges) >= MOST_RANGES:
             raise Unavailable("this node has too many pieces of that body", "busy")
-        await self._use(key, pieces, lambda: pieces.write(data, offset))
+        await self._use(key, pieces, write)
         pieces.ranges = joined([*pieces.ranges, (offset, offset + len(data))])
         pieces.size = sum(end - start for start, end in pieces.ranges)
         self._count()

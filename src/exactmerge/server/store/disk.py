@@ -3,8 +3,8 @@
 import asyncio
 import errno
 import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -372,15 +372,29 @@ class Disk:
         if self.room_beside(reserve) < size:
             raise self._full(cause)
 
-    def begin(self, blob: BlobId, size: int, is_cold: bool = False) -> "Partial":
-        """Holds the blob's room from now on."""
-        partial = Partial(self, blob, size, is_cold)
+    @contextmanager
+    def taking(self, size: int, reserve: Reserve) -> Iterator[None]:
+        """Around each write, on its thread. Other nodes on the file system may have counted on the same room.
+
+        Whoever finds the reserve broken after a write must remove that, so two who write at once cannot both keep it.
+        """
+        self._check_volume(size + reserve.volume_bytes)
+        yield
+        self._check_volume(reserve.volume_bytes)
+
+    def _check_volume(self, size: int) -> None:
+        if self.files.free_bytes(self.folder) < self._keep_free_bytes + size:
+            raise Unavailable("a node's disk is too full, since others have taken the room meanwhile", "disk_full")
+
+    def begin(self, blob: BlobId, size: int, reserve: Reserve, is_cold: bool = False) -> "Partial":
+        """Holds the blob's room against this node's other writes, from now on."""
+        partial = Partial(self, blob, size, reserve, is_cold)
         self.arriving.add(partial)
         return partial
 
-    async def keep(self, packs: Mapping[BlobId, Buffer], are_new: bool) -> None:
+    async def keep(self, packs: Mapping[BlobId, Buffer], reserve: Reserve, are_new: bool) -> None:
         """Makes small packs durable together. They are whole and checked."""
-        partials = [self.begin(blob, len(data)) for blob, data in packs.items()]
+        partials = [self.begin(blob, len(data), reserve) for blob, data in packs.items()]
 
         async def commit() -> None:
             try:
@@ -496,8 +510,8 @@ class Disk:
 class Partial:
     """One blob on its way to the disk. Others may read along while it grows."""
 
-    def __init__(self, disk: Disk, blob: BlobId, size: int, is_cold: bool) -> None:
-        self.blob, self.size, self.written, self._is_cold = blob, size, 0, is_cold
+    def __init__(self, disk: Disk, blob: BlobId, size: int, reserve: Reserve, is_cold: bool) -> None:
+        self.blob, self.size, self.reserve, self.written, self._is_cold = blob, size, reserve, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
         self._disk, self._synced, self.is_committing = disk, 0, False
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
@@ -511,7 +525,8 @@ class Partial:
             file = self._file or self._disk.files.create(self.path)
             if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
                 self._disk.discard(self.path, sum(map(len, buffers)))
-            file.append(buffers)
+            with self._disk.taking(sum(map(len, buffers)), self.reserve):
+                file.append(buffers)
             return file, buffers
 
         self._file, buffers = await self._disk.run(work, on)
@@ -525,7 +540,7 @@ class Partial:
 
     async def extend(self, buffers: Sequence[Buffer]) -> None:
         """Write what is already in memory."""
-        if not self._is_cold:
+        if self.size <= COLD_SYNC_BYTES:
             return await self.append(lambda: buffers)
         for buffer in buffers:
             for offset in range(0, len(buffer), COLD_SYNC_BYTES):
@@ -538,7 +553,8 @@ class Partial:
 
         def work() -> None:
             if packs:
-                disk.files.create_synced({partial.path: data for partial, data in zip(partials, packs, strict=True)})
+                with disk.taking(sum(map(len, packs)), partials[0].reserve):
+                    disk.files.create_synced({each.path: data for each, data in zip(partials, packs, strict=True)})
             for partial in partials:
                 if packs:
                     partial.written = partial.size

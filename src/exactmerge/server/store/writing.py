@@ -14,7 +14,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId, BlobKind, Placed
-from exactmerge.rounds.room import Need, Request
+from exactmerge.rounds.room import Need, Request, Reserve
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
 from exactmerge.server.store.health import Health
@@ -59,17 +59,18 @@ class Writer:
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
-        await self._check_can_hold(blob, size, need or room.need_of(self._mirror.view, blob, kind))
-        return self._disk.begin(blob, size, is_cold=kind == "version" and size > COLD_BYTES)
+        reserve = await self._check_can_hold(blob, size, need or room.need_of(self._mirror.view, blob, kind))
+        return self._disk.begin(blob, size, reserve, is_cold=kind == "version" and size > COLD_BYTES)
 
-    async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> None:
+    async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> Reserve:
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
         if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        await self.check_room(blob.model_id, size, need, blob.hash)
+        return await self.check_room(blob.model_id, size, need, blob.hash)
 
-    async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> None:
+    async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> Reserve:
+        """Returns what the write must leave free."""
         reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
         if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
             await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))
@@ -79,6 +80,7 @@ class Writer:
             if room.is_for_a_round(self._mirror.view, need, model_id):
                 self.refused[need] = Request(size, reserve)
             raise
+        return reserve
 
     def room_for_uploads(self, model_id: str | None = None) -> int:
         """To this model, or to whichever has least."""
@@ -182,11 +184,11 @@ class Writer:
         All of a round's go to one partner. So mergers and third copies find many in one place, however many the nodes.
         """
         first, data = next(iter(packs)), b"".join(packs.values())
-        await self._check_can_hold(first, len(data), Need.NEW)
+        reserve = await self._check_can_hold(first, len(data), Need.NEW)
         shipment = _Shipment(packs_path(packs), len(data), functools.partial(_chunks, [data]), first, "upload")
         copying = spawn(self._send_out(shipment, first.round, here=True))
         try:
-            await self._disk.keep(packs, are_new=True)
+            await self._disk.keep(packs, reserve, are_new=True)
             return {self._node: self._holdings.incarnation, **await copying}
         finally:
             copying.cancel()
@@ -194,8 +196,8 @@ class Writer:
     async def take_in_uploads(self, blobs: Sequence[BlobId], data: bytes, need: Need) -> None:
         """Make small uploads to one round, which lie end to end, durable on this node."""
         packs = await self._disk.run(functools.partial(intake.checked_packs, data, blobs))
-        await self._check_can_hold(blobs[0], len(data), need)
-        await self._disk.keep(packs, are_new=retention.is_under_way(self._mirror.view, blobs[0]))
+        reserve = await self._check_can_hold(blobs[0], len(data), need)
+        await self._disk.keep(packs, reserve, are_new=retention.is_under_way(self._mirror.view, blobs[0]))
 
     async def _write_here(self, blob: BlobId, size: int, kind: BlobKind, buffers: Sequence[Buffer]) -> None:
         partial = await self.begin(blob, size, kind)
