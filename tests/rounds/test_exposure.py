@@ -1,10 +1,14 @@
 """Whose update a version gives away, and when that site hears of it."""
 
+import time
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
-from exactmerge.formats.review import PRIVATE_ROUNDS
+from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
 from exactmerge.rounds import admin, erasure, exposure, participation, report
 from exactmerge.rounds.facts import Asked
 from tests.rounds.test_erasure import finish
@@ -272,3 +276,36 @@ def test_notices_have_a_bound_in_the_ledger_and_every_site_is_still_told(monkeyp
     upload(toy, ["a", "b", names[0]])
     publish(toy)
     assert [bool(exposure.told_to(toy.model(), name)) for name in names[:2]] == [False, True]
+
+
+def random_round(random, sites, matrices, share):
+    def measures():
+        changes = np.packbits(random.random(matrices) < share).tobytes()
+        rank = int(random.choice([4, 8, 16, 64]))
+        is_old = sites < 100 and random.random() < 0.03
+        return Measures() if is_old else Measures(rank, 1.0, changes, start_rank=[None, 0, 2, rank][random.integers(4)])
+
+    counted = [SimpleNamespace(site=f"s{n}", examples=int(random.choice([1, 4, 5, 40]))) for n in range(sites)]
+    return SimpleNamespace(counted=counted, measures={item.site: measures() for item in counted})
+
+
+def test_the_sites_that_stand_out_are_those_that_a_look_at_every_matrix_finds(monkeypatch):
+    def every_matrix(moved, measures):
+        masks = [measures[item.site].changes for item in moved]
+        for at in range(20):
+            bits = [mask and mask[at // 8] >> 7 - at % 8 & 1 for mask in masks]
+            if any(bits):
+                yield [item for item, bit in zip(moved, bits, strict=True) if bit != 0]
+
+    random, model = np.random.default_rng(0), Toy().model()
+    rounds = [random_round(random, random.integers(1, 12), 20, random.random()) for _ in range(500)]
+    found = [exposure.find(model, 1, receipts) for receipts in rounds]
+    monkeypatch.setattr(exposure, "_changers", every_matrix)
+    assert found == [exposure.find(model, 1, receipts) for receipts in rounds]
+    assert sum("in some matrices" in str(causes) for causes in found) > 300
+
+
+def test_many_experts_do_not_freeze_a_node_at_the_close():
+    receipts, began = random_round(np.random.default_rng(0), 1346, 12_288, 0.9), time.thread_time()
+    exposure.find(Toy().model(), 1, receipts)
+    assert time.thread_time() - began < 2

@@ -17,6 +17,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
 from exactmerge.rounds import obstacles, participation
 from exactmerge.rounds.facts import Exposure, Round, Shown, Version
+from exactmerge.rounds.masks import alone_on_top, any_and_several, outweighing
 from exactmerge.rounds.view import Model
 
 NEARLY_ALL = 0.8  # of the weight: at equal norms, the others' part of the step is then at most a quarter of its own
@@ -150,20 +151,27 @@ def _alone_on_top(ranks: dict[str, int]) -> Iterator[tuple[str, int]]:
             yield top, ranks[second]
 
 
+def _ranks(measures: Measures) -> tuple[int, int, int]:
+    """An upload's rank, the rank that it was pulled at, and its rank if it is fresh."""
+    rank = measures.rank or 0
+    start = rank if measures.start_rank is None else measures.start_rank
+    return rank, start, 0 if start else rank
+
+
 def _by_rank(measures: Mapping[str, Measures]) -> Iterator[tuple[str, str]]:
     """A site trains only the head's first components, so past the second highest rank one site stands alone.
 
     A fresh adapter trains none of them, so it is no cover for those that do, and they are none for it.
     """
-    ranks = {site: item.rank for site, item in measures.items() if item.rank is not None}
-    if len(ranks) < len(measures):
+    if not measures or any(item.rank is None for item in measures.values()):
         return
-    starts = {site: ranks[site] if item.start_rank is None else item.start_rank for site, item in measures.items()}
+    by_kind = zip(*map(_ranks, measures.values()), strict=True)
+    ranks, starts, fresh = (dict(zip(measures, values, strict=True)) for values in by_kind)
     for site, second in _alone_on_top(ranks):
         yield site, f"it alone has a rank over {second}"
     for site, second in _alone_on_top(starts):
         yield site, f"it alone trained an adapter that was pulled at a rank over {second}"
-    for site, second in _alone_on_top({site: 0 if starts[site] else ranks[site] for site in ranks}):
+    for site, second in _alone_on_top(fresh):
         yield site, "it alone sent a fresh adapter" + (f" of a rank over {second}" if second else "")
 
 
@@ -175,14 +183,19 @@ def _by_weight(claims: dict[str, int]) -> Iterator[tuple[str, str]]:
 
 
 def _changers(moved: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[list[Receipt]]:
-    """Each set of uploads that alone changes some matrix, since every matrix has a mean of its own."""
-    masks = [measures[receipt.site].changes for receipt in moved]
-    known = [mask for mask in dict.fromkeys(masks) if mask is not None]
-    if len(known) > 1 or (known and None in masks):
-        bits = np.unpackbits(np.frombuffer(b"".join(known), np.uint8).reshape(len(known), -1), axis=1)
-        for column in dict.fromkeys(map(bytes, bits.T)):
-            if changing := {mask for mask, bit in zip(known, column, strict=True) if bit}:
-                yield [receipt for receipt, mask in zip(moved, masks, strict=True) if mask is None or mask in changing]
+    """The uploads that change a matrix, for the first in which each stands out in each way. Each has its own mean."""
+    measured = [measures[receipt.site] for receipt in moved]
+    size = max((len(item.changes or b"") for item in measured), default=0)
+    changed, _ = any_and_several(int.from_bytes(item.changes or b"") for item in measured)
+    masks = [changed if item.changes is None else int.from_bytes(item.changes) for item in measured]
+    unranked, _ = any_and_several(mask for mask, item in zip(masks, measured, strict=True) if item.rank is None)
+    compared = any_and_several(masks)[1] & ~unranked
+    found = list(outweighing(masks, [receipt.examples for receipt in moved], NEARLY_ALL, size))
+    for ranks in zip(*map(_ranks, measured), strict=True):
+        found += (mask & compared for _, mask in alone_on_top(masks, ranks))
+    packed = np.frombuffer(b"".join(mask.to_bytes(size) for mask in masks), np.uint8).reshape(len(masks), size)
+    for matrix in sorted({8 * size - mask.bit_length() for mask in found if mask}):
+        yield [moved[at] for at in np.flatnonzero(packed[:, matrix // 8] & 128 >> matrix % 8)]
 
 
 def _by_standing_out(uploads: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[tuple[str, str, str]]:
