@@ -1,5 +1,7 @@
 """Who may call what."""
 
+import weakref
+
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
 from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
@@ -86,10 +88,12 @@ async def _admit_admin(call: Call, route: Route) -> None:
     if route.current:
         await services.mirror.sync()
 
+    held = weakref.proxy(call)  # The call keeps its check. In a cycle, both would stay for hours.
+
     def check_again() -> None:
         if not services.stopping:
             services.check_serving()
-        call.role = _role_of(services.view, name, call.token)
+        held.role = _role_of(services.view, name, held.token)
 
     await services.mirror.check(lambda _: check_again())
     call.admin, call.check_access = name, check_again
@@ -130,11 +134,12 @@ async def admit(call: Call, route: Route) -> None:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
     await check_expiry(call, claimed)
     await _note_use(call, claimed)
+    token = call.token  # so that the check does not keep the call
 
     def check_again() -> None:
         if not services.stopping:  # Answers under way get a moment to end.
             services.check_serving()
-        check_site_token(services.view, claimed, call.token)
+        check_site_token(services.view, claimed, token)
 
     call.site, call.check_access = claimed.site, check_again
     call.generation = services.view.generation(services.view.models[claimed.model])

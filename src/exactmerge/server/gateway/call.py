@@ -93,6 +93,7 @@ class Call:
         self.upload: Named | None = None  # that it is about, once known
         self.response: web.StreamResponse | None = None  # once its headers have gone out
         self.check_access: Callable[[], None] | None = None  # Raises once the token can no longer be vouched for.
+        self._next_look: asyncio.TimerHandle | None = None
         self._address = "" if self.caller or request.path.startswith("/peer/") else self._peer()  # before it can close
         self._invited = request.headers.get("Expect", "").lower() != "100-continue" or request.version < (1, 1)
 
@@ -239,23 +240,20 @@ class Call:
     @contextmanager
     def _while_admitted(self) -> Iterator[None]:
         """One step can take a slow reader minutes, so its token is looked at during the step too."""
-        timer: asyncio.TimerHandle | None = None
-
-        def look() -> None:
-            nonlocal timer
-            if self.check_access and (transport := self.request.transport):
-                try:
-                    self.check_access()
-                except ExactMergeError:
-                    return transport.abort()
-                timer = asyncio.get_running_loop().call_later(RECHECK_S, look)
-
-        look()
+        self._look_at_access()
         try:
             yield
         finally:
-            if timer:
-                timer.cancel()
+            if self._next_look:
+                self._next_look.cancel()
+
+    def _look_at_access(self) -> None:
+        if self.check_access and (transport := self.request.transport):
+            try:
+                self.check_access()
+            except ExactMergeError:
+                return transport.abort()
+            self._next_look = asyncio.get_running_loop().call_later(RECHECK_S, self._look_at_access)
 
 
 def _convert(value: object, kind: type[T], what: str) -> T:
