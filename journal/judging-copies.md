@@ -32,4 +32,4 @@ These were weighed, and not built.
 
 ## What is left
 
-A blob whose copies are all damaged, each in another part, could be put together from the files that are kept. No code does.
+A blob whose copies are all damaged, each in another part, is [put together](bugs/damaged-copies-are-not-joined.md) from the files that are kept. One part that is damaged in all of them is lost.

@@ -8,6 +8,7 @@ import pytest
 
 from exactmerge import Admin
 from exactmerge.flow import hangs
+from exactmerge.formats.pack import Header
 from exactmerge.rounds.facts import BlobId
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import is_whole_pack
@@ -488,3 +489,29 @@ def read_errors_after_a_time_out(cluster):
 
 def test_copies_count_again_soon_after_errors_that_were_slow_to_come():
     assert simulate(read_errors_after_a_time_out) == 0
+
+
+def every_copy_is_damaged(cluster, places):
+    nodes = cluster.add_nodes(3)
+    create(cluster)
+    name = next(str(blob) for blob, copies in cluster.ledger.view().blobs.items() if parts_of(nodes[0], blob)[2:])
+    starts = [0, *parts_of(nodes[0], BlobId.parse(name))]
+    for node, place in zip(nodes, places, strict=True):
+        files(node)[name].data[starts[place]] ^= 1
+        node.disk.read_error = errno.EIO  # so that no copy is still trusted when the next is found out
+    time.sleep(30)
+    for node in nodes:
+        node.disk.read_error = 0
+    time.sleep(100)
+    return fewest_copies(cluster, nodes), cluster.admin().status().blobs_unreachable
+
+
+def parts_of(node, blob):
+    """Where those that are not empty begin."""
+    header = Header.parse(bytes(files(node)[str(blob)].data), blob.hash)
+    return [offset for offset, size in zip(header.offsets, header.sizes, strict=False) if size]
+
+
+@pytest.mark.parametrize(("places", "outcome"), [((1, 2, 3), (3, 0)), ((0, 1, 1), (3, 0)), ((2, 2, 2), (0, 1))])
+def test_a_blob_is_put_together_from_copies_that_are_damaged_in_different_parts(places, outcome):
+    assert simulate(every_copy_is_damaged, places) == outcome

@@ -15,6 +15,7 @@ from exactmerge.server import host
 from exactmerge.server.store.binding import keep_bound
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.leftovers import Leftovers
+from exactmerge.server.store.mending import Mending
 from exactmerge.server.store.repair import Repair
 from exactmerge.server.store.shedding import SWEPT_BLOBS_PER_S, Shedding
 from exactmerge.server.store.waiting import all_of, forever
@@ -53,6 +54,7 @@ class Upkeep:
             forever(self._leftovers.tend, 1, "the care of what a recovery has left"),
             forever(self._scrub, 10, "the scrub"),
             forever(self._store.holdings.recheck, 0.5, "the reading of copies in doubt"),
+            forever(Mending(self._store).step, 5, "the mending of blobs that have no good copy"),
             forever(partial(keep_bound, self._store), 2, "moving records out of the ledger"),
             forever(self._compact, 0, "compaction"),
         )
