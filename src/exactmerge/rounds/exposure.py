@@ -195,7 +195,7 @@ def _changers(moved: Sequence[Receipt], measures: Mapping[str, Measures]) -> Ite
         found += (mask & compared for _, mask in alone_on_top(masks, ranks))
     packed = np.frombuffer(b"".join(mask.to_bytes(size) for mask in masks), np.uint8).reshape(len(masks), size)
     for matrix in sorted({8 * size - mask.bit_length() for mask in found if mask}):
-        yield [moved[at] for at in np.flatnonzero(packed[:, matrix // 8] & 128 >> matrix % 8)]
+        yield [moved[at] for at in np.flatnonzero(packed[:, matrix // 8] & 128 >> matrix % 8).tolist()]
 
 
 def _by_standing_out(uploads: Sequence[Receipt], measures: Mapping[str, Measures]) -> Iterator[tuple[str, str, str]]:
