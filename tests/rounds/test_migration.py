@@ -10,6 +10,7 @@ from exactmerge.rounds import admin, backup, ended_tokens, migration, tokens
 from exactmerge.rounds.facts import Cluster
 from exactmerge.server.files import Files
 from exactmerge.server.store.folder import CURRENT, OLD_NOTE, WITNESS, Folder
+from tests.rounds.test_witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
 
 
@@ -46,6 +47,32 @@ def test_an_old_witness_still_refuses_a_ledger_that_is_behind_it(folder, change)
     assert "rolled back" in witness.objection(older) and folder.witness() == witness
     toy.round()
     assert witness.objection(toy.view()) is None
+
+
+NO_TRACE = pytest.mark.xfail(strict=True, reason="it has no mark, and the ledger has let that round's uploads go")
+FAR = ["x", *["xyz"] * 5]
+
+
+@pytest.mark.parametrize(
+    "release, rounds",
+    [("0.6.0", ["x"]), ("0.6.0", FAR), ("0.5.0", ["x"]), pytest.param("0.5.0", FAR, marks=NO_TRACE)],
+)
+@pytest.mark.parametrize("change", ["an upload", "a version"])
+def test_an_old_witness_notices_a_rollback_that_the_ledger_has_moved_past(folder, change, release, rounds):
+    toy = Toy(keep_versions=2, keep_uploads=2)
+    copy = dict(toy.keys)
+    CHANGES[change](toy)
+    toy.put("beat/c", 1)
+    stored, whole = old_witness(toy.view()), toy.keys
+    if release == "0.6.0":
+        stored["mark"] = {"node": "c", "revision": toy.revision}
+        if toy.model().accepted:
+            stored["models"]["m"] |= {"last_site": "y", "last_revision": toy.view().revision_of("entry/m/y")}
+    folder.save(WITNESS, stored)
+    for keys in (whole, copy):
+        roll_back(toy, keys)
+        go_on(toy, *rounds)
+        assert bool(folder.witness().objection(toy.view())) == (keys is copy)
 
 
 def test_the_oldest_witness_opens(folder):

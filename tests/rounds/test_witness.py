@@ -7,7 +7,6 @@ from exactmerge.formats.documents import decode
 from exactmerge.rounds import admin, lineage, retention
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.witness import Note, Witness
 from tests.rounds.toy import Toy
 
@@ -127,17 +126,6 @@ def test_a_node_that_was_long_away_notices_a_rollback(five_stretches):
     away = Witness.of(toy.view())
     roll_back(toy, copy)
     assert "rolled back" in replace(away, node="c").objection(restart_and_trim(toy, "ab"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no position, and is compared by its facts")
-def test_an_earlier_releases_witness_notices_a_rollback_that_the_ledger_has_moved_past():
-    toy = Toy()
-    copy = dict(toy.keys)
-    CHANGES["an upload"](toy)
-    witness = Witness(ledger=toy.view().founding.id, old=OldWitness.of(toy.view()))
-    roll_back(toy, copy)
-    go_on(toy, "x")
-    assert witness.objection(toy.view())
 
 
 def test_a_note_has_the_whole_ledger():

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import lineage, tokens
+from exactmerge.rounds import lineage, retention, tokens
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
@@ -26,20 +26,48 @@ class _Seen(Struct, frozen=True):
     accepted: int  # in the round after that version
     last_upload: str
     sites: int
+    last_site: str = ""  # which sent that upload; from 0.6.0
+    last_revision: int = 0  # of its entry
 
     @classmethod
     def of(cls, model: Model) -> "_Seen":
         uploads, manifest = [receipt.upload for receipt in model.accepted], model.versions[model.version].manifest
         return cls(model.round.model_id, model.version, manifest, len(uploads), "".join(uploads[-1:]), len(model.sites))
 
-    def is_in(self, model: Model | None) -> bool:
+    def is_in(self, view: View, model: Model | None, has_forked: bool) -> bool:
+        """A ledger that is known to have lost something must show each fact. Any other may have let it go."""
         if model is None or model.round.model_id != self.model_id or model.version < self.version:
             return False
         kept = model.versions.get(self.version)
-        if (kept and kept.manifest != self.manifest) or len(model.sites) < self.sites:
+        if (kept.manifest != self.manifest if kept else has_forked) or len(model.sites) < self.sites:
             return False
-        uploads = [receipt.upload for receipt in model.accepted]
-        return model.version > self.version or not self.accepted or self.last_upload in uploads
+        return not self.accepted or self._has_last_upload(view, model, has_forked)
+
+    def _has_last_upload(self, view: View, model: Model, has_forked: bool) -> bool:
+        if has_forked and self.last_site:
+            entry, revision = (
+                model.entries.get(self.last_site),
+                view.revision_of(f"entry/{model.name}/{self.last_site}"),
+            )
+            return entry is not None and (entry.upload, revision) == (self.last_upload, self.last_revision)
+        if model.version == self.version:
+            return any(receipt.upload == self.last_upload for receipt in model.accepted)
+        blob = model.blob(self.last_upload, self.version + 1)
+        if blob in view.blobs or blob.round not in retention.rounds_with_uploads(view, model):
+            return True
+        return any(enrolment.erased for enrolment in model.sites.values())
+
+
+class _Mark(Struct, frozen=True):
+    """The last write to a key that only this node writes. A ledger that has it has all that came before."""
+
+    node: str
+    revision: int
+
+    def is_lost_in(self, view: View) -> bool:
+        """The key goes when its node is forgotten, and a recovery numbers the revisions afresh."""
+        written = max(view.revision_of(f"beat/{self.node}"), view.incarnation(self.node))
+        return self.node in view.members and not view.founding.replaces and written < self.revision
 
 
 class _Line(Struct, frozen=True):
@@ -59,6 +87,7 @@ class OldWitness(Struct, frozen=True):
     models: dict[str, _Seen] = {}
     deletions: dict[str, int] = {}
     action: _Line | None = None  # the admin's last
+    mark: _Mark | None = None  # from 0.6.0
 
     @classmethod
     def of(cls, view: View) -> "OldWitness":
@@ -70,9 +99,11 @@ class OldWitness(Struct, frozen=True):
         def deletions_since(model_id: str) -> int:
             return view.deletions.get(model_id, 0) - self.deletions.get(model_id, 0)
 
+        has_forked = self.mark is not None and self.mark.is_lost_in(view)
+        living = {name: was for name, was in self.models.items() if not deletions_since(was.model_id)}
         return (
             all(deletions_since(model_id) >= 0 for model_id in self.deletions)
-            and all(deletions_since(was.model_id) or was.is_in(view.models.get(n)) for n, was in self.models.items())
+            and all(was.is_in(view, view.models.get(name), has_forked) for name, was in living.items())
             and (self.action is None or self.action.is_in(view))
         )
 
