@@ -1,5 +1,7 @@
 """Which candidate a recovery takes by itself, and what the new ledger begins with."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +9,7 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, lineage, tokens, trail
+from exactmerge.rounds import admin, ended_tokens, lineage, retention, tokens, trail
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -25,6 +27,13 @@ def survey_of(*views, **others):
     for number, view in enumerate(views):
         survey.add(Candidate(f"note:n{number}", view))
     return survey
+
+
+def by_word(survey, candidate):
+    """As an operator chooses it, by the name that is listed."""
+    chosen = survey.choose(survey.label(candidate))
+    assert chosen.view is candidate.view
+    return chosen
 
 
 def three_moments():
@@ -70,6 +79,25 @@ def test_nothing_is_chosen_while_there_is_a_doubt(doubt):
     assert survey.is_lossless(survey.candidates[0]) == (doubt == "member")
 
 
+@pytest.mark.parametrize("change", [None, *CHANGES])
+def test_a_rolled_back_ledger_is_no_rival_until_more_than_a_join_has_happened_in_it(change):
+    toy = Toy()
+    copy = dict(toy.keys)
+    toy.round()
+    survey = survey_of(true := toy.view(), true)
+    roll_back(toy, copy)
+    view = toy.view()
+    assert toy.commit(retention.set_holding(view, view.blobs, "a", view.incarnation("a"), holds=False))
+    if change:
+        CHANGES[change](toy)
+    survey.witnesses["a"] = Witness.of(toy.view())
+    survey.add(Candidate("ledger:a", toy.view(), is_quorate=True))
+    with pytest.raises(Refused, match="--from") if change else nullcontext():
+        assert (chosen := survey.choose(None)).view is true
+        assert not survey.is_lossless(chosen)  # The emptied node may have seen more.
+        assert survey.witnesses["a"].is_settled_by(first_view(survey, chosen, NEW, 0))
+
+
 def test_a_member_that_fell_behind_after_it_was_chosen_as_the_furthest_costs_nothing():
     views = three_moments()
     first, later = survey_of(*views[:2]), survey_of(*views)
@@ -102,7 +130,7 @@ def test_the_word_for_a_loss_is_used_up_by_its_ledger_whether_or_not_that_works(
 def test_what_a_recovery_never_saw_is_not_settled_by_it():
     views = three_moments()
     survey = survey_of(*views[:2])
-    new = Candidate("ledger:a/new", first_view(survey, survey.candidates[0], NEW, 0))
+    new = Candidate("ledger:a/new", first_view(survey, by_word(survey, survey.candidates[0]), NEW, 0))
     assert [Witness.of(view).was_missed(new.view) for view in views] == [False, False, True]
     survey.add(new)
     assert survey.choose(None) is new
@@ -112,7 +140,7 @@ def test_what_a_recovery_never_saw_is_not_settled_by_it():
 
 def test_only_a_recovery_that_may_lose_something_tells_sites_of_a_fork():
     survey = survey_of(*three_moments()[:2])
-    forks = [first_view(survey, each, NEW, 7).models["m"].round.forks for each in survey.candidates]
+    forks = [first_view(survey, by_word(survey, each), NEW, 7).models["m"].round.forks for each in survey.candidates]
     assert forks == [((1, 7),), ()]
 
 
@@ -155,7 +183,7 @@ def test_tokens_that_ended_in_any_candidate_stay_ended(is_deleted):
     if is_deleted:
         assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
     survey = survey_of(older, toy.view())
-    view = first_view(survey, survey.candidates[0], NEW, 0)
+    view = first_view(survey, by_word(survey, survey.candidates[0]), NEW, 0)
     assert view.models["m"].valid_tokens == 1 and ended_tokens.marks(view) >= ended_tokens.marks(toy.view())
 
 
@@ -233,7 +261,7 @@ def test_carrying_over_many_revocations_looks_at_each_token_only_a_few_times(mon
     assert toy.commit(Transaction((), tuple(tokens.ended("m1", name) for name in names[150:])))
     survey, ended = survey_of(older, toy.view()), tokens.ended
     monkeypatch.setattr(tokens, "ended", lambda *token: looks.append(token) or ended(*token))
-    assert first_view(survey, survey.candidates[0], NEW, 0).models["m"].valid_tokens == 151
+    assert first_view(survey, by_word(survey, survey.candidates[0]), NEW, 0).models["m"].valid_tokens == 151
     assert len(looks) < 3 * len(names)
 
 
@@ -274,7 +302,7 @@ async def test_the_file_that_was_last_replaced_keeps_its_name_among_copies_of_on
         await ledger.commit(Transaction((), (Put(f"stretch/{ledger_id}", b"1"),)))
         await ledger.close()
         await home.survey(before := Survey(witnesses={"n": earlier}))
-        chosen = before.candidates[0]
+        chosen = by_word(before, before.candidates[0])
         await home.found(view := first_view(before, chosen, Cluster(ledger_id, 3), 0))
         earlier = Witness(retired=(ledger_id, *view.founding.replaces))
         await home.survey(after := Survey())

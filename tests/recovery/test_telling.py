@@ -10,7 +10,7 @@ from exactmerge.deploy import bundle
 from exactmerge.recovery import command
 from exactmerge.recovery.settings import Settings
 from tests.drivers import programs
-from tests.ops.tools import request
+from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts
 
 
@@ -109,3 +109,21 @@ def test_a_prune_that_loses_nothing_needs_no_confirmation(hosts):
     before = hosts.candidates().keys()
     hosts.recover("--prune")
     assert hosts.candidates().keys() < before
+
+
+def test_a_rolled_back_ledger_that_an_emptied_node_has_joined_needs_no_choice(one_machine):
+    scene = one_machine(nodes=3)
+    scene.advance()
+    copy = scene.copy_ledger()
+    scene.advance()
+    right = scene.state()
+    scene.roll_back(copy)
+    shutil.rmtree(scene.data(2))
+    (node := scene.node(2)).start()
+    try:
+        until((scene.data(2) / "witness.json").exists, "the emptied node to join")
+    finally:
+        node.process.terminate()
+        node.process.wait()
+    assert scene.recover()["founded_from"].startswith("note:")
+    assert scene.state() == right

@@ -77,6 +77,14 @@ class Candidate:
     def is_behind(self, other: "Candidate") -> bool:
         return self.seen.is_in(other.view) and not other.seen.is_in(self.view)
 
+    def is_idle_branch_of(self, other: "Candidate") -> bool:
+        """Whether it is the ledger, and nodes have only joined it since it parted from a history that did more."""
+        mine, theirs = self.view, other.view
+        if not self.name.startswith("ledger:") or mine.founding.id != theirs.founding.id:
+            return False
+        has_forked = not (theirs.lineage.includes(mine.position) or mine.lineage.includes(theirs.position))
+        return has_forked and _has_only_joins(mine, theirs) and not _has_only_joins(theirs, mine)
+
 
 @dataclass(frozen=True)
 class Pruning:
@@ -132,9 +140,10 @@ class Survey:
         return not last & held and (bool(self.unreachable_nodes) or not last)
 
     def descends_from_all(self, candidate: Candidate) -> bool:
-        """Not counting ledgers in which nobody did anything, as nodes with empty disks make of an empty one."""
+        """Not counting what nodes with empty disks make of an empty ledger, or of one that was rolled back."""
         whole = [other for other in self.candidates if other.is_whole]
         unused = [other.view for other in whole if not (other.view.log or other.view.models)]
+        unused += [other.view for other in whole if other.is_idle_branch_of(candidate)]
         seen = [
             each for each in (*self.witnesses.values(), self.newest_backup) if not each.is_settled_by(candidate.view)
         ]
@@ -276,6 +285,23 @@ def _ends(candidates: Iterable[Candidate]) -> list[Candidate]:
     return ends
 
 
+def _parted(view: View, other: View) -> int:
+    """The last revision of `other` that both histories have."""
+    shared = (min(end, other.revision_of(f"{STRETCH}/{stretch}")) for stretch, end in view.lineage.ends.items())
+    return max(shared, default=0)
+
+
+def _has_only_joins(view: View, other: View) -> bool:
+    """Since they parted. A node that joins also disowns the blobs that it has lost."""
+    parted = _parted(other, view)
+    tables = {key.partition("/")[0] for key, fact in view.raw.items() if fact.revision > parted and is_fact(key)}
+    return tables <= {"node", "blob", STRETCH} and all(
+        set(copies.holders) <= set(other.blobs.get(blob, copies).holders)
+        for blob, copies in view.blobs.items()
+        if view.revision_of(blob.key(copies.kind)) > parted
+    )
+
+
 def _needed_blobs(view: View) -> Iterator[str]:
     for model in view.models.values():
         yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
@@ -294,8 +320,7 @@ def _lacking(view: View, other: View) -> Iterator[str]:
     known = set(map(identity, view.log.values()))
     # Earlier lines have left its ledger. It lacks those of them that were written after the two histories parted.
     first = next(iter(view.log.values())).number if view.log else 0
-    shared = (min(end, other.revision_of(f"{STRETCH}/{stretch}")) for stretch, end in view.lineage.ends.items())
-    parted = max(shared, default=0) or math.inf
+    parted = _parted(view, other) or math.inf
     lines = [
         line
         for key, line in other.log.items()
