@@ -113,3 +113,11 @@ def test_a_damaged_mark_still_retires_its_ledger_and_does_not_stop_the_member(sc
     eventually(lambda: scene.serves(0) or not scene.supervisor(0))
     assert scene.supervisor(0)
     assert [copy.retired for copy in scene.ask(0, "survey").furthest(old)] == [True] * 3
+
+
+def test_a_member_whose_disk_takes_no_new_ledger_does_not_fail_the_recovery_and_joins_later(scene):
+    (obstacle := scene.data(0) / "kept").touch()
+    scene.recover(1, 2, 0)
+    assert scene.held_by(2) == sorted(scene.written.values()) and not scene.etcd(0)
+    obstacle.unlink()
+    scene.check_whole()

@@ -22,9 +22,11 @@ from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.reading import snapshot_at
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.ledger import Snapshot
+from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 ANSWER_S = 15.0  # A supervisor may have to read its logs first.
 READ_S = 600.0
+OVERTAKEN = "another command has founded a ledger meanwhile"
 
 
 class Copy(Struct, frozen=True):
@@ -161,7 +163,12 @@ class Seats:
         replaces = frozenset(old for holding in holdings.values() for old in holding.retired)
         charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated, is_recovered)
         for seat in sorted(founders, key=lambda seat: seat.peer_url):  # Of two commands, the first seat refuses one.
-            await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
+            try:
+                await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
+            except CallFailed as failure:  # As with a full disk. It joins later, like one that was silent.
+                founders.remove(seat)
+                if failure.reason == OVERTAKEN or len(founders) <= len(seats) // 2:
+                    raise
             failpoints.reach("after_seat_founded")
         deadline_s = time.monotonic() + SLOW_CALL_S
         while not await self._calls.quorum(founders):

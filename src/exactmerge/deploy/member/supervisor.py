@@ -15,7 +15,7 @@ from exactmerge.deploy.member.calls import Calls, Question, answering, answers_o
 from exactmerge.deploy.member.config import Charter, MemberConfig, load_member_config
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.etcd import require_etcd
-from exactmerge.deploy.member.founding import Copy, Holding, Seats
+from exactmerge.deploy.member.founding import OVERTAKEN, Copy, Holding, Seats
 from exactmerge.deploy.member.log import LogReader
 from exactmerge.deploy.member.running import GREET_S, STOP_S, Member
 from exactmerge.deploy.owners import require_access
@@ -172,7 +172,7 @@ class _Supervisor:
                 await self._stop()
             own = await self._member.standing()
             if (own.charter or charter).id != charter.id or charter.id in self._member.retired:
-                raise Refused("another command has founded a ledger meanwhile", "conflict")
+                raise Refused(OVERTAKEN, "conflict")
             if not own.charter:  # Otherwise it has joined those that were told before it.
                 self._member.found(charter, own.log)
         return True
