@@ -9,7 +9,7 @@ from tests.drivers.firewall import drop
 from tests.drivers.programs import paused, run
 from tests.independent import storm
 from tests.independent.hosts import EXACTMERGE, build, cut_power, programs_of
-from tests.independent.ledgers.trial import Trial
+from tests.independent.ledgers.trial import Stuck, Trial
 
 PEER_PORT = 7480
 RETIREMENT = "is retired\n"
@@ -19,6 +19,7 @@ class OnEtcd(Trial):
     faults = (
         *("reboots_in_turn", "old_disks", "empty_disks", "old_disks_in_a_power_cut"),
         *("old_disks_beside_laggards", "empty_disks_beside_laggards"),
+        *("old_disks_beside_hosts_cut_off", "empty_disks_beside_hosts_cut_off"),
         *("dead_then_old", "dead_then_empty", "paused_for_long", "deaf_for_long", "unheard_for_long"),
         *("most_members_emptied", "all_members_emptied", "all_members_rolled_back"),
         *("needless_recovery", "recovery_of_a_working_ledger", "recovery_behind_a_partition", "recovery_cut_short"),
@@ -145,6 +146,32 @@ class OnEtcd(Trial):
 
     def empty_disks_beside_laggards(self):
         self.beside_laggards("empty")
+
+    def beside_hosts_cut_off(self, how):
+        """The laggards' nodes are cut off too. They may have both copies of a piece, so only safety is promised."""
+        victims, (keeper, *laggards) = self.draw(self.minority)
+        cut = storm.partition(laggards, [keeper, *victims], both_ways=True)
+        self.counts["partition"] += 1
+        self.at(partial(next, cut), "published")
+        self.snapshot(victims)
+        version = self.load.newest
+        try:
+            self.expect(lambda: self.load.newest > version, "no version without the laggards")
+        except Stuck as stuck:
+            self.say(str(stuck))
+            cut_power([keeper, *victims])
+        else:
+            self.at(partial(cut_power, [keeper, *victims]), "uploading")
+        next(cut, None)
+        self.boot(victims, how)
+        self.outage(25)
+        self.boot([keeper])
+
+    def old_disks_beside_hosts_cut_off(self):
+        self.beside_hosts_cut_off("old")
+
+    def empty_disks_beside_hosts_cut_off(self):
+        self.beside_hosts_cut_off("empty")
 
     def dead(self, how):
         (dead,), rest = self.draw(1)
