@@ -58,7 +58,8 @@ def log_of(ledger, member_id, length, ending):
     committed = length - (ending == UNMARKED)
     position = (2, 2 * length + (ending == LONGER))
     removed = frozenset().union(*ledger[:committed]) - ledger[committed - 1]
-    return Log(member_id, 1, position, 2, 2 * committed, ledger[committed - 1], ledger[length - 1], removed)
+    places = frozenset((each, SEATS[each % ANEW - 1].peer_url) for each in frozenset().union(*ledger[:length]))
+    return Log(member_id, 1, position, 2, 2 * committed, ledger[committed - 1], ledger[length - 1], removed, places)
 
 
 @cache

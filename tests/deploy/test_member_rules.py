@@ -99,11 +99,12 @@ def test_two_rebooted_members_go_on_beside_a_longer_log_on_a_full_disk():
     assert starts(full, member(1, 8, vouched=True, running=True), member(2, 8))[2] == "resume"
 
 
-@pytest.mark.xfail(strict=True, reason="they cannot tell that the missing voter is the emptied one, not the silent one")
 def test_three_of_five_go_on_while_one_is_emptied_and_one_has_died_in_a_rejoin():
     voters = frozenset({1, 2, 3, 4})
-    sound = [Standing(SEATS[i], charter_of(5), Log(i + 1, 1, (2, 9), 2, 9, voters, voters)) for i in range(3)]
+    log = Log(0, 1, (2, 9), 2, 9, voters, voters, places=frozenset((i + 1, SEATS[i].peer_url) for i in range(4)))
+    sound = [Standing(SEATS[i], charter_of(5), replace(log, member_id=i + 1)) for i in range(3)]
     assert starts(*sound, Standing(SEATS[3], None, Log()))[:3] == ["resume"] * 3
+    assert starts(*sound, Standing(SEATS[4], None, Log()))[:3] == ["wait"] * 3  # The silent one votes.
 
 
 @pytest.mark.xfail(strict=True, reason="it is then just what it was before the write, when it could rightly resume")

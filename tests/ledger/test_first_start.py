@@ -103,6 +103,14 @@ def test_nor_if_all_that_it_has_left_is_a_file_with_a_damaged_beginning(used, da
         read(used, data)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it is then just what a cut first start leaves")
+def test_nor_if_it_has_nothing_left_but_that_mark(used, data):
+    (data / UNUSED).touch()
+    shutil.rmtree(data / "member")
+    with pytest.raises(Unavailable, match="cannot read the ledger"):
+        read(used, data)
+
+
 def test_a_database_that_the_leader_had_just_sent_is_read(used, data):
     index = max(data.glob("member/snap/*.snap")).stem.partition("-")[2]
     (data / DATABASE).rename(data / f"member/snap/{index}.snap.db")

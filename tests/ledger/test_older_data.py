@@ -167,3 +167,29 @@ def test_a_disk_and_then_the_power_fail_in_the_middle_of_an_upgrade(tmp_path, ea
         scene.kill(2)
         scene.start(2)
         scene.check_whole()
+
+
+def damage(scene, i):
+    with (scene.data(i) / "etcd/member/snap/db").open("r+b") as database:
+        database.write(bytes(8192))
+
+
+NO_CHARTER = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nobody can tell it the ledger's id")
+
+
+@pytest.mark.parametrize("fault", [damage, pytest.param(Scene.wipe, marks=NO_CHARTER)])
+@pytest.mark.parametrize("earlier", ["1e64b1e"], indirect=True)
+def test_the_first_member_to_be_upgraded_can_rejoin(tmp_path, earlier, fault):
+    with Scene(tmp_path) as scene:
+        scene.start(0, 1, 2, program=earlier)
+        scene.write()
+        scene.check_whole()
+        scene.kill(0)
+        scene.write(1, 2)
+        fault(scene, 0)
+        scene.log(0).write_text("")
+        scene.start(0)
+        eventually(lambda: any(scene.said(0, words) for words in ("rejoin:", "that answers has a")))
+        if not scene.said(0, "rejoin:"):
+            pytest.fail("it waits for another member's upgrade")
+        scene.check_whole()

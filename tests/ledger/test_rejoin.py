@@ -9,9 +9,10 @@ import pytest
 from exactmerge.deploy.member.config import Charter
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.log import Log, LogReader
+from exactmerge.deploy.member.memory import Memory
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
-from tests.ledger.members import CRASHING, Scene, eventually, files_in, read_log
+from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log
 
 
 @pytest.fixture
@@ -92,6 +93,24 @@ def test_a_rolled_back_member_and_a_lagging_one_do_not_outvote_the_only_copy_of_
     assert scene.etcd(0) is None
     scene.start(1)
     scene.check_whole()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it is then just what a kill at that moment leaves"
+)
+def test_a_log_that_is_put_back_in_place_to_its_supervisors_last_note_is_not_vouched_for(tmp_path):
+    with Scene(tmp_path, count=1) as scene:
+        scene.found()
+        pause(scene.supervisor(0), scene.etcd(0))
+        [path] = scene.data(0).glob("etcd/member/wal/*.wal")
+        earlier = path.read_bytes()
+        scene.etcd(0).resume()
+        scene.write()
+        scene.kill(0)
+        with path.open("r+b") as file:
+            file.write(earlier)
+        if Memory(scene.config(0), scene.data(0) / "etcd").look()[1]:
+            pytest.fail("it would resume without asking the others")
 
 
 def test_a_majority_restarts_without_a_member_that_is_gone_for_good(scene):

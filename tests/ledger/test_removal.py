@@ -104,6 +104,16 @@ def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
 
 
 @pytest.mark.parametrize("scene", [5], indirect=True)
+def test_three_of_five_go_on_without_it_when_a_power_cut_empties_another(scene):
+    scene.check_whole(0, 1, 2, 3)
+    scene.cut_power(0, 1, 2, 3)
+    scene.wipe(3)
+    scene.start(0, 1, 2, 3)
+    scene.write(0, 1, 2)
+    assert scene.held_by(3) == sorted(scene.written.values())
+
+
+@pytest.mark.parametrize("scene", [5], indirect=True)
 def test_two_that_rejoin_at_once_make_no_sixth_voter(scene):
     """One gets its vote while the other's old id is still a voter, and before that one asks for a place."""
     scene.wipe(3)
@@ -148,3 +158,5 @@ def test_a_member_that_an_earlier_release_removed_while_it_was_paused_rejoins_wh
         scene.check_whole()
         voters = set(scene.voters(other).values())
         eventually(lambda: all(read_log(scene.data(i) / "etcd").voters == voters for i in range(3)))
+        places = {(voter, scene.config(0).members[name].peer_url) for name, voter in scene.voters(other).items()}
+        assert all(places <= read_log(scene.data(i) / "etcd").places for i in range(3))

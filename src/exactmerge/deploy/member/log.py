@@ -22,6 +22,11 @@ _NUMBER = rb"[\x80-\xff]*[\x00-\x7f]"
 # Finds an entry's type and term. A file holds over a million entries, and parsing each would take many seconds.
 _ENTRY = re.compile(rb"\x08\x02\x10%b\x1a%b\x08([\x00\x01])\x10(%b)" % (_NUMBER, _NUMBER, _NUMBER))
 
+_ADDED_AT = re.compile(rb'"peerURLs":\["([!#-~]+)"')  # in a change of membership
+_LISTED_AT = re.compile(
+    rb'/members/([0-9a-f]+)/raftAttributes"[^{]*\{\\"peerURLs\\":\[\\"([!#-~]+)\\"'
+)  # in a snapshot
+
 
 class Log(Struct, frozen=True):
     member_id: int = 0  # 0 if there is no log, or none that makes sense
@@ -32,6 +37,7 @@ class Log(Struct, frozen=True):
     voters: frozenset[int] = frozenset()  # as of that index
     next_voters: frozenset[int] = frozenset()  # as of the last entry
     removed: frozenset[int] = frozenset()  # every member that it knows to have left
+    places: frozenset[tuple[int, str]] = frozenset()  # members' ids, each with a peer URL that it has had
 
     @property
     def votes(self) -> bool:
@@ -107,7 +113,7 @@ class LogReader:
 
     def _summary(self) -> Log:
         metadata, entry, state = (_part(self._last.get(kind, b""), 3) for kind in (METADATA, ENTRY, STATE))
-        snapshot, voters, removed = _newest_snapshot(self._data)
+        snapshot, voters, removed, places = _newest_snapshot(self._data)
         position, committed = max(snapshot, (_number(entry, 2), _number(entry, 3))), max(snapshot[1], _number(state, 3))
 
         def named(kind: int, index: int) -> set[int]:
@@ -117,7 +123,10 @@ class LogReader:
         # etcd rejects the promotion of a member that it has removed.
         now, later = ((voters | named(ADD_VOTER, at)) - named(REMOVE, at) - removed for at in (committed, position[1]))
         term, removed = max(position[0], _number(state, 1)), removed | named(REMOVE, committed)
-        return Log(_number(metadata, 1), _number(metadata, 2), position, term, committed, now, later, removed)
+        places |= {
+            (_number(each, 3), url.decode()) for each in self._changes.values() for url in _ADDED_AT.findall(each)
+        }
+        return Log(_number(metadata, 1), _number(metadata, 2), position, term, committed, now, later, removed, places)
 
 
 def requests_after(data: Path, index: int) -> list[bytes]:
@@ -132,15 +141,23 @@ def requests_after(data: Path, index: int) -> list[bytes]:
     return requests
 
 
-def _newest_snapshot(data: Path) -> tuple[tuple[int, int], frozenset[int], frozenset[int]]:
-    """Its position, voters and removed members. The file is {2: {1: JSON, 2: {1: {1: voter}, 2: index, 3: term}}}."""
+class _Snapshot(NamedTuple):
+    position: tuple[int, int] = (0, 0)
+    voters: frozenset[int] = frozenset()
+    removed: frozenset[int] = frozenset()
+    places: frozenset[tuple[int, str]] = frozenset()
+
+
+def _newest_snapshot(data: Path) -> _Snapshot:
+    """The file is {2: {1: JSON, 2: {1: {1: voter}, 2: index, 3: term}}}."""
     for file in reversed(files_in(data / "member/snap", ".snap")):
         with suppress(IndexError, FileNotFoundError):  # etcd too falls back on an earlier one.
             about = _part(_part(content := file.read_bytes(), 2), 2)
             removed = frozenset(int(member, 16) for member in re.findall(rb"/removed_members/([0-9a-f]+)", content))
             if voters := {voter for field, voter in fields(_part(about, 1)) if field == 1 and isinstance(voter, int)}:
-                return (_number(about, 3), _number(about, 2)), frozenset(voters), removed
-    return (0, 0), frozenset(), frozenset()
+                places = frozenset((int(member, 16), url.decode()) for member, url in _LISTED_AT.findall(content))
+                return _Snapshot((_number(about, 3), _number(about, 2)), frozenset(voters), removed, places)
+    return _Snapshot()
 
 
 def _records(file: BinaryIO, before: bytes) -> Iterator[tuple[bytes, int]]:

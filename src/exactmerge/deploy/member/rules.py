@@ -80,7 +80,12 @@ def may_leave(members: Sequence[Enrolled], leaving: Collection[int], seats: int)
 
 
 def is_expected(seat: Seat, heard: Mapping[Seat, Standing], quorum: Quorum) -> bool:
-    """Whether another voter has a seat for it. Its own word is not enough: before 0.7.0, seats changed under one id."""
+    """Whether the ledger lists its address, or another voter has a seat for it.
+
+    Its own word is not enough: before 0.7.0, seats changed under one id.
+    """
+    if any(member.peer_urls == [seat.peer_url] for member in quorum.members):
+        return True
     voters = {voter.id for voter in quorum.voters}
     others = (each for each in heard.values() if each.seat != seat and each.log.member_id in voters)
     return any(each.charter and seat in each.charter.seats.values() for each in others)
@@ -149,7 +154,10 @@ class _Ledger:
         answers = [heard[seat] for _, seat in sorted(charter.seats.items()) if seat in heard]
         members = [each for each in answers if each.charter and each.charter.id == charter.id]
         self._minority, self._silent = len(charter.seats) // 2, len(charter.seats) - len(answers)
+        # A seat that has lost its log no longer knows its own id, but the others' logs say where that id sat.
+        urls = {url for each in answers for url in (each.seat.peer_url, each.seat.supervisor_url)}
         self._ids = {each.log.member_id for each in members}
+        self._ids |= {member for each in members for member, url in each.log.places if url in urls}
         # The disks that a larger ledger may lose are enough to undo the retirement of a smaller one.
         moves = [each.listed for each in members if len(each.listed) > len(charter.seats) or not self._minority]
         seats = charter.seats.values()
