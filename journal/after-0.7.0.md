@@ -17,7 +17,6 @@ The same tests read the changed assertions, and found these narrower:
 - `test_it_names_a_damaged_copy` no longer damages a version's blob.
 - The heirs' test no longer closes before its fault is known.
 - `tests/recovery/test_choosing.py` bypasses `choose()` five times.
-- `tests/ops/test_takeover.py` no longer counts the old model's sites.
 - `test_an_upload_claims_no_example_twice` lost its case of a file that shrank, with `Claim.most`.
 
 Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
@@ -26,8 +25,8 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 ## Small gaps that have no test
 
 - A curl score without `turn` can land late. Work whose refusal was lost is carried, and judged again.
-- A `--forget` that is killed just after a prune raced it can leave a dropped snapshot. A killed prune's list stays in `condemned/`.
-- `erase --backup` gives no id for a backup that has not begun to copy. Momentum from an earlier round counts as changing a matrix.
+- A killed prune's list stays in `condemned/`.
+- Momentum from an earlier round counts as changing a matrix.
 - `/metrics` answers 401 to a revoked token.
 
 ## Leads

@@ -79,4 +79,4 @@ A listing of 2,500 objects, an object of 150 MiB in three parts, and the encrypt
 
 Whoever can write to the storage can put back all that it held yesterday. A restore has only the storage and the key, and both are then what they were yesterday, when it had to accept them.
 So no index, chain or signature inside the backup can show it. The cluster knows the time of its last backup, but it is gone when that matters, and it may back up to several places.
-The evidence must be kept elsewhere. `backup` prints its snapshot's id, and `restore --snapshot ID` refuses a storage that lacks it.
+A cluster that lives is [now a witness](bugs/storage-put-back.md). For a new one, the evidence must be kept elsewhere. `backup` prints its snapshot's id, and `restore --snapshot ID` refuses a storage that lacks it.

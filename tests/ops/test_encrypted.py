@@ -5,11 +5,11 @@ import shutil
 
 import pytest
 
-from exactmerge.client.admin.backup import back_up, prune, snapshots, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.backup.encrypted import Encrypted, read_key
 from exactmerge.client.admin.backup.store import Folder
-from exactmerge.errors import Damaged, Refused
+from exactmerge.errors import Damaged, ExactMergeError, Refused
 from tests.client.federation import Federation
 from tests.ops.test_backup import push
 
@@ -183,8 +183,28 @@ def test_a_changed_blob_is_found_and_copied_again_and_a_changed_snapshot_can_be_
     assert label.exists()
 
 
+def test_the_cluster_tells_a_storage_that_was_put_back_from_a_prune_and_from_another_disk(start_cluster, tmp_path):
+    admin, folder = Federation(start_cluster(nodes=1), tmp_path, width=16).admin, tmp_path / "backup"
+    key = {"key_file": new_key(tmp_path / "key")}
+    first = back_up(admin, folder, **key).snapshot
+    early = shutil.copytree(folder, tmp_path / "early")
+    prune(folder, drop=[back_up(admin, folder, **key).snapshot], **key)
+    lost = back_up(admin, folder, **key).snapshot
+    shutil.rmtree(folder)
+    back_up(admin, folder, **key)
+    shutil.rmtree(folder)
+    early.rename(folder)
+    with pytest.raises(Refused, match=f"lacks snapshot {lost}"):
+        restore(admin, folder, **key)
+    assert restore(admin, folder, snapshot=first, **key)
+    with pytest.raises(ExactMergeError, match=f"lacks snapshot {lost}"):
+        back_up(admin, folder, **key)
+    assert [line.detail for line in admin.log() if line.action == "backup_lost"] == [f"snapshot {lost}"]
+    assert restore(admin, folder, **key).snapshot != first and back_up(admin, folder, **key)
+
+
 @pytest.mark.xfail(strict=True, reason="the storage then holds, byte for byte, what it held before the last backup")
-def test_the_loss_of_the_newest_snapshot_is_noticed(federation, tmp_path):
+def test_the_loss_of_the_newest_snapshot_is_noticed_without_its_cluster(federation, tmp_path):
     folder, key = tmp_path / "backup", new_key(tmp_path / "key")
     back_up(federation.admin, folder, key_file=key)
     put_back = shutil.copytree(folder, tmp_path / "put back")

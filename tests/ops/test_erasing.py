@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
-from exactmerge.client.admin.backup import back_up, prune, restore
+from exactmerge.client.admin.backup import back_up, prune, restore, restoring
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.rounds import books
 from tests.client.federation import Federation, contents
@@ -202,3 +202,48 @@ def test_its_list_can_be_dropped_though_a_backup_was_cut(start_cluster, tmp_path
     until(lambda: admin.whoami().time > cut_at + 1, "another second")
     back_up(admin, backup)
     assert prune(backup, drop=named).dropped == [first.snapshot] and f"begins with {named[1]}" in caplog.text
+
+
+def test_an_erasure_holds_for_a_later_snapshot_and_waits_for_a_restore_that_was_cut(
+    start_cluster, tmp_path, monkeypatch
+):
+    federation, backup = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16), tmp_path / "backup"
+    admin, model = federation.admin, federation.model
+    model_id, before = admin.model_status(model).id, back_up(admin, backup).snapshot
+    token = admin.add_site(model, LEAVER)
+    back_up(admin, backup)
+    admin.delete_model(model, model_id)
+    with monkeypatch.context() as patched, pytest.raises(ZeroDivisionError):
+        patched.setattr(restoring, "_send", lambda *_: 1 / 0)
+        restore(admin, backup)
+    with pytest.raises(Refused, match="finish that or delete it"):
+        admin.erase_site(model, LEAVER)
+    restore(admin, backup, snapshot=before)
+    admin.erase_site(model, LEAVER)
+    admin.delete_model(model, model_id)
+    restore(admin, backup)
+    assert request(cluster.url, "GET", "/v1/me", token).status == 401
+
+
+def test_it_names_the_snapshot_of_a_backup_that_has_yet_to_copy(start_cluster, tmp_path, monkeypatch):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
+    admin, backup, begin, named = Admin(cluster.url, cluster.admin_token), tmp_path / "backup", Archive.begin_run, []
+    federation.site(LEAVER)
+
+    def erase_first(*arguments):
+        named.extend(admin.erase_site(federation.model, LEAVER, [backup]).snapshots)
+        return begin(*arguments)
+
+    monkeypatch.setattr(Archive, "begin_run", erase_first)
+    taken = back_up(federation.admin, backup).snapshot
+    assert prune(backup, drop=named).dropped == [taken]
+
+
+def test_a_drop_that_was_cut_can_be_repeated(start_cluster, tmp_path, monkeypatch):
+    federation, backup = Federation(start_cluster(nodes=1), tmp_path, width=16), tmp_path / "backup"
+    taken = back_up(federation.admin, backup).snapshot
+    with monkeypatch.context() as patched, pytest.raises(ZeroDivisionError):
+        patched.setattr(Archive, "sweep", lambda _: 1 / 0)
+        prune(backup, drop=[taken])
+    assert prune(backup, drop=[taken]).freed_bytes and not list(backup.glob("blobs/*"))
+    assert prune(backup, drop=[taken.rpartition("-")[0]]).dropped == [taken]

@@ -54,6 +54,7 @@ def scene(start_cluster, tmp_path, monkeypatch):
     """The backup has an old snapshot whose upload is merged, a new one, and the blob of a run that was cut."""
     federation, objects, own = Federation(start_cluster(nodes=1), tmp_path, width=16), {}, threading.local()
     monkeypatch.setattr(archive, "Folder", lambda _: getattr(own, "store", Memory(objects)))
+    monkeypatch.setattr(taking, "lost_snapshot", lambda *_: None)  # `reset` puts the storage back.
     push(federation, "a")
     back_up(auditor(federation.admin), tmp_path)
     federation.close()
@@ -196,6 +197,24 @@ def test_an_erasure_writes_back_nothing_that_was_deleted_meanwhile(beside):
         assert left == ({"second": "bc"} if beside == "a prune" else {"first": "c", "second": "c"}), at
         if not was_paused:
             break
+
+
+def test_an_erasure_that_is_killed_after_it_wrote_back_a_dropped_snapshot_leaves_none():
+    class Racing(Memory):
+        def put(self, name, data):
+            if name == "snapshots/first.json":
+                other.drop("first")
+                super().put(name, data)
+                raise KeyboardInterrupt
+            super().put(name, data)
+
+    other, taken = archive.Archive(Memory(objects := {})), snapshot(Toy())
+    other.add(replace(taken, models=[replace(taken.models[0], blobs=[])]), "first")
+    with pytest.raises(KeyboardInterrupt):
+        archive.Archive(Racing(objects)).erase_models(["m1"])
+    assert not other.read().snapshots
+    other.sweep()
+    assert "snapshots/first.json" not in objects
 
 
 def test_a_sweep_needs_only_one_free_block():

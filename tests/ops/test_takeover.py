@@ -128,6 +128,7 @@ def test_a_token_that_two_models_list_ends_at_both_and_for_good(start_cluster, t
     admin.confirm_sites(old.model)
     admin.revoke_token(new.model, "leaver")
     assert request(cluster.url, "GET", "/v1/me", token).status == 401 and admin.sites(old.model)[0].revoked
+    assert [admin.model_status(each.model).sites for each in (old, new)] == [0, 1]
     path = f"/v1/models/{old.model}/sites/leaver/token?revision={admin.whoami().revision}"
     again = request(cluster.url, "POST", path, cluster.admin_token, json.dumps({"token_hash": token_hash(token)}))
     assert again.json["code"] == "conflict"
@@ -195,3 +196,17 @@ def test_confirming_a_restore_on_empty_disks_revives_no_token_that_was_revoked_a
     restore(admin := Admin(empty.url, empty.admin_token), tmp_path / "backup")
     admin.confirm_sites(lost.model)
     assert request(empty.url, "GET", "/v1/me", token).status == 401
+
+
+@pytest.mark.parametrize("ending", ["revoke_token", "rotate_token", "erase_site"])
+def test_a_token_ends_at_the_old_model_while_the_one_that_took_it_is_deleted(start_cluster, tmp_path, ending):
+    cluster, backup = start_cluster(nodes=1), tmp_path / "backup"
+    old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
+    admin = old.admin
+    tokens = admin.add_sites(old.model, ["leaver", "stayer"])
+    admin.take_over_sites(new.model, old.model)
+    back_up(admin, backup)
+    delete(new)
+    getattr(admin, ending)(old.model, "leaver")
+    restore(admin, backup)
+    assert [request(cluster.url, "GET", "/v1/me", token).status for token in tokens.values()] == [401, 200]

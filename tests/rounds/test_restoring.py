@@ -7,8 +7,9 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, books, trail
+from exactmerge.rounds import admin, backup, books, tokens, trail
 from exactmerge.rounds.facts import Copies, Enrolment, Placed, Volume
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.lineage import Lineage
 from exactmerge.rounds.seals import sealed
 from exactmerge.server.ledger.bounds import check_transaction
@@ -263,3 +264,25 @@ def test_a_client_that_would_drop_the_newer_facts_refuses_the_snapshot(monkeypat
     monkeypatch.setattr(backup.SavedModel, "NEWEST", 6)  # as in 0.7.0
     with pytest.raises(ValueError, match="upgrade exactmerge"):
         backup.SavedModel(**asdict(saved))
+
+
+def test_a_restore_does_not_end_with_a_token_that_was_ended_while_it_ran():
+    toy = with_uploads()
+    (saved,) = snapshot(toy).models
+    delete(toy)
+    finishing = begin(toy, saved)
+    assert toy.commit(Transaction((), tuple(tokens.erased_after_deletion(toy.view(), "m1", "x"))))
+    for facts in finishing.batches:
+        assert (adding := finishing.add(toy.view(), facts)) is None or toy.commit(adding)
+    with pytest.raises(Unavailable, match="run the restore again"):
+        finishing.end(toy.view(), 0)
+
+
+def test_a_new_cluster_counts_a_models_deletions_on_from_its_snapshot():
+    old, new = Toy(), Toy()
+    for _ in range(2):
+        restore_in_place(old, snapshot(old))
+    assert old.commit(admin.set_token(old.view(), "m", "x", "rotated", 0))
+    restore_in_place(new, snapshot(old))
+    restore_in_place(new, snapshot(new))
+    assert new.model().sites["x"].token_hash == "rotated"

@@ -226,14 +226,17 @@ def test_an_earlier_releases_snapshot_is_not_passed_over_for_a_cluster_that_went
         assert newest(snapshots).id == "last"
 
 
-@pytest.mark.xfail(strict=True, reason="that release recorded no position, and both histories leave the same facts")
-def test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen():
+FORGOTTEN = pytest.mark.xfail(strict=True, reason="after eight more uploads, both histories leave the same facts")
+
+
+@pytest.mark.parametrize("rounds", [1, 3, 8, pytest.param(9, marks=FORGOTTEN)])
+def test_a_fork_inside_the_open_round_of_an_earlier_releases_snapshot_is_seen(rounds):
     toy = Toy(keep_versions=1, keep_uploads=0)
     disks = dict(toy.keys)
     assert toy.commit(toy.accepting("x", "lost"))
     earlier = as_of_an_earlier_release(snapshot(toy))
     roll_back(toy, disks)
-    advance(toy, 3)
+    advance(toy, rounds)
     with pytest.raises(Refused, match="rival histories"):
         newest(named(earlier=earlier, last=snapshot(toy)))
 

@@ -233,7 +233,7 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
         raise Refused(
             f"site {quote(site)} is being erased; finish that with `site erase`, and enrol it anew", "conflict"
         )
-    model_id, deletions = view.generation(view.model(name))
+    model_id = view.model(name).round.model_id
     _check_not_moved(view, view.model(name), site)
     new = replace(old, token_hash=token_hash, moved_to=None)
     if token_hash != old.token_hash:
@@ -242,8 +242,8 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
     forgotten = expiry.forgotten(view, name, old.token_hash or "") if old.token_hash != token_hash else []
     if old.token_hash and old.token_hash != token_hash:
         facts += [tokens.ended(model_id, old.token_hash), *_revoked_elsewhere(view, name, site, old.token_hash)]
-    if deletions:
-        facts += [tokens.ended(model_id, tokens.all_before(site, deletions)), tokens.deletion(model_id, deletions)]
+    for each in sorted(tokens.heirs(view, model_id)) if old.moved_to else [model_id]:
+        facts += tokens.ended_after_deletion(view, each, site)
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
     guards = tuple(view.unchanged(fact.key) for fact in facts if fact.key.startswith("site/"))
     transaction = Transaction(guards, (*writes, *forgotten)) if writes else None

@@ -45,6 +45,8 @@ from exactmerge.rounds.view import Model, View
 Withheld = Literal["role", "sealed"]
 
 STORED = "backed_up"  # the key of the time of the newest snapshot that a backup is known to hold
+LAST_SNAPSHOTS = "last_snapshots"  # the id of the last one that was stored in each place
+PLACES = 100  # of which the ledger keeps that
 SOURCE = "source/"  # with a model's id: the position of the snapshot that it was last restored from. It outlives it.
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
@@ -144,6 +146,8 @@ class Backup(Document, frozen=True):
     admins: tuple[AdminStatus, ...] = ()
     log_volumes: tuple[SavedBlob, ...] = ()  # with the lines before those
     sources: dict[str, Position] = msgspec.field(default_factory=dict)  # of those `deleted` that had been restored
+    series: str = ""  # the same in all snapshots of one backup
+    last_snapshots: dict[str, str] = msgspec.field(default_factory=dict)  # by `place_key`; only in a cluster's answer
 
     @property
     def log_sizes(self) -> dict[BlobId, int]:
@@ -240,6 +244,25 @@ def note_stored(view: View, taken_at: float, now: float) -> Transaction | None:
     return Transaction((view.unchanged(STORED),), (Put(STORED, encode(taken_at)),))
 
 
+def place_key(place: object, series: str) -> str:
+    return digest(encode([ascii(str(place)), series]))[:32]
+
+
+def _last_snapshots(view: View) -> dict[str, str]:
+    fact = view.raw.get(LAST_SNAPSHOTS)
+    return msgspec.json.decode(fact.value, type=dict[str, str]) if fact and fact.value else {}
+
+
+def note_last(view: View, place: str, snapshot: str, lost: str | None, now: float) -> Transaction | None:
+    """Nothing inside a storage can show that it was put back as a whole, so the cluster is its witness."""
+    known = _last_snapshots(view)
+    if known.pop(place, None) == snapshot:
+        return None
+    newest = dict([*known.items(), (place, snapshot)][-PLACES:])
+    noting = Transaction((view.unchanged(LAST_SNAPSHOTS),), (Put(LAST_SNAPSHOTS, encode(newest)),))
+    return admin.logged(noting, now, "backup_lost", f"snapshot {lost}") if lost else noting
+
+
 def stamp(at: float) -> str:
     """The start of the id of a snapshot of that time."""
     return f"{datetime.fromtimestamp(at, UTC):%Y%m%d-%H%M%S}"
@@ -259,6 +282,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         lineage=_lineage(view),
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
+        last_snapshots=_last_snapshots(view),
         sources={
             model_id: msgspec.json.decode(fact.value, type=Position)
             for model_id in sorted(view.gone)
@@ -349,6 +373,14 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     return list(dict.fromkeys(facts))
 
 
+def _deletions(view: View, saved: SavedModel) -> list[Put]:
+    """The marks of ended tokens name a deletion by its number, so no other may get that number here."""
+    marked = (each for each in saved.ended if each.startswith(tokens.DELETION))
+    numbers = (*(life.deletions for life in saved.lives), *(int(each.removeprefix(tokens.DELETION)) for each in marked))
+    last = max(numbers, default=0)
+    return [Put(f"deleted/{saved.id}", encode(last))] if last > view.deletions.get(saved.id, 0) else []
+
+
 def _book_facts(saved: SavedModel) -> Iterator[Put]:
     """A volume that the snapshot lacks would make its whole book unreadable, so the later ones move up."""
     lacking, counts = saved.lacking_volumes, Counter[str]()
@@ -403,11 +435,13 @@ class Finishing:
         # An open round gets its whole time again, or the outage would have used it up.
         current = forked(replace(saved.round, opened_at=now) if saved.round.open else saved.round, now)
         current, without = erasure.set_aside_again(current, saved.entries, tokens.all_ended(view, saved.id))
-        if (transaction := self.add(view, [Put(self._begun.key, encode(current))])) is None:
+        if (transaction := self.add(view, [Put(self._begun.key, encode(current)), *_deletions(view, saved)])) is None:
             return None
         if short := missing(view, saved):
             raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
-        if any(fact.key not in view.raw for facts in self.batches for fact in facts):
+        is_short = any(fact.key not in view.raw for facts in self.batches for fact in facts)
+        sites = [fact for fact in _token_facts(view, saved) if fact.key.startswith("site/")]
+        if is_short or put_new(view, sites):  # A token may have ended meanwhile.
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
         detail = f"{saved.name}: version {saved.version}" + (f"; {without}" if without else "")
         return admin.logged(transaction, now, "restore", detail)

@@ -5,8 +5,10 @@ from typing import NamedTuple
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.chain import identity
+from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedModel
+from exactmerge.rounds.facts import Entry
 from exactmerge.rounds.lineage import NOWHERE
 
 FIRST_WITH_POSITIONS, FIRST_WITH_SOURCES = 6, 7  # of the formats
@@ -41,10 +43,16 @@ def _has_version(now: SavedModel, was: SavedModel) -> bool:
     )
 
 
+def _comes_after(new: Entry, old: Entry) -> bool:
+    """An entry lists its site's last adapters, so it shows that one is missing until that would have left the list."""
+    may_have_left = len(new.recent) >= RECENT_ADAPTERS and new.round - old.round >= RECENT_ADAPTERS
+    return new.round > old.round and (may_have_left or set(old.recent[:1]) <= set(new.recent))
+
+
 def _has_site(now: SavedModel, was: SavedModel, site: str) -> bool:
-    """With its last upload, or one to a later round."""
+    """With its last upload, or one that came after it."""
     old, new = was.entries.get(site), now.entries.get(site)
-    has_upload = old is None or (new is not None and (new.round > old.round or new.upload == old.upload))
+    has_upload = old is None or (new is not None and (_comes_after(new, old) or new.upload == old.upload))
     return (site in now.sites and has_upload) or tokens.any_in(now.ended, [tokens.erased(site)])
 
 

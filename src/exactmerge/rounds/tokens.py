@@ -49,13 +49,16 @@ def erased(site_or_upload: str) -> str:
     return digest(encode(["erased", site_or_upload]))
 
 
+def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
+    """Ends whichever tokens of the site the model's deletions have taken with them."""
+    deletions = view.deletions.get(model_id)
+    return [ended(model_id, all_before(site, deletions)), deletion(model_id, deletions)] if deletions else []
+
+
 def erased_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
-    """For a site whose model is gone, and its token and upload with it. A restore must bring neither into use."""
-    earlier = all_before(site, deletions := view.deletions[model_id])
-    return [
-        deletion(model_id, deletions),
-        *(ended(model_id, each) for each in (erased(site), earlier, erased(earlier))),
-    ]
+    """Likewise, and a restore must not bring the site's upload into use either."""
+    marks = erased(site), erased(all_before(site, view.deletions[model_id]))
+    return [*ended_after_deletion(view, model_id, site), *(ended(model_id, each) for each in marks)]
 
 
 def all_ended(view: View, model_id: str) -> frozenset[str]:
@@ -93,7 +96,7 @@ def as_listed(view: View, model: Model, site: SiteStatus) -> SiteStatus:
     return replace(site, revoked=revoked, unconfirmed=not revoked and model.round.model_id in view.locked)
 
 
-def _heirs(view: View, model_id: str) -> set[str]:
+def heirs(view: View, model_id: str) -> set[str]:
     """The ids of the models that its sites may have come to, also by way of models that are deleted."""
     takers = {each.round.model_id for each in view.models.values()}.union(view.deletions)
     found = [model_id]
@@ -106,8 +109,8 @@ def working_elsewhere(view: View, model: Model, site: str) -> str | None:
     """The model at which a site that has left this one now has a token, even a rotated one."""
     if not (moved_to := model.sites[site].moved_to):
         return None
-    heirs = _heirs(view, model.round.model_id)
-    others = {name: each for name, each in view.models.items() if each is not model and each.round.model_id in heirs}
+    ids = heirs(view, model.round.model_id)
+    others = {name: each for name, each in view.models.items() if each is not model and each.round.model_id in ids}
     while (last := others.pop(moved_to, None)) and site in last.sites and (further := last.sites[site].moved_to):
         moved_to = further
     for other in [last] if last else others.values():  # A deleted model has taken the next step with it.

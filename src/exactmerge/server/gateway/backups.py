@@ -1,10 +1,10 @@
 """The routes that `exactmerge backup` and `exactmerge restore` use."""
 
 from functools import partial
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 from aiohttp import web
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused
@@ -77,16 +77,23 @@ async def read_blob(call: Call) -> web.StreamResponse:
     return response
 
 
+Id = Annotated[str, Meta(pattern=r"^[0-9a-f-]{1,64}\Z")]
+
+
 class StoredSnapshot(Struct):
     time: float
+    snapshot: Id | None = None
+    place: Id | None = None  # a digest that stands for the backup
+    lost: Id | None = None  # the last snapshot that was stored there, if it is gone without a prune
 
 
 @routes.add("POST", "/v1/backup/done", Access.AUDITOR | Access.OWNER, body=StoredSnapshot)
 async def note_backup(call: Call) -> None:
-    """Say that the snapshot of this time is stored with all its versions, for the metric of the backup's age."""
-    now = await call.services.clock.best_guess()
-    taken_at = min((await call.json(StoredSnapshot)).time, now)
-    await call.services.mirror.transact(partial(backup.note_stored, taken_at=taken_at, now=now))
+    """Say that a snapshot is stored with all its versions, so that its age is measured and its loss is noticed."""
+    now, stored, mirror = await call.services.clock.best_guess(), await call.json(StoredSnapshot), call.services.mirror
+    await mirror.transact(partial(backup.note_stored, taken_at=min(stored.time, now), now=now))
+    if (place := stored.place) and (name := stored.snapshot):
+        await mirror.transact(partial(backup.note_last, place=place, snapshot=name, lost=stored.lost, now=now))
 
 
 async def _facts(call: Call, kind: type[T]) -> T:

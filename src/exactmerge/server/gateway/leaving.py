@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from exactmerge.errors import unless_landed
+from exactmerge.errors import Refused, Unavailable, unless_landed
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
@@ -55,6 +55,8 @@ async def erase_site(call: Call) -> None:
     """
     name, site, store = call.path("model"), check_site_name(call.path("site")), call.services.store
     model = store.mirror.view.models.get(name)
+    if model and model.version < 0:
+        raise Refused(f"model {name} is being created or restored; finish that or delete it, and try again", "conflict")
     if model is None or site not in model.sites:
         if await _is_in_log(store, name, site):
             await _leave_deleted_models(store, name, site)
@@ -85,12 +87,15 @@ async def _is_in_log(store: Store, name: str, site: str) -> bool:
 
 
 async def _leave_deleted_models(store: Store, name: str, site: str) -> None:
-    """Only the log knows which ids this name has had."""
+    """Only the log knows which ids this name has had. One that is back may have been restored without the site."""
 
     def mark(model_id: str, view: View) -> Transaction:
-        return Transaction((view.not_deleted(model_id),), tuple(tokens.erased_after_deletion(view, model_id, site)))
+        if (model := view.models.get(name)) and site in model.sites and not model.sites[site].erased:
+            raise Unavailable(f"model {name} has gained that site during the erasure", "busy")
+        guards = view.not_deleted(model_id), view.unchanged(f"site/{name}/{site}")
+        return Transaction(guards, tuple(tokens.erased_after_deletion(view, model_id, site)))
 
-    if by_detail := {f"{name}: id {model_id}": model_id for model_id in store.mirror.view.gone}:
+    if by_detail := {f"{name}: id {model_id}": model_id for model_id in store.mirror.view.deletions}:
         lines = binding.rows(store, books.LOG, Action)
         details = {line.detail.partition(",")[0] async for line in lines if line.action == "delete_model"}
         for detail in sorted(details & by_detail.keys()):

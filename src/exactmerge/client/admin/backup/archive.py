@@ -5,6 +5,7 @@ snapshots/ID.json   the cluster's facts at one moment, with their hash
 blobs/BLOB[~N]      a pack
 damaged/BLOB        a check has found it damaged, so the next run copies it again
 unfinished          the blobs that the latest run is copying, so that a prune does not waste its work
+dropped/ID          that snapshot was deleted on purpose
 condemned/RANDOM    the objects that one sweep may delete
 erasing/RANDOM[.X]  a run that is writing snapshots anew, and what others have deleted meanwhile
 
@@ -30,7 +31,7 @@ from exactmerge.client import files
 from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import Folder, Store
-from exactmerge.errors import Damaged, Refused, quote
+from exactmerge.errors import Damaged, ExactMergeError, Refused, quote
 from exactmerge.formats import pack
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.pack import Buffer
@@ -40,7 +41,7 @@ from exactmerge.rounds.snapshots import Snapshot
 
 LABEL, UNFINISHED = "backup.json", "unfinished"
 SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
-ERASING = "erasing/"
+ERASING, DROPPED = "erasing/", "dropped/"
 NAMES_A_BLOCK = 30
 
 
@@ -110,6 +111,15 @@ def _lines(store: Store, name: str) -> list[str]:
 
 def _put_lines(store: Store, name: str, lines: Iterable[object]) -> None:
     store.put(name, "".join(f"{line}\n" for line in lines).encode(errors="replace"))
+
+
+@contextlib.contextmanager
+def _unless_full() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
 
 
 class Blobs:
@@ -225,6 +235,27 @@ class Archive:
     def is_claimed(self) -> bool:
         return LABEL in self._store.list("")
 
+    def _written_back(self) -> set[str]:
+        """The dropped snapshots that an erasure may have stored again. It deletes them, unless it is killed."""
+        return {name for note in self._store.list(ERASING) if (name := note.partition(".snapshot.")[2])}
+
+    def _ids(self) -> set[str]:
+        stored = (name for name in self._store.list(SNAPSHOTS) if name.endswith(".json") and name[0] != ".")
+        return {name.removesuffix(".json") for name in stored} - self._written_back()
+
+    def dropped(self) -> set[str]:
+        return set(self._store.list(DROPPED))
+
+    def has_lost(self, snapshot: str) -> bool:
+        return snapshot not in self._ids() and snapshot not in self.dropped()  # A prune writes the second first.
+
+    def series(self) -> str | None:
+        """What tells this backup from another that has been in its place, as on disks that take turns."""
+        for name in sorted(self._ids(), key=lambda name: (not name.startswith(EARLIER), name), reverse=True):
+            with contextlib.suppress(Refused, Damaged):
+                return _opened(self._store.get(f"{SNAPSHOTS}{name}.json") or b"", name).series or name
+        return None
+
     def read(self) -> Listing:
         """The models are still to be checked, so that a faulty one does not keep the others from being restored."""
         earlier, found = {}, Listing([], {})
@@ -232,8 +263,7 @@ class Archive:
             earlier = self._earlier(self._label())
         except Damaged as error:
             found.unreadable[EARLIER] = str(error)
-        stored = (name for name in self._store.list(SNAPSHOTS) if name.endswith(".json") and name[0] != ".")
-        for name in sorted({*earlier, *(name.removesuffix(".json") for name in stored)}):
+        for name in sorted({*earlier, *self._ids()}):
             try:
                 data = earlier[name] if name in earlier else self._store.get(f"{SNAPSHOTS}{name}.json")
                 if data is None:  # It was just pruned, so a newer one may have come.
@@ -256,6 +286,8 @@ class Archive:
         return Snapshot(name, backup)
 
     def drop(self, snapshot: str) -> None:
+        with _unless_full():
+            self._store.put(DROPPED + snapshot, b"")
         if snapshot == EARLIER:
             self._store.put(LABEL, _LABEL)
         self._store.delete(f"{SNAPSHOTS}{snapshot}.json")
@@ -294,9 +326,21 @@ class Archive:
     def has_unfinished_run(self) -> bool:
         return UNFINISHED in self._store.list("")
 
+    @contextlib.contextmanager
+    def running(self) -> Iterator[None]:
+        """From before a run reads the cluster's facts, so that a site's erasure learns of it."""
+        if not self.has_unfinished_run():
+            self._store.put(UNFINISHED, b"")
+        try:
+            yield
+        except ExactMergeError:
+            if not _lines(self._store, UNFINISHED):
+                self.end_run()
+            raise
+
     def begin_run(self, blobs: Iterable[BlobId]) -> None:
         """What a cut run has left is deleted, since it may fill the disk."""
-        was_cut = self.has_unfinished_run()
+        was_cut = bool(_lines(self._store, UNFINISHED))
         _put_lines(self._store, UNFINISHED, blobs)
         if was_cut:
             with contextlib.suppress(Refused):  # Some snapshot cannot be read, so nothing is known to be left over.
@@ -313,12 +357,11 @@ class Archive:
 
     def sweep(self) -> int:
         """Delete the blobs that no snapshot needs. Returns their bytes."""
+        for name in self._written_back():
+            self._store.delete(f"{SNAPSHOTS}{name}.json")
         unneeded = self._unneeded()
-        try:
+        with _unless_full():
             return self._sweep(unneeded)
-        except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-                raise
         # A short list fits into the room that a dropped snapshot has left.
         return self._sweep(dict(Counter(unneeded).most_common(NAMES_A_BLOCK))) + self._sweep(self._unneeded())
 

@@ -28,7 +28,7 @@ def snapshots_naming(
 ) -> list[str]:
     """Their ids. A volume that cannot be read may still hold the name.
 
-    `logged` is how the ids of the cluster's backups begin. The last stands for a run that is still copying.
+    `logged` is how the ids of the cluster's backups begin. The last stands for a run that has not ended.
     """
 
     def names_it(lines: Iterable[Action] | None) -> bool:
@@ -36,7 +36,8 @@ def snapshots_naming(
 
     with archive_in(place_of(source), "the listing", key_file) as archive:
         is_running = archive.has_unfinished_run()  # First, so that one which ends meanwhile is not missed.
-        found, blobs = snapshots(source, key_file=key_file), archive.blobs()
+        is_first_run = is_running and not any(archive.read())
+        found, blobs = [] if is_first_run else snapshots(source, key_file=key_file), archive.blobs()
         volume_names_it = cache(lambda blob: names_it(lines_in(blobs, blob)))
         return [
             each.id

@@ -40,10 +40,10 @@ def _surplus(found: Sequence[Snapshot], blobs: Blobs, keep: int) -> list[Snapsho
     return going
 
 
-def _whole_id(name: str, ids: Sequence[str]) -> str:
+def _whole_id(name: str, ids: Sequence[str]) -> str | None:
     """An erasure may know only the time in an id. That is enough, unless two snapshots share it."""
     matching = [each for each in ids if each.rpartition("-")[0] == name]
-    return matching[0] if name and len(matching) == 1 else name
+    return matching[0] if name and len(matching) == 1 else None
 
 
 def _without_cut_runs(names: list[str], ids: Sequence[str]) -> list[str]:
@@ -70,11 +70,13 @@ def prune(
         # Asked first, so that a run which ends meanwhile is not missed.
         may_skip = any(map(TIME.fullmatch, drop)) and not archive.has_unfinished_run()
         found = archive.read() if archive.is_claimed() else archive.read_some()  # A cut prune may have left only blobs.
-        dropped = list(dict.fromkeys(_whole_id(name, [each.id for each in found.snapshots]) for name in drop))
+        ids = [each.id for each in found.snapshots]
+        gone = archive.dropped().difference(ids, found.unreadable) if drop else set()
+        dropped = list(dict.fromkeys(_whole_id(name, ids) or _whole_id(name, [*ids, *gone]) or name for name in drop))
         if may_skip:
-            dropped = _without_cut_runs(dropped, [*found.unreadable, *(each.id for each in found.snapshots)])
+            dropped = _without_cut_runs(dropped, [*found.unreadable, *ids])
         for name in dropped:
-            if not found.unreadable.pop(name, None):
+            if name not in gone and not found.unreadable.pop(name, None):
                 found.snapshots.remove(*found.only(name))
         left = found.only()
         if keep:

@@ -13,7 +13,7 @@ from exactmerge.client.admin.backup.finding import lines_in
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
-from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.client.admin.backup.taking import facts_of, lost_snapshot, put_back_text
 from exactmerge.client.admin.backup.verifying import check_blobs
 from exactmerge.client.admin.changing import change
 from exactmerge.client.admin.oversight import Oversight
@@ -224,6 +224,8 @@ def restore(
         if len({model.name for model in chosen}) < len(chosen):
             raise Refused("two of those models have the same name, and a cluster can hold only one of them")
         cluster = facts_of(admin, look=True)
+        if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
+            raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         moved_bytes, unread = _put_back(admin, archive, lacking, salvage.sources_of_log(taken.backup, whole), cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -21,7 +22,7 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.rounds import salvage, snapshots
-from exactmerge.rounds.backup import Backup, SavedModel, sizes_of
+from exactmerge.rounds.backup import Backup, SavedModel, place_key, sizes_of
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.snapshots import Snapshot
@@ -46,6 +47,19 @@ def facts_of(admin: Client, look: bool = False) -> Backup:
     return admin.run(admin.transport.get(route("backup", look="true" if look else None), Backup))
 
 
+def lost_snapshot(archive: Archive, series: str | None, cluster: Backup) -> str | None:
+    """The last one that the cluster has had stored here, if it is gone without a prune."""
+    last = cluster.last_snapshots.get(place_key(archive, series or ""))
+    return last if last and archive.has_lost(last) else None
+
+
+def put_back_text(archive: Archive, lost: str) -> str:
+    return (
+        f"{archive} lacks snapshot {lost}, which this cluster has stored there and no prune has dropped, so it may "
+        "have been put back to an earlier state"
+    )
+
+
 class _Run:
     """Rounds go on and nodes fail meanwhile, so it may look at the cluster several times."""
 
@@ -54,7 +68,9 @@ class _Run:
         self._failures = Counter[BlobId]()
         self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
         self._sound = set[BlobId]()  # those that it has written, or read back whole
+        self._series = archive.series() or secrets.token_hex(8)
         self.moved_bytes = 0
+        self.lost: str | None = None
 
     def take(self) -> Snapshot:
         looks, cause = 0, ""
@@ -78,6 +94,8 @@ class _Run:
         archive, blobs = self._archive, self._archive.blobs()
         for model in backup.models:
             model.check()
+        self.lost = lost_snapshot(archive, self._series, backup)
+        backup = replace(backup, series=self._series, last_snapshots={})
         offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
@@ -104,6 +122,14 @@ class _Run:
             archive.drop(name)
         archive.end_run()
         return snapshot
+
+    def report(self, snapshot: Snapshot) -> None:
+        place = place_key(self._archive, self._series)
+        stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
+        try:
+            self._admin.run(self._admin.transport.ask("POST", route("backup", "done"), object, stored))
+        except ExactMergeError as error:
+            log.warning("snapshot %s is stored, but the cluster's metrics may not show that: %s", snapshot.id, error)
 
     def _is_sound(self, blobs: Blobs, model: SavedModel) -> bool:
         return not self._admin.run(blobs.unsound(sizes_of([model])))
@@ -154,13 +180,6 @@ def _warn_of_withheld(backup: Backup) -> None:
             )
 
 
-def _report_stored(admin: Client, snapshot: Snapshot) -> None:
-    try:
-        admin.run(admin.transport.ask("POST", route("backup", "done"), object, {"time": snapshot.backup.time}))
-    except ExactMergeError as error:
-        log.warning("snapshot %s is stored, but the cluster's metrics may not show that: %s", snapshot.id, error)
-
-
 def back_up(
     admin: Client, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Summary:
@@ -176,7 +195,8 @@ def back_up(
             snapshots.check_deleted(forget, facts_of(admin, look=True), archive.read().only())
         archive.claim()
         run = _Run(admin, archive, check_room)
-        snapshot = run.take()
+        with archive.running():
+            snapshot = run.take()
         _warn_of_withheld(snapshot.backup)
         if forget:
             with unless_landed(lambda: f"snapshot {snapshot.id} was taken"):
@@ -187,7 +207,9 @@ def back_up(
                 f"no copy of a part of some versions can be read. Snapshot {snapshot.id} in {place} has all else, "
                 f"but it lacks {'; '.join(gaps)}"
             )
-        _report_stored(admin, snapshot)
+        run.report(snapshot)
+        if run.lost:
+            raise ExactMergeError(f"{put_back_text(archive, run.lost)}. The new snapshot {snapshot.id} is whole")
         has_others = archive.blobs().model_ids - {model.id for model in snapshot.backup.models}
         deleted = snapshots.deleted(archive.read().snapshots) if has_others else {}
     return replace(Summary.of(place, snapshot, snapshot.backup.models), moved_bytes=run.moved_bytes, deleted=deleted)
