@@ -432,3 +432,34 @@ def test_an_upload_that_was_copied_before_its_seal_is_in_no_later_snapshot(feder
     back_up(auditor(federation.admin), folder)
     federation.admin.set_policy(federation.model, seal_uploads=True)
     assert back_up(auditor(federation.admin), folder).lost == {federation.model: ["a"]}
+
+
+def test_the_restore_of_an_old_snapshot_gives_up_no_line_that_a_later_one_has(federation, folder):
+    admin = federation.admin
+    old = back_up(admin, folder).snapshot
+    fill_a_volume_of_the_log(federation)
+    head = admin.verify_log().head
+    back_up(admin, folder)
+    spoil(*copies(federation, f"log.*.{facts_of(admin, look=True).log_volumes[0].hash}"))
+    with pytest.raises(ExactMergeError, match="lines were lost"):
+        admin.verify_log()
+    restore(admin, folder, snapshot=old)
+    assert admin.verify_log(head)
+
+
+def test_the_restore_of_a_deleted_model_brings_back_no_name_that_another_has_erased(federation, folder, start_cluster):
+    admin, pilot = federation.admin, Federation(federation.cluster, federation.folder, width=16).model
+    admin.add_site(federation.model, "leaver")
+    back_up(admin, folder)
+    admin.delete_model(pilot, admin.model_status(pilot).id)
+    admin.erase_site(federation.model, "leaver")
+    back_up(admin, folder)
+    restore(other := admin_of(start_cluster(nodes=1)), folder, [pilot])
+    assert other.verify_log() and not [line for line in other.log() if "leaver" in line.detail]
+
+
+def test_a_prune_deletes_the_draft_of_a_snapshot(federation, folder):
+    back_up(federation.admin, folder)
+    (draft := folder / "snapshots" / f".killed{files.DRAFT}").write_text("every site's name")
+    prune(folder, keep=1)
+    assert not draft.exists()

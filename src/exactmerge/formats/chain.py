@@ -19,6 +19,7 @@ from exactmerge.formats.documents import encode
 
 SALT_BYTES, DIGEST_DIGITS = 12, 32
 LOST = "lost"  # the action of a line that stands for a lost one
+ERASED = "[erased "  # begins what stands in a line for an erased text
 RESTORED = "restore_log"  # and of one that ties a backup's lines in
 # As `quote` writes it: whole, or cut at 200 characters.
 QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*\1)""")
@@ -42,7 +43,7 @@ def erased(line: Action, text: str | None = None) -> Action:
     def hide(found: re.Match[str]) -> str:
         salt = next(salts, "")
         if text in (None, found[0]):
-            return f"[erased {_sha256(salt, found[0])[:DIGEST_DIGITS]}]"
+            return f"{ERASED}{_sha256(salt, found[0])[:DIGEST_DIGITS]}]"
         kept.append(salt)
         return found[0]
 

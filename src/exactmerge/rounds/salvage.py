@@ -88,7 +88,12 @@ def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> Saved
     return model
 
 
-def sources_of_log(backup: Backup, others: Sequence[Snapshot]) -> list[Backup]:
-    """The snapshot itself and, if it has gaps, the last one before it that has none."""
-    before = [each for each in others if backup.gaps and not each.backup.gaps and includes(backup, each.backup)]
-    return [backup, *(each.backup for each in tips(before)[-1:])]
+def before(with_gaps: Sequence[Backup], others: Sequence[Snapshot]) -> list[Backup]:
+    """Those that may have lines that these logs have lost, newest first."""
+    return [each.backup for each in reversed(others) if any(includes(log, each.backup) for log in with_gaps)]
+
+
+def last_after(backup: Backup, others: Sequence[Snapshot]) -> list[Backup]:
+    """The newest of each history that went on from it."""
+    later = [each for each in others if includes(each.backup, backup) and not includes(backup, each.backup)]
+    return [each.backup for each in tips(later)]

@@ -357,8 +357,10 @@ class Archive:
 
     def sweep(self) -> int:
         """Delete the blobs that no snapshot needs. Returns their bytes."""
-        for name in self._written_back():
-            self._store.delete(f"{SNAPSHOTS}{name}.json")
+        written_back = self._written_back()
+        for name in self._store.list(SNAPSHOTS):
+            if name.endswith(files.DRAFT) or name.removesuffix(".json") in written_back:
+                self._store.delete(SNAPSHOTS + name)
         unneeded = self._unneeded()
         with _unless_full():
             return self._sweep(unneeded)

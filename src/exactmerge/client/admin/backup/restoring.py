@@ -2,15 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Collection, Iterator, Sequence
-from itertools import islice
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
-from exactmerge.client.admin.backup.finding import lines_in
 from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.restoring_log import WORK_S, put_back_log
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.admin.backup.taking import facts_of, lost_snapshot, put_back_text
@@ -20,17 +19,13 @@ from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
-from exactmerge.errors import ExactMergeError, Refused, quote, unless_landed
-from exactmerge.formats import chain
-from exactmerge.formats.api import Action
+from exactmerge.errors import ExactMergeError, Refused, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, batches_of_lines, lacking_lines, sizes_of
+from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.snapshots import Snapshot
 
 log = logging.getLogger(__name__)
-
-WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
 
 
 async def _send(
@@ -118,44 +113,6 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     return replace(model, ended=model.ended.union(*others, *elsewhere))
 
 
-def _lines(blobs: Blobs, source: Backup, unread: list[str]) -> Iterator[Action]:
-    for blob, volume in zip(source.log_sizes, source.log_volumes, strict=True):
-        if (lines := lines_in(blobs, blob)) is None:  # The models matter more.
-            log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
-            unread.append(str(blob))
-            continue
-        yield from islice(lines, volume.rows)
-    yield from source.log
-
-
-def _without_erased(line: Action, erased: Collection[tuple[str, str]]) -> Action:
-    for name, site in erased:
-        if name in chain.models_naming(line, site):
-            line = chain.erased(line, quote(site))
-    return line
-
-
-def _put_back_log(admin: Oversight, blobs: Blobs, sources: Sequence[Backup], cluster: Backup) -> list[str]:
-    """The lines that the cluster lacks or has lost, without the names that it or the first source has erased since.
-
-    Returns the blobs that could not be read.
-    """
-    unread = list[str]()
-    erased = {
-        (was.name, site)
-        for source in sources
-        for was in source.models
-        for now in filter(None, (cluster.model(was.id), sources[0].model(was.id)))
-        for since in [now.ended - was.ended]
-        for site in was.sites
-        if tokens.any_in(since, [tokens.erased(site)])
-    }
-    lacking = lacking_lines((line for source in sources for line in _lines(blobs, source, unread)), admin.log_lines())
-    for lines in (*batches_of_lines(_without_erased(line, erased) for line in lacking), []):
-        admin.run(admin.transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
-    return unread
-
-
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
     if source.admins:
         admin.run(admin.transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
@@ -165,9 +122,14 @@ def _put_back_admins(admin: Oversight, source: Backup) -> None:
 
 
 def _put_back(
-    admin: Oversight, archive: Archive, models: Sequence[SavedModel], sources: Sequence[Backup], cluster: Backup
+    admin: Oversight,
+    archive: Archive,
+    models: Sequence[SavedModel],
+    taken: Backup,
+    every: Sequence[Snapshot],
+    cluster: Backup,
 ) -> tuple[int, list[str]]:
-    """Returns the bytes that were sent, and the log's unread blobs. Later sources only fill gaps in the first's log."""
+    """Returns the bytes that were sent, and the log's unread blobs."""
     transport, moved_bytes = admin.transport, 0
 
     def begin(model: SavedModel) -> list[SavedBlob]:
@@ -176,9 +138,9 @@ def _put_back(
     check_blobs(archive, sizes_of(models))
     if models:
         begin(models[0])  # Nodes may refuse the models' format, so that comes before anything that would stay.
-    unread = _put_back_log(admin, archive.blobs(), sources, cluster)
-    if models or not sources[0].models:
-        _put_back_admins(admin, sources[0])
+    unread = put_back_log(admin, archive.blobs(), taken, every, cluster)
+    if models or not taken.models:
+        _put_back_admins(admin, taken)
     restored: list[str] = []
     with unless_landed(lambda: f"{', '.join(restored)} was restored" if restored else None):
         for model in models:
@@ -227,7 +189,7 @@ def restore(
         if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
             raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        moved_bytes, unread = _put_back(admin, archive, lacking, salvage.sources_of_log(taken.backup, whole), cluster)
+        moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]
     for model in present:

@@ -1,0 +1,90 @@
+"""Putting a backup's lines into a cluster's log."""
+
+import logging
+from collections.abc import Collection, Iterator, Sequence
+from itertools import islice
+
+from msgspec.structs import replace
+
+from exactmerge.client.admin.backup.archive import Blobs
+from exactmerge.client.admin.backup.finding import lines_in
+from exactmerge.client.admin.oversight import Oversight
+from exactmerge.client.http.transport import route
+from exactmerge.errors import quote
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action
+from exactmerge.rounds import salvage, tokens
+from exactmerge.rounds.backup import Backup, batches_of_lines, lacking_lines
+from exactmerge.rounds.facts import LOG_ID, BlobId
+from exactmerge.rounds.snapshots import Snapshot
+
+WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
+
+log = logging.getLogger(__name__)
+
+
+def _lines(blobs: Blobs, sources: Sequence[Backup], unread: list[str]) -> Iterator[Action]:
+    """A volume that several of them share is read once."""
+    read = set[object]()
+    for source in sources:
+        for volume in (each for each in source.log_volumes if each not in read):
+            if (lines := lines_in(blobs, blob := BlobId(LOG_ID, volume.round, volume.hash))) is None:
+                unread.append(str(blob))
+            yield from islice(lines or (), volume.rows)
+        read.update(source.log_volumes)
+        yield from source.log
+
+
+def _without_damaged(source: Backup, blobs: Blobs) -> Backup:
+    whole = (each for each in source.log_volumes if blobs.has(BlobId(LOG_ID, each.round, each.hash), each.size))
+    return replace(source, log_volumes=tuple(whole))
+
+
+def _erased_since(sources: Sequence[Backup], cluster: Backup) -> set[tuple[str, str]]:
+    """The models and sites that the cluster or the first source has erased since any source."""
+    return {
+        (was.name, site)
+        for source in sources
+        for was in source.models
+        for now in filter(None, (cluster.model(was.id), sources[0].model(was.id)))
+        if (since := now.ended - was.ended)
+        for site in was.sites
+        if tokens.any_in(since, [tokens.erased(site)])
+    }
+
+
+def _without_erased(line: Action, erased: Collection[tuple[str, str]]) -> Action:
+    for name, site in erased:
+        if name in chain.models_naming(line, site):
+            line = chain.erased(line, quote(site))
+    return line
+
+
+def put_back_log(
+    admin: Oversight, blobs: Blobs, taken: Backup, every: Sequence[Snapshot], cluster: Backup
+) -> list[str]:
+    """The lines of `taken` that the cluster lacks. Other snapshots fill the gaps of both, and know of later erasures.
+
+    Returns the blobs that could not be read. Only if there are none does the cluster give up what is still lost.
+    """
+    own, unread = list(admin.log_lines()), list[str]()
+    has_lost = any(line.action == chain.LOST for line in own)
+    fillers = salvage.before([taken] * bool(taken.gaps) + [cluster] * has_lost, every)
+    sources = [taken, *(_without_damaged(each, blobs) for each in fillers)]
+    later = _lines(blobs, salvage.last_after(taken, every), [])
+    amended, erased = (
+        {line.hash: line for line in later if chain.ERASED in line.detail},
+        _erased_since(sources, cluster),
+    )
+    lacking = (amended.get(line.hash, line) for line in lacking_lines(_lines(blobs, sources, unread), own))
+
+    def send(lines: list[Action]) -> None:
+        admin.run(admin.transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+
+    for lines in batches_of_lines(_without_erased(line, erased) for line in lacking):
+        send(lines)
+    for blob in unread:
+        log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
+    if has_lost and not unread:
+        send([])
+    return unread
