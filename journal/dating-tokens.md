@@ -24,9 +24,7 @@ They were compared on paper, and only the last was built.
 Models without a lifetime never ask, except for the list of sites.
 
 An even split gives two medians. A token is then taken if it is valid by the later, refused if it has expired by the earlier, and otherwise the answer is
-`unavailable`. A renewal is dated by the earlier, which can only shorten it. A new token or lifetime waits for agreement, since a date that is too early would lock sites out.
-
-A node of 0.7.0 does not state its time, and counts as agreeing with the asker. So a host-by-host upgrade behaves as before until it is done.
+`unavailable`. A renewal is dated by the earlier, and [runs from the later](bugs/split-clocks-renew-no-token.md). A new token or lifetime waits for agreement, since a date that is too early would lock sites out.
 
 ## Cost
 

@@ -43,7 +43,7 @@ member when the command says so, nine times in all. That takes about 30 s with t
 export matches a float64 mean of all rounds. Afterwards the old secret gets 401, and all nine ports of the ledger refuse the old certificate.
 
 One cost: a token that a node makes for a request without `token_hash` is derived from the peer secret. During pass 2, a repeat of such a request at a
-node of the other pass does not get the same token. The command line and `Admin` make their own tokens.
+node of the other pass [did not get the same token](bugs/repeat-in-a-rotation-gets-another-token.md). The command line and `Admin` make their own tokens.
 
 ## Faults carried over
 

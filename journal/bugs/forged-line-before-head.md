@@ -10,4 +10,4 @@
 
 **Test:** `test_a_line_before_the_head_that_only_a_later_one_follows_does_not_pass_as_vouched_for` in `tests/rounds/test_trail.py`.
 
-**Cost:** The check keeps each line's links in memory. A forgery that poses as a restore still exits with 0, with those words.
+**Cost:** The check keeps each line's links in memory. A forgery that posed as a restore [at first still exited with 0](forged-restore-passes.md).

@@ -10,4 +10,4 @@
 
 **Test:** `test_a_line_of_a_restore_does_not_hide_a_change_of_order` in `tests/rounds/test_trail.py`.
 
-**Cost:** The check still exits with 0, so the auditor must judge whether there was such a restore. A log that was truly mended gets the remark for good.
+**Cost:** The check [at first still exited with 0](forged-restore-passes.md). A log that was truly mended gets the remark for good.

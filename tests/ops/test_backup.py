@@ -59,7 +59,9 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
 
     assert versions(admin) == versions(federation.admin)
     assert len(logged) > 8 and [line.hash for line in admin.log() if line.hash in logged] == logged
-    assert admin.verify_log(logged[-1]).lines > len(logged)
+    assert admin.verify_log().lines > len(logged)
+    with pytest.raises(ExactMergeError, match="all hashes hold"):
+        admin.verify_log(logged[-1])
     admin.confirm_sites(model)
     assert recorded_sites(admin, model) == recorded_sites(federation.admin, model)
     with pytest.raises(Refused):

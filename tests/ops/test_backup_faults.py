@@ -396,7 +396,7 @@ def test_a_restore_that_cannot_read_the_log_fails_and_its_repeat_adds_it(federat
     assert command(other, "restore", "--from", folder, "--json", code=4)["restored"] == [federation.model]
     spoil(volume)  # The fault passes.
     command(other, "restore", "--from", folder)
-    assert admin_of(other).verify_log(head)
+    assert admin_of(other).verify_log() and head in {line.hash for line in admin_of(other).log()}
 
 
 def test_a_restore_takes_no_more_lines_from_a_volume_than_its_ledger_counted(federation, folder, start_cluster):

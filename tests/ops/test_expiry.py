@@ -213,11 +213,21 @@ def test_a_backup_lets_nobody_renew_an_expired_token(start_cluster, tmp_path):
     assert programme.me(f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}").status == 401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two clocks cannot tell a slow one from a fast one")
-def test_a_token_is_renewed_while_one_node_is_down_and_another_is_slow(start_cluster, tmp_path):
+def test_a_token_is_renewed_while_one_node_is_down_and_the_two_other_clocks_differ(start_cluster, tmp_path):
     programme = Programme(start_cluster, tmp_path, nodes=3, token_lifetime="30d")
     token = programme.admin.add_site(programme.model, "active")
     psutil.Process(programme.cluster.nodes[2].pid).kill()
-    programme.set_clock(1, 0)
-    programme.set_clock(0, 25)
-    assert RENEWAL_HEADER in request(programme.urls[0], "GET", "/v1/me", token).headers
+
+    def ask(day, shown=""):
+        programme.set_clock(0, day)
+        return request(programme.urls[0], "GET", "/v1/me", f"{token}{shown}")
+
+    def days(time):
+        return round((time - programme.began) / DAY)
+
+    _, first = split_renewal(ask(25).headers[RENEWAL_HEADER])
+    _, second = split_renewal(ask(50, first).headers[RENEWAL_HEADER])
+    assert second > first and days(ask(60, second).json["expires_at"]) == 80
+    programme.set_clock(0, 0)  # It may as well have been the fast one.
+    programme.admin.set_policy(programme.model, token_lifetime="10d")
+    assert days(second.issued_at) == 0 and days(ask(0, second).json["expires_at"]) == 10

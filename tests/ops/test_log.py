@@ -56,7 +56,8 @@ def test_the_log_leaves_the_ledger_and_outlives_its_model_and_its_cluster(start_
     own = other.verify_log().head
     restore(other, folder)
     restore(other, folder)
-    assert other.verify_log(head) and other.verify_log(own)
+    with pytest.raises(ExactMergeError, match=f"all hashes hold.*--head {other.verify_log(own).head}"):
+        other.verify_log(head)
     assert sum(line.action == "pin" for line in other.log()) == 5000
     assert "Traceback" not in logs_of(cluster) + logs_of(fresh)
 

@@ -1,13 +1,18 @@
 """Named admins, as their users meet them."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats import chain
+from exactmerge.formats.names import new_admin_token, token_hash
 from exactmerge.formats.people import NO_CHANGES
+from exactmerge.server.gateway.changing import made_token
+from tests.ops.test_expiry import Programme
 from tests.ops.tools import request
 
 
@@ -66,9 +71,28 @@ def test_a_restore_brings_the_admins_back_without_their_tokens(federation, start
     assert Admin(other.url, admin.rotate_admin("leaver")).whoami().admin_role == "viewer"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended token must not be able to fetch its successor")
-def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(cluster, federation):
+def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(start_cluster, tmp_path):
+    federation = Programme(start_cluster, tmp_path)
     token = federation.admin.add_admin("repeater", "viewer")
     path = f"/v1/admins/repeater/token?revision={federation.admin.whoami().revision}"
-    first, second = (request(cluster.url, "POST", path, token, "{}", {"Idempotency-Key": "k"}).json for _ in "12")
-    assert second == first
+
+    def send(key="k", body="{}", method="POST"):
+        return request(federation.cluster.url, method, path, token, body, {"Idempotency-Key": key})
+
+    first = send().json
+    assert send().json == first
+    others = send("other"), send(body=f'{{"token_hash": "{"a" * 64}"}}'), send(body=None, method="DELETE")
+    assert [each.status for each in (*others, federation.me(token))] == [401] * 4
+    federation.go_to(1)
+    assert (send().status, federation.me(first["token"]).status) == (401, 200)
+
+
+def test_a_repeat_gets_the_same_token_at_a_node_in_another_pass_of_a_rotation():
+    def made(secret, other, in_force=None):
+        services = SimpleNamespace(peer_secret_hash=secret, other_peer_secret_hash=other)
+        asked = SimpleNamespace(headers={"Idempotency-Key": "k"}, path="/v1/admins")
+        call = SimpleNamespace(services=services, request=asked, token="t", query=lambda kind: kind(revision=1))
+        return made_token(call, partial(new_admin_token, "a"), in_force)
+
+    first = made("old", "new")
+    assert made("new", "old", token_hash(first)) == first != made("new", "old")

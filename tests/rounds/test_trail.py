@@ -104,17 +104,15 @@ def test_a_line_before_the_head_that_only_a_later_one_follows_does_not_pass_as_v
     extra = chain.linked(Action(5.5, "export", "m: version 0", "bo"), (lines[2].hash,), str)
     last = chain.linked(Action(7.0, joined_by, "", "bo"), (lines[3].hash, extra.hash), str)
     forged = [replace(line, number=n) for n, line in enumerate([*lines[:3], extra, lines[3], last], 1)]
-    if joined_by == chain.RESTORED:
-        assert chain.verify(forged, lines[3].hash).restored == (4,)
-    else:
-        with pytest.raises(ExactMergeError, match="line 4 was put in"):
-            chain.verify(forged, lines[3].hash)
+    words = f"from line 4 to 4.*--head {last.hash}" if joined_by == chain.RESTORED else "line 4 was put in"
+    with pytest.raises(ExactMergeError, match=words):
+        chain.verify(forged, lines[3].hash)
 
 
 def test_a_line_of_a_restore_does_not_hide_a_change_of_order(lines, tmp_path, capsys):
     last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (lines[1].hash, lines[3].hash), str)
     forged = [replace(line, number=n) for n, line in enumerate([lines[0], lines[2], lines[1], lines[3], last], 1)]
     (file := tmp_path / "log.jsonl").write_bytes(b"".join(encode(line) + b"\n" for line in forged))
-    run(["log", "--file", str(file), "--head", lines[3].hash])
+    assert [run(["log", "--file", str(file), "--head", head.hash]) for head in (lines[3], last)] == [1, 0]
     assert "do not vouch for the order of 1 lines, from line 3" in capsys.readouterr().out
     assert (chain.verify(forged).late, chain.verify(lines).late) == ((3,), ())

@@ -40,12 +40,6 @@ def _verify(args: argparse.Namespace) -> None:
         raise Refused("a check reads the whole log and prints no lines; leave out --after, --follow and --jsonl")
     found = chain.verify(_in_file(args.file), args.head) if args.file else open_admin(args).verify_log(args.head)
     verdict = f"All {found.lines:,} lines hold."
-    if added := found.restored:
-        verdict = (
-            f"The hashes of all {found.lines:,} lines hold, but your head does not vouch for {len(added):,} lines "
-            f"before it, from line {added[0]} to {added[-1]}. The log says that it was restored into a cluster that "
-            "had them. If there was no such restore, they are forged."
-        )
     if late := found.late:
         verdict += (
             f" The hashes do not vouch for the order of {len(late):,} lines, from line {late[0]} to {late[-1]}, which "

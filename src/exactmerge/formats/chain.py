@@ -28,7 +28,6 @@ QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*
 class Verified(Struct, frozen=True):
     lines: int
     head: str  # the last line's hash, which vouches for all that it follows
-    restored: tuple[int, ...] = ()  # lines before the given head that it does not vouch for; a restore has joined them
     late: tuple[int, ...] = ()  # lines that stand after one that follows them, as when a restore has filled a gap
 
 
@@ -113,11 +112,11 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
     seen, tips, found = dict[str, tuple[str, ...]](), dict[str, int](), Verified(0, "")
     order, places = list[str](), dict[str, int]()
-    first_lost = last_lost = last_restored = last_false_join = 0
+    first_lost = last_lost = lost_lines = last_restored = last_false_join = 0
     owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
         if line == lost(place):
-            first_lost, last_lost = first_lost or place, place
+            first_lost, last_lost, lost_lines = first_lost or place, place, lost_lines + 1
             continue
         if hash_of(line) != line.hash:
             raise _broken(f"line {place} does not match its hash")
@@ -148,4 +147,12 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"it has no line with the hash {head}, so it was cut or rewritten since")
     if (others := _beside(head, order, seen)) and last_false_join > order.index(head) + 1:
         raise _broken(f"line {others[0]} was put in before the line with the hash {head}")
-    return replace(found, restored=others)
+    moved = found.late if last_restored > places[head] and len(found.late) > lost_lines else ()
+    if doubtful := sorted({*others, *moved}):
+        raise ExactMergeError(
+            f"all hashes hold, but your head does not vouch for {len(doubtful):,} lines or their order, from line "
+            f"{doubtful[0]} to {doubtful[-1]}. Line {last_restored} says that a backup was restored. If none was, "
+            f"they are forged. If one was, read them, and from now on give --head {found.head}",
+            "restored_log",
+        )
+    return found

@@ -226,14 +226,26 @@ def check(named: SiteName, end: float, now: float) -> None:
         )
 
 
-def renewal_due(view: View, model: Model, site: str, end: float, now: float) -> Renewal | None:
+def surely_past(view: View, model: Model, site: str, shown: Renewal | None) -> float:
+    """A new renewal's date must be past this, or its site would drop it, or an earlier change would apply to it."""
+    enrolment, terms = model.sites[site], terms_of(view, model.name)
+    times = [each.at + UNHEARD_S for each in lifetimes_met(view, model, site)]
+    if shown and terms and shown.is_sealed(_key(terms, enrolment), enrolment.token_hash or ""):
+        times.append(shown.issued_at)
+    return max(times, default=0.0) + 1
+
+
+def renewal_due(
+    view: View, model: Model, site: str, end: float, now: float, dated: float | None = None
+) -> Renewal | None:
+    """`dated` is earlier than `now` while the clocks are split, so that no later change of the lifetime misses it."""
     lifetime_s, hashed, terms = model.policy.token_lifetime_s, model.sites[site].token_hash, terms_of(view, model.name)
     if not (lifetime_s and hashed and terms):
         return None
     age = EARLIEST + (LATEST - EARLIEST) * int(hashed[:8], 16) / 16**8
     if end - now > (1 - age) * lifetime_s:
         return None
-    return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(now), int(now + lifetime_s))
+    return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(dated or now), int(now + lifetime_s))
 
 
 def note_seen(view: View, seen: Mapping[SiteName, Renewal]) -> Transaction | None:

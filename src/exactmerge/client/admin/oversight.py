@@ -72,7 +72,10 @@ class Oversight(Client):
                 time.sleep(FOLLOW_S)
 
     def verify_log(self, head: str | None = None) -> chain.Verified:
-        """Raises an error with the code `broken_log` unless all hashes hold, and a line has `head` as its hash."""
+        """Raises an error with the code `broken_log` unless all hashes hold, and a line has `head` as its hash.
+
+        The code is `restored_log` if lines came in before that head, or moved, and only a restore can explain it.
+        """
         return chain.verify(self.log_lines(), head)
 
     def sites(self, model: str) -> list[SiteStatus]:

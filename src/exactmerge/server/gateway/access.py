@@ -4,15 +4,18 @@ import weakref
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
-from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
+from exactmerge.formats.names import SiteName, admin_named_in, named_in, new_admin_token, token_matches
 from exactmerge.formats.people import ROOT
 from exactmerge.rounds import admin, obstacles, takeover, tokens
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
+from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Route
+from exactmerge.server.gateway.changing import token_seeds
 from exactmerge.server.gateway.renewing import check_expiry
 
 _NO_TOKEN = "0" * 64
+REPEAT_S = 300.0  # for which an admin's old token can repeat the request that replaced it
 
 
 def _unknown() -> Refused:
@@ -72,6 +75,16 @@ def _role_of(view: View, name: str, token: str) -> Role:
     return person.role
 
 
+def _repeats_own_rotation(call: Call, name: str) -> bool:
+    """Whether this very request, with the same token, key, revision and path, has just made the admin's token."""
+    person = call.services.view.admins.get(name)
+    if (call.request.method, call.request.match_info.get("admin")) != ("POST", name) or person is None:
+        return False
+    made = (new_admin_token(name, seed) for seed in token_seeds(call))
+    is_recent = abs(host.wall() - person.issued_at) < REPEAT_S
+    return is_recent and any(token_matches(token, person.token_hash or _NO_TOKEN) for token in made)
+
+
 async def _admit_admin(call: Call, route: Route) -> None:
     """Only the token in the node's settings can be checked without the ledger."""
     services = call.services
@@ -95,7 +108,10 @@ async def _admit_admin(call: Call, route: Route) -> None:
             services.check_serving()
         held.role = _role_of(services.view, name, held.token)
 
-    await services.mirror.check(lambda _: check_again())
+    if _repeats_own_rotation(call, name):  # It can only be given its outcome, since a write is checked again.
+        call.role = services.view.admins[name].role
+    else:
+        await services.mirror.check(lambda _: check_again())
     call.admin, call.check_access = name, check_again
     require(call, route.access)
 

@@ -2,12 +2,14 @@
 
 import asyncio
 import secrets
+from collections.abc import Callable
 
 from msgspec import Struct
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import REQUEST_HEADER
 from exactmerge.formats.documents import encode
+from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import intents
 from exactmerge.rounds.intents import SITES as SITES
@@ -46,14 +48,19 @@ def request_name(call: Call, content: object = None) -> str:
     return digest(encode([ascii(key), call.request.method, ascii(call.request.path), content]))[:32]
 
 
-def token_seed(call: Call, *context: object) -> bytes | None:
-    """Every attempt of a request that states its key and revision gets the same token, whichever node makes it."""
+def token_seeds(call: Call, *context: object) -> list[bytes]:
+    """Of a request that states its key and revision. While the peer secret is rotated, other nodes use the second."""
     key, revision = call.request.headers.get(REQUEST_HEADER), call.query(ChangeQuery).revision
     if not key or revision is None:
-        return None
-    return encode(
-        [call.services.peer_secret_hash, call.token, ascii(key), revision, ascii(call.request.path), *context]
-    )
+        return []
+    in_use = filter(None, (call.services.peer_secret_hash, call.services.other_peer_secret_hash))
+    return [encode([each, call.token, ascii(key), revision, ascii(call.request.path), *context]) for each in in_use]
+
+
+def made_token(call: Call, make: Callable[[bytes | None], str], in_force: str | None, *context: object) -> str:
+    """Every attempt of a request gets the same token, whichever node makes it."""
+    made = [make(seed) for seed in token_seeds(call, *context)] or [make(None)]
+    return next((token for token in made if token_hash(token) == in_force), made[0])
 
 
 def has_outcome(call: Call, subject: str, mark: str) -> bool:

@@ -23,8 +23,8 @@ from exactmerge.server.gateway.changing import (
     ChangeQuery,
     about,
     change,
+    made_token,
     stated_revision,
-    token_seed,
     witnessed,
 )
 from exactmerge.server.gateway.renewing import dating
@@ -88,7 +88,9 @@ async def set_policy(call: Call) -> api.Policy:
 def _token(call: Call, site: str, given_hash: str | None) -> tuple[str | None, str]:
     if given_hash:
         return None, given_hash
-    token = new_site_token(call.model.name, site, token_seed(call, call.model.round.model_id))
+    model = call.model
+    in_force = tokens.in_force(call.services.view, model, site)
+    token = made_token(call, partial(new_site_token, model.name, site), in_force, model.round.model_id)
     return token, token_hash(token)
 
 

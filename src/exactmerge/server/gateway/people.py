@@ -10,7 +10,7 @@ from exactmerge.rounds.facts import Person
 from exactmerge.server import host
 from exactmerge.server.gateway.access import require
 from exactmerge.server.gateway.call import Access, Call, Routes
-from exactmerge.server.gateway.changing import ChangeQuery, about, change, token_seed, witnessed
+from exactmerge.server.gateway.changing import ChangeQuery, about, change, made_token, witnessed
 
 ADMINS = "/v1/admins"
 
@@ -20,7 +20,8 @@ routes = Routes()
 def _token(call: Call, name: str, given_hash: str | None) -> tuple[str | None, str]:
     if given_hash:
         return None, given_hash
-    token = new_admin_token(name, token_seed(call))
+    known = call.services.view.admins.get(name)
+    token = made_token(call, partial(new_admin_token, name), known.token_hash if known else None)
     return token, token_hash(token)
 
 

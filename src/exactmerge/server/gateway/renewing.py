@@ -46,8 +46,10 @@ def renew(call: Call) -> float | None:
     model = view.models[named.model]
     if call.renewal and int(end) > (expiry.known_end(view, model, named.site) or end):
         call.services.renewals_seen[named] = call.renewal
-    if call.time and (renewal := expiry.renewal_due(view, model, named.site, end, call.time.earliest)):
-        call.answer_headers[RENEWAL_HEADER] = str(renewal)
+    if time := call.time:
+        dated = min(time.latest, max(time.earliest, expiry.surely_past(view, model, named.site, call.renewal)))
+        if renewal := expiry.renewal_due(view, model, named.site, end, time.latest, dated):
+            call.answer_headers[RENEWAL_HEADER] = str(renewal)
     return end
 
 
