@@ -26,8 +26,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 
 - A curl score without `turn` can land late. Work whose refusal was lost is carried, and judged again.
 - A killed prune's list stays in `condemned/`.
-- Momentum from an earlier round counts as changing a matrix.
-- `/metrics` answers 401 to a revoked token.
 
 ## Leads
 

@@ -82,6 +82,20 @@ def test_a_flood_of_refused_calls_adds_few_lines(cluster, federation):
     assert len(lines) <= BURST + 1 + (time.monotonic() - began) / EVERY_S
 
 
+def test_a_restart_loses_no_count_of_refused_calls(start_cluster):
+    cluster = start_cluster(nodes=1)
+    for _ in range(BURST + 20):
+        request(cluster.url, "GET", "/v1/status", "wrong")
+    down(cluster.dir)
+    admin = Admin(start_cluster(dir=cluster.dir).url, cluster.admin_token)
+
+    def refused():
+        details = [line.detail for line in admin.log() if line.actor == "(unknown)"]
+        return sum(int(detail.split()[0]) if "more calls" in detail else 1 for detail in details)
+
+    until(lambda: refused() == BURST + 20, "the count")
+
+
 def test_without_a_quorum_no_upload_is_read_and_the_first_token_is_logged_later(start_cluster, tmp_path):
     federation = Federation(cluster := start_cluster(nodes=1, ledger="etcd"), tmp_path, width=16)
     site, token = federation.site(), federation.admin.add_admin("ann", "auditor")

@@ -86,7 +86,7 @@ def test_an_earlier_releases_lines_are_chained_in_the_ledgers_order_and_its_witn
     assert witness.is_in(toy.view()) and not witness.is_in(behind.view())
 
 
-def test_a_backups_lines_join_another_log_once_and_both_heads_still_hold(lines):
+def test_a_backups_lines_join_another_log_once_and_their_head_names_the_others(lines):
     toy = Toy()
     toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("log/")}
     assert toy.act(admin.set_cap(toy.view(), "m", "x", 1, 9.0))
@@ -95,7 +95,8 @@ def test_a_backups_lines_join_another_log_once_and_both_heads_still_hold(lines):
         assert toy.act(backup.add_lines(toy.view(), part, 10.0))
         assert backup.add_lines(toy.view(), part, 10.0) is None
         assert chain.verify(lines_of(toy), own)
-    assert chain.verify(lines_of(toy), lines[-1].hash)
+    with pytest.raises(ExactMergeError, match=r"all hashes hold.*from line 1 to 4"):
+        chain.verify(lines_of(toy), lines[-1].hash)
     assert len([line for line in lines_of(toy) if line.action != "restore_log"]) == 6
 
 

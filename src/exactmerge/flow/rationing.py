@@ -35,11 +35,11 @@ class Rations:
         ration.omitted[line.address if is_named else "elsewhere"] += 1
         return False
 
-    def counts(self, now: float, wall: float) -> list[Action]:
+    def counts(self, now: float, wall: float, is_last: bool = False) -> list[Action]:
         """The lines that are due for what was omitted."""
         lines = []
         for (actor, action), ration in self._each.items():
-            if ration.omitted and ration.take(now):
+            if ration.omitted and (is_last or ration.take(now)):
                 sources = ", ".join(f"{count:,} from {address}" for address, count in ration.omitted.most_common())
                 lines.append(Action(wall, action, f"{ration.omitted.total():,} more calls: {sources}", actor))
                 ration.omitted.clear()

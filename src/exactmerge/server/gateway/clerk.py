@@ -94,6 +94,10 @@ class Clerk:
                     del self._waiting[: len(lines)]
         await self._save()
 
+    async def save_last(self) -> None:
+        self._waiting += self._rations.counts(host.now(), host.wall(), is_last=True)
+        await self._save()
+
     async def _save(self) -> None:
         async with self._saving:
             if (lines := list(self._waiting)) != self._saved:

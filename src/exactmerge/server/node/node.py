@@ -167,6 +167,7 @@ class Node:
             await asyncio.wait([mirroring])
             with suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
+                await asyncio.wait_for(services.clerk.save_last(), STOP_S)
                 await asyncio.wait_for(services.presence.save(), STOP_S)
             await self.store.peers.close()
 
