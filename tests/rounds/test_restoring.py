@@ -256,7 +256,8 @@ def test_lines_that_differ_only_in_a_name_or_in_their_hashes_are_all_restored(wa
     chained = list(old.view().log.values())
     for lines in backup.batches_of_lines(bare[:40] * was_unchained + chained):
         assert new.act(backup.add_lines(new.view(), lines, 2.0))
-    assert chain.verify(new.view().log.values(), chained[-1].hash)
+    restored = new.view().log.values()
+    assert chain.verify(restored) and {line.hash for line in chained} <= {line.hash for line in restored}
 
 
 def test_a_client_that_would_drop_the_newer_facts_refuses_the_snapshot(monkeypatch):
