@@ -142,6 +142,6 @@ async def test_a_shard_whose_finishing_meets_damage_once_still_gets_the_rounds_u
 
 def test_a_ledger_of_a_later_format_asks_for_an_upgrade():
     toy = Toy()
-    toy.put("cluster", {"format": 7, "id": "later", "copies": 3})
-    with pytest.raises(Refused, match=r"ledger.*format 7.*upgrade exactmerge"):
+    toy.put("cluster", {"format": 99, "id": "later", "copies": 3})
+    with pytest.raises(Refused, match=r"ledger.*format 99.*upgrade exactmerge"):
         toy.view()
