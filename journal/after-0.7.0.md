@@ -33,4 +33,3 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
 - The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
-- `test_so_does_one_through_nginx` is expected to fail, and passed in one of three full runs. By reading, it can freeze the node that takes a copy. Its mark is not strict until it picks the right node. Its twin for haproxy has the same gap.

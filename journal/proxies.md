@@ -58,4 +58,6 @@ were still ended as silent, until the wait for a probe had grown.
 haproxy can cut a node's connections when it marks it down. We did not ship that. `/ready` also fails for a node that drains, whose uploads can still finish, and a crowded node's check can time out.
 Cutting thousands of connections would then add their handshakes to the rush. It would also mend only that one balancer. Naming the node to the client took a push from 55 s to 7 s, behind any balancer that passes TCP through.
 
-A proxy that ends HTTP sends its own `100 Continue`, so behind one a push still waits up to 50 s for a frozen node.
+A proxy that ends HTTP sends its own `100 Continue`, without the name. There the client suspects any node that it has first heard called down in the last 20 s.
+To suspect each only once would be cheaper, but nginx keeps idle connections to the frozen node for 20 s, and can give one to the next attempt. To suspect it for good would cut every slow accept while a node is down.
+A client that was given several proxies' URLs does not know that they are proxies, and still waits up to 50 s.

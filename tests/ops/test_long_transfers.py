@@ -3,8 +3,8 @@
 import os
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from functools import partial
 
 import pytest
 
@@ -15,56 +15,43 @@ from tests.client.conftest import link  # noqa: F401
 from tests.client.federation import Federation
 from tests.ops.proxies import haproxy, nginx
 from tests.ops.test_expiry import Programme
-from tests.ops.tools import request, until
+from tests.ops.tools import until
 
 SILENCE_S = 120.0  # that the client would sit out here, if it did not notice
 
 
 @contextmanager
-def freezing_its_node(federation, relay, direction, count):
-    """Once a megabyte has gone that way. Its node is the one whose `count` has grown most."""
-    cluster, frozen = federation.cluster, []
+def freezing_the_taker(cluster, link):  # noqa: F811
+    """Gives a URL for each node. The one that is sent a megabyte there is frozen before it gets more."""
+    relays, frozen = [link(node.url) for node in cluster.nodes], []
 
-    def counts():
-        texts = (request(node.url, "GET", "/metrics", ca=cluster.ca).body.decode() for node in cluster.nodes)
-        return [float(text.partition(f"\nexactmerge_{count}_total ")[2].split()[0]) for text in texts]
-
-    def freeze(_, data):
-        if relay.bytes[direction] > 1 << 20 and not frozen:
-            frozen.append(None)
-            grown = [now - was for now, was in zip(counts(), before, strict=True)]
-            frozen[0] = cluster.nodes[grown.index(max(grown))].pid
-            os.kill(frozen[0], signal.SIGSTOP)
+    def freeze(relay, node, _, data):
+        if relay.bytes["up"] > 1 << 20 and not frozen:
+            frozen.append(node.pid)
+            os.kill(node.pid, signal.SIGSTOP)
         return data
 
-    before, relay.rule = counts(), freeze
+    for relay, node in zip(relays, cluster.nodes, strict=True):
+        relay.rule = partial(freeze, relay, node)
     try:
-        yield
+        yield [relay.url.replace("http", "https") for relay in relays]
     finally:
         os.kill(frozen[0], signal.SIGCONT)
 
 
-def test_a_push_through_haproxy_leaves_a_node_that_freezes(start_cluster, tmp_path, link, monkeypatch):  # noqa: F811
-    federation = Federation(start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
-    trained = federation.train(federation.site().pull(rank=256), step=1e-4)
-    monkeypatch.setattr(limits, "IDLE_S", SILENCE_S)
-    with haproxy(federation.cluster, tmp_path) as url:
-        relay, began = link(url), time.monotonic()
-        with freezing_its_node(federation, relay, "up", "received_bytes"):
-            assert federation.site(urls=relay.url.replace("http", "https")).push(trained, examples=1).round == 1
-    assert time.monotonic() - began < SILENCE_S
-
-
-# Not strict: a node that takes a copy receives as many bytes, so it may be the one that is frozen.
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="nginx hides which node took the upload")
-def test_so_does_one_through_nginx(start_cluster, tmp_path, link):  # noqa: F811
+@pytest.mark.parametrize("front", ["haproxy", "nginx"])
+def test_a_push_through_a_proxy_leaves_a_node_that_freezes(start_cluster, tmp_path, link, monkeypatch, front):  # noqa: F811
     federation = Federation(cluster := start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
     trained = federation.train(federation.site().pull(rank=256), step=1e-4)
-    with haproxy(cluster, tmp_path) as inner, nginx(cluster, inner, tmp_path) as url, ThreadPoolExecutor() as pool:
-        relay = link(url)
-        site = federation.site(urls=relay.url.replace("http", "https"))
-        with freezing_its_node(federation, relay, "up", "received_bytes"):
-            pool.submit(site.push, trained, examples=1).result(timeout=20)
+    monkeypatch.setattr(limits, "IDLE_S", SILENCE_S)
+    with (
+        freezing_the_taker(cluster, link) as urls,
+        haproxy(cluster, tmp_path, urls) as balancer,
+        nginx(cluster, balancer, tmp_path) if front == "nginx" else nullcontext(balancer) as url,
+    ):
+        began = time.monotonic()
+        assert federation.site(urls=url).push(trained, examples=1).round == 1
+        assert time.monotonic() - began < SILENCE_S
 
 
 def test_a_read_behind_a_balancer_leaves_a_connection_that_stands_still(federation, link, monkeypatch):  # noqa: F811

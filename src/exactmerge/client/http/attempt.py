@@ -98,7 +98,7 @@ class Attempt:
         self.renewal: str | None = None  # of the token
         self.date = ""  # of the last answer
         self.has_lapsed = False  # whether its request was silent for the longest time, though probes were answered
-        self.is_called_down: Callable[[str], Awaitable[bool]] | None = None  # asks the other nodes about this URL
+        self.is_called_down: Callable[[str | None], Awaitable[bool]] | None = None  # asks other nodes about this one
         self._taken_by: str | None = None  # the node behind a load balancer
         self._outflow: Outflow | None = None
         self._session, self._links = session, links
@@ -250,7 +250,8 @@ class Attempt:
                     break
                 await asyncio.sleep(asked_at + self._quiet_s - self._loop.time())
                 continue
-            if is_silent and self._taken_by and self.is_called_down and await self.is_called_down(self._taken_by):
+            is_suspect = is_silent and (self._taken_by or self._drained_at < asked_at)
+            if is_suspect and self.is_called_down and await self.is_called_down(self._taken_by):
                 break
             # Thousands wait together in a rush. At a fixed pace their probes would grow as the square of their number.
             pause_s = self._quiet_s if is_silent or not has_listened else self._quiet_s - silent_s

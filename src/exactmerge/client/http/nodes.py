@@ -6,6 +6,7 @@ from collections.abc import Sequence
 FIRST_PENALTY_S = 10.0
 LONGEST_PENALTY_S = 300.0
 DOWN_FOR_S = 60.0
+JUST_DOWN_S = 20.0  # for which a proxy may still give requests to a node that has failed
 
 
 class Nodes:
@@ -21,9 +22,15 @@ class Nodes:
         self.has_choice = len(urls) > 1  # whether a new connection may reach another node
         self._avoided_until: dict[str, float] = {}
         self._penalty_s: dict[str, float] = {}
+        self._down_since: dict[str, float] = {}
 
     def __len__(self) -> int:
         return len(self.urls) + len(self.spares)
+
+    @property
+    def is_balanced(self) -> bool:
+        """Whether the one URL stands for several nodes."""
+        return self.has_choice and len(self.urls) == 1
 
     def learn(self, named: Sequence[str]) -> None:
         """Take a node's list of the cluster, itself first. If that is not our URL, we keep to the proxy in between."""
@@ -63,6 +70,13 @@ class Nodes:
         for url in {*self.urls, *self.spares}.intersection(down):
             self._avoided_until[url] = max(self._avoided_until.get(url, now), now + DOWN_FOR_S)
             self._penalty_s.setdefault(url, FIRST_PENALTY_S)
+
+    def note_all_down(self, down: Sequence[str], now: float) -> None:
+        self.heed(down, now)
+        self._down_since = {url: self._down_since.get(url, now) for url in down}
+
+    def one_just_failed(self, now: float) -> bool:
+        return any(now < since + JUST_DOWN_S for since in self._down_since.values())
 
     def answered(self, url: str) -> None:
         self._avoided_until.pop(url, None)

@@ -69,7 +69,7 @@ def _spans(kind: str, path: str, pieces: Sequence[Piece]) -> list[Span]:
 
 
 def _heeded(transport: Transport, latest: Latest) -> Latest:
-    transport.nodes.heed(latest.down, asyncio.get_running_loop().time())
+    transport.nodes.note_all_down(latest.down, asyncio.get_running_loop().time())
     return latest
 
 
@@ -93,10 +93,18 @@ def best_version(latest: Latest) -> int:
     return latest.best
 
 
-async def is_called_down(transport: Transport, model: str, through: str, url: str) -> bool:
-    """By another node. Every second that a large upload stands still is a second more of the round."""
+async def is_called_down(transport: Transport, model: str, through: str, url: str | None) -> bool:
+    """By another node. Every second that a large upload stands still is a second more of the round.
+
+    Without `url`, a proxy has hidden which node has the upload. Then any that has just failed may be the one.
+    """
     path = route("models", model, "latest")
     with suppress(ExactMergeError, aiohttp.ClientError, OSError):
+        if url is None:
+            if not transport.nodes.is_balanced:
+                return False
+            _heeded(transport, parse(await transport.ask_once(through, path), Latest))
+            return transport.nodes.one_just_failed(asyncio.get_running_loop().time())
         if through != url:  # a load balancer
             return url in parse(await transport.ask_once(through, path), Latest).down
         if found := await transport.ask_around(url, path):
