@@ -9,4 +9,4 @@
 
 **Fix:** It damages a copy of the upload, which nothing reads after the publish but the scrub. The wait for all copies and the assertions stay.
 
-**Test:** The same, in `tests/ops/test_audit.py`.
+**Test:** The same, in `tests/ops/test_audit.py`. `test_an_audit_names_a_damaged_copy_of_any_blob_of_its_version` in `tests/simulation/test_found.py` damages each of the version's blobs in turn, where no other read can come first.

@@ -10,4 +10,4 @@ It saw one to four in 18 of 20 seeds, and passed only by the luck of its own.
 **Fix:** It closes once the dead nodes have left every survivor's view. It still counts every question from the start, and still wants none.
 Seeds 0 to 6 all pass.
 
-**Test:** The same, in `tests/simulation/test_found.py`.
+**Test:** The same, in `tests/simulation/test_found.py`. The one after it closes at once, as this one did, and wants no question from a node that knows of the loss.

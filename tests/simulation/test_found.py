@@ -6,10 +6,12 @@ import time
 import pytest
 
 from exactmerge import Admin
+from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport
 from exactmerge.flow.probes import Probes
+from exactmerge.server.store import upkeep
 from exactmerge.server.store.peers import Peers
 from tests.client.roles import auditor
 from tests.faults.checker import Traffic, check
@@ -239,13 +241,14 @@ def test_an_approval_leaves_a_node_that_is_cut_off_while_another_admin_repeats_t
     assert simulate(approval_at_a_node_that_is_cut_off) < 5
 
 
-def questions_while_a_round_is_stuck(cluster, closes, is_known):
+def questions_while_a_round_is_stuck(cluster, closes, is_known, closes_at_once=False):
     """With more nodes than matrices, some heirs have no sum of their own to show that every node is stuck."""
     Probes.is_cut_off = False  # Or the ledger would soon learn of the fault in any case.
-    nodes, asked, call = cluster.add_nodes(8), [], Peers.call
+    nodes, asked, killed, call = cluster.add_nodes(8), [], set(), Peers.call
 
     def counting(self, node, method, path, **options):
-        asked.extend([node] * path.startswith("summed/"))
+        is_excused = closes_at_once and not killed.isdisjoint(self._mirror.view.live)  # Their leases last a little.
+        asked.extend([node] * (path.startswith("summed/") and not is_excused))
         return call(self, node, method, path, **options)
 
     Peers.call = counting
@@ -255,7 +258,7 @@ def questions_while_a_round_is_stuck(cluster, closes, is_known):
     site.pull()
     site.train()
     site.push()
-    upload, killed = load.record.pushes[0].receipt.upload, set()
+    upload = load.record.pushes[0].receipt.upload
     for node in nodes:
         is_holder = any(name.endswith(upload) for name in node.disk.folders[BLOBS])
         if is_holder and is_known:
@@ -264,7 +267,8 @@ def questions_while_a_round_is_stuck(cluster, closes, is_known):
         elif is_holder:  # It keeps its lease.
             for peer in nodes:
                 cluster.network.cuts[node.machine, peer.machine] = cluster.network.cuts[peer.machine, node.machine] = 1
-    while any(not killed.isdisjoint(node.node.services.mirror.view.live) for node in nodes if node.name not in killed):
+    mirrors = [node.node.services.mirror for node in nodes if node.name not in killed]
+    while not closes_at_once and any(killed & mirror.view.live for mirror in mirrors):
         time.sleep(0.1)
     if closes:
         cluster.admin().close_round("notes", 1, wait=False)
@@ -279,6 +283,38 @@ def test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload(closes):
     early, late = simulate(questions_while_a_round_is_stuck, closes, False)
     assert early > 0 and late <= 10
     assert simulate(questions_while_a_round_is_stuck, closes, True) == (0, 0)
+
+
+def test_so_do_those_of_a_round_that_closed_before_the_loss_was_known():
+    assert simulate(questions_while_a_round_is_stuck, True, True, closes_at_once=True) == (0, 0)
+
+
+def audit_each_damaged_blob(cluster):
+    """The audit follows the damage at once, so no other read has the copy repaired first."""
+    upkeep.SCRUB_BYTES_PER_S = 1
+    (node, *_), admin = cluster.add_nodes(3), cluster.admin()
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
+    site = Trainer(load, *load.create().popitem())
+    site.pull()
+    site.train()
+    site.push()
+    admin.close_round("notes", 1)
+    reader, reports = auditor(admin), {}
+    time.sleep(60)  # for all copies to be made
+    for blob in sorted({copy.blob for copy in admin.check_copies("notes", 1)}):
+        (file,) = (file for name, file in node.disk.folders[BLOBS].items() if name.endswith(blob))
+        file.data[-1] ^= 1
+        reports[blob] = audit(reader, "notes")
+        time.sleep(20)  # for the repair
+    return reports, cluster.ledger.view().model("notes").versions[1].blob, load.record.pushes[0].receipt.upload
+
+
+def test_an_audit_names_a_damaged_copy_of_any_blob_of_its_version():
+    reports, *others = simulate(audit_each_damaged_blob)
+    assert reports.keys() > set(others)
+    for blob, report in reports.items():
+        assert report.verdict == "failed" and blob in report.problems[0]
+        assert report.matrices and all(matrix.exact for matrix in report.matrices)
 
 
 def rounds_in_the_caches(cluster):
