@@ -40,7 +40,7 @@ def test_a_running_node_whose_files_are_removed_disowns_them_and_gets_them_back(
     until(lambda: "joins again" in Path(federation.cluster.nodes[1].log).read_text(), "the node to notice", 10)
     until(lambda: all(len(holders(tmp_path / "c")[blob]) == 3 for blob in blobs), "the repair", 30)
     federation.advance()
-    until((data / "witness.json").exists, "the witness, which is saved once a second", 10)
+    assert (data / "witness.json").exists()
     with pytest.raises(Refused, match="already using"):
         Files().lock(data)
 

@@ -86,8 +86,10 @@ class Membership:
         """A node that has lost files stops counting at once, and joins again as if it had been restarted."""
         disk = self._store.disk
         if self._store.holdings.incarnation and not await disk.seems_whole() and await disk.forget_missing():
-            log.error("files are missing from %s, so this node joins again without them", disk.folder)
             self._store.holdings.incarnation = 0
+            with suppress(Unavailable):  # A save that met the removal has failed, and is in its pause.
+                await self._store.memory.save_witness()
+            log.error("files are missing from %s, so this node joins again without them", disk.folder)
 
     async def stay(self) -> None:
         """Raises Refused once this node has been removed, or another process has taken its name."""

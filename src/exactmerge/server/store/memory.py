@@ -105,12 +105,16 @@ class Memory:
         self.unsaved.discard(name)
         return size
 
+    async def save_witness(self) -> None:
+        await self._save(WITNESS, witness := replace(self._witness, is_final=False))
+        self.saved = witness.position
+
     async def keep_witness(self) -> None:
         saved = None
         while True:
             if (state := (self._witness, self._holdings.incarnation)) != saved:  # Its folder may be emptied.
-                await self._save(WITNESS, witness := replace(self._witness, is_final=False))
-                saved, self.saved = state, witness.position
+                await self.save_witness()
+                saved = state
             await self._mirror.milestone.wait(LOOK_S)
 
     async def keep_note(self) -> None:
