@@ -53,19 +53,20 @@ async def warm_early(store: Store, catalog: Catalog, name: str) -> None:
     model, milestone = store.mirror.view.model(name), store.mirror.signals(name).milestone
     current, taken, room_bytes = model.round, set[str](), catalog.updates.limit_bytes // 2
     wanted: list[Address] = []
-    is_stuck = False  # A round that waits for lost data is far from its publish, and may be merged again.
 
     def is_merging() -> bool:
         is_followed = store.mirror.view.models.get(name) is model  # A view that is read afresh has new objects.
         return is_followed and model.round == current and not current.open and not model.held
 
     def is_free() -> bool:
-        return is_merging() and not (is_stuck or store.health.is_degraded())
+        return is_merging() and not store.health.is_degraded()
 
     if not is_merging():
         return await milestone.wait(None)
     while room_bytes >= 0 and is_merging():  # The other half of the cache is for the heads that the merge reads.
-        is_stuck = bool(wanted and placement.unreachable_inputs(store.mirror.view, model))
+        if placement.unreachable_inputs(store.mirror.view, model):  # The publish is far off, and results may change.
+            await store.mirror.signals(name).changed.wait(None)
+            continue
         await _fetch(catalog.updates, wanted, EARLY_LANES, is_free)
         await asyncio.sleep(LOOK_S)
         results = [item.result for item in model.results.values() if item.result and item.blob not in taken]
