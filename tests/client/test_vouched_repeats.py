@@ -47,6 +47,27 @@ def test_a_form_that_was_vouched_for_is_known_without_that_by_either_route(feder
             federation.close()
 
 
+def test_a_form_that_states_no_start_is_known_by_its_file(federation):
+    federation.advance()
+    rebuilt, query = federation.train(federation.site().pull(rank=4)), "&version=1&rank=4&assume_start=true"
+    (rebuilt / CONFIG).write_text(json.dumps(json.loads((rebuilt / CONFIG).read_text()) | {"revision": None}))
+    assert curl(federation, rebuilt)["code"] == "wrong_start"
+    assert curl(federation, rebuilt, query).get("code") == "refused_before"  # as an attempt that was held up
+    receipt = curl(federation, rebuilt, f"{query}&again=2")
+    assert receipt["round"] == 2 and curl(federation, rebuilt) == receipt
+
+
+def test_a_push_that_was_refused_as_moved_does_not_count_once_the_site_is_back(federation, tmp_path):
+    trained = federation.train(start := (site := federation.site()).pull(rank=4))
+    admin, heir = federation.admin, f"{federation.model}-2"
+    admin.create_model(heir, base=start.base, max_rank=8)
+    admin.take_over_sites(heir, federation.model)
+    assert curl(federation, trained)["code"] == "moved"
+    admin.take_over_sites(federation.model, heir)
+    assert curl(federation, trained).get("code") == "refused_before"
+    assert site.push(trained, 1, start).round == 1
+
+
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):
     federation.advance()
     rebuilt, query = federation.train(federation.site().pull(rank=4)), "&version=1&rank=4"

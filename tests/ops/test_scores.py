@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
@@ -312,6 +313,40 @@ def test_a_score_that_was_left_at_a_paused_node_replaces_no_later_one(start_clus
         os.kill(paused.pid, signal.SIGCONT)
     send(paused, "b", 3), send(paused, "b", 4)
     assert rows(federation) == [("a", 0, {"f1": 2}), ("b", 0, {"f1": 4})]
+
+
+def test_of_two_scores_with_one_turn_the_acknowledged_one_counts(federation):
+    turn = federation.site().latest().score_turn
+
+    def send(value):
+        path, body = f"/v1/models/{federation.model}/versions/0/score?turn={turn}", {"metrics": {"f1": value}}
+        return request(federation.urls[0], "PUT", path, federation.tokens["a"], json.dumps(body | {"examples": 1}))
+
+    assert send(2).status < 300 and send(2).status < 300
+    assert send(1).status == 409 and rows(federation) == [("a", 0, {"f1": 2})]
+    turn = federation.site().latest().score_turn
+    assert send(1).status < 300 and rows(federation) == [("a", 0, {"f1": 1})]
+
+
+def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=3), tmp_path, max_rank=16)
+    federation.site()
+    (paused, other, _), path = cluster.nodes, f"/v1/models/{federation.model}/versions/0/score"
+    old, new = (json.dumps({"metrics": {"f1": value}, "examples": 1}) for value in (1, 2))
+    headers = {"Authorization": f"Bearer {federation.tokens['a']}"}
+    until(lambda: request(paused.url, "GET", "/v1/me", federation.tokens["a"]).status == 200, "the token")
+    with closing(HTTPConnection(urlsplit(paused.url).netloc)) as left:  # A frozen machine sees no hang-up.
+        left.request("GET", "/v1/me", None, headers)
+        left.getresponse().read()
+        os.kill(paused.pid, signal.SIGSTOP)
+        try:
+            left.request("PUT", path, old, headers)
+            until(lambda: request(other.url, "PUT", path, federation.tokens["a"], new).status < 300, "a score")
+            time.sleep(5)  # the length of the fault
+        finally:
+            os.kill(paused.pid, signal.SIGCONT)
+        assert left.getresponse().status == 503
+    assert rows(federation) == [("a", 0, {"f1": 2})]
 
 
 def test_who_got_worse_does_not_depend_on_the_columns_shown(federation):

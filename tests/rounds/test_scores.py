@@ -339,11 +339,10 @@ def test_the_draw_does_not_choose_the_best_version():
     assert programme.score(1, y=4.9).best == 1
 
 
-def test_any_node_ranks_once_the_first_in_turn_has_fallen_behind(monkeypatch):
+def test_any_node_ranks_the_scores_that_the_first_in_turn_has_not(monkeypatch):
     toy = Toy(best="loss")
     node = next(node for node in "abc" if placement.rank_of(toy.view(), "ranking/m", node))
-    for _ in range(2):
-        toy.round()
+    toy.round()
 
     async def transact(decide, _):
         assert toy.commit(decide(toy.view()))

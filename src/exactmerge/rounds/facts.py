@@ -253,7 +253,7 @@ class Refusals(Struct, frozen=True):
 
     @property
     def count(self) -> int:
-        return self.recent[0].number if self.recent else 0
+        return max(self.forgotten, self.recent[0].number if self.recent else 0)
 
 
 class Recorded(Struct, frozen=True):

@@ -5,6 +5,7 @@ sender knew of, and cannot be accepted if its upload has been refused since. A n
 the admin has raised a cap.
 
 An upload is the adapter and its weight. Its bytes vary with the tolerance and the route, so a refusal has both names.
+Those depend on the start, which a refused form may not state, so that is also known by its file.
 
 There is no exception for an attempt that adds `assume_start` or a proof. Only the number shows which came first.
 """
@@ -61,19 +62,26 @@ def newest(model: Model) -> list[Refusal]:
     return sorted((item for known in model.refusals.values() for item in known.recent), key=lambda item: -item.time)
 
 
-def check_not_refused(model: Model, site: str, upload: Named, again: int) -> None:
+def check_not_refused(model: Model, site: str, upload: Named, again: int, form: str = "") -> None:
     """`again` is the number of the last refusal that the sender knew of."""
     known = of(model, site)
-    if earlier := next(filter(upload.is_refused_by, known.recent), None):
-        if earlier.number > again:
-            raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
-        return
-    last = max(known.forgotten, *(known.named.get(name, 0) for name in upload.short_names))
+    earlier = next(filter(upload.is_refused_by, known.recent), None)
+    if earlier and earlier.number > again:
+        raise Refused(f"this upload was refused before: {earlier.message}", "refused_before")
+    names = [form] if earlier else [form, *upload.short_names]
+    last = max(known.forgotten, *(known.named.get(name, 0) for name in names))
     if upload.round <= known.forgotten_round and last > again:
         raise Refused("this upload may be one of those that were refused before", "refused_before")
 
 
-def refuse(view: View, model: Model, site: str, upload: Named | None, error: Refused, now: float) -> Transaction:
+def of_all_so_far(model: Model, known: Refusals) -> Refusals:
+    """For a site that was turned away for its token, which left no record of what it had sent."""
+    return replace(known, forgotten=known.count + 1, forgotten_round=model.round.number)
+
+
+def refuse(
+    view: View, model: Model, site: str, upload: Named | None, error: Refused, now: float, form: str = ""
+) -> Transaction:
     if site not in model.sites or model.sites[site].erased:
         raise Unavailable("the site has been erased meanwhile")
     known, entry = of(model, site), model.entries.get(site)
@@ -94,6 +102,8 @@ def refuse(view: View, model: Model, site: str, upload: Named | None, error: Ref
     if len(recent) > KEPT and (oldest := recent.pop()).round is not None:
         named |= dict.fromkeys(Named(oldest.round, oldest.upload or "", oldest.adapter).short_names, oldest.number)
         forgotten_round = max(forgotten_round, oldest.round)
+    if form and error.code not in ("round_closed", "set_aside"):
+        named[form], forgotten_round = fresh.number, max(forgotten_round, model.round.number)
     if len(named) > NAMES_KEPT:
         forgotten, named = max(named.values()), {}
     relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")

@@ -59,7 +59,6 @@ class Offer:
     max_update: float  # that its factors were checked against
     again: int = 0  # the number of the last refusal that its sender knew of
     measures: Measures = Measures()  # noqa: RUF009 - it is frozen
-    from_form: bool = False
     why_unverified: str = ""  # of a form, whose proof the node has judged
 
 
@@ -152,7 +151,7 @@ def check_offer(model: Model, offer: Offer) -> None:
         )
     # A pack's client has looked at the settings before it sent anything. A form has no client.
     asked = asked_epsilon(settings.of(model, cover.site))
-    if offer.from_form and asked is not None and EPSILON not in offer.measures.metrics:
+    if offer.measures.form and asked is not None and EPSILON not in offer.measures.metrics:
         raise Refused(
             f"the admin's settings ask for an epsilon of {quote(asked)}, and a push adds no noise. If this adapter was "
             f"trained privately, send what was spent as the metric {EPSILON}, in the header {METRICS_HEADER}",
@@ -175,7 +174,7 @@ def check_offer(model: Model, offer: Offer) -> None:
     _check_own_training(model, cover)
     adapter = adapter_name(offer.factors, cover.examples)
     named = refusals.Named(model.round.number, offer.name, adapter)
-    refusals.check_not_refused(model, cover.site, named, offer.again)
+    refusals.check_not_refused(model, cover.site, named, offer.again, offer.measures.form)
 
 
 def _check_own_training(model: Model, cover: Cover) -> None:

@@ -74,7 +74,10 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
         was = old.sites[site]
         writes.append(Put(f"site/{name}/{site}", encode(_arrived(view, old, new, site, number, now))))
         writes.append(Put(f"site/{source}/{site}", encode(replace(was, token_hash=None, moved=None, moved_to=name))))
-        if (known := charges.taken_over(old, new, site)) != refusals.of(new, site):
+        known = charges.taken_over(old, new, site)
+        if site in new.sites:
+            known = refusals.of_all_so_far(new, known)
+        if known != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
     relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     mark = tokens.taken_over(old.round.model_id, new.round.model_id)

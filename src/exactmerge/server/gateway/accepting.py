@@ -39,7 +39,6 @@ class Incoming:
     again: int  # the number of the last refusal that its sender knew of
     metrics: Metrics
     adapter: str  # its `adapter_name`, if its sender gave that
-    from_form: bool = False
     why_unverified: str = ""
 
     def __post_init__(self) -> None:
@@ -138,8 +137,8 @@ class Incoming:
                 rounding_norm=cover.rounding_norm,
                 factors=factors,
                 unverified=not cover.verified,
+                form=self.call.form,
             ),
-            from_form=self.from_form,
             why_unverified=self.why_unverified,
         )
 
@@ -156,7 +155,7 @@ class Incoming:
         if not resent:
             upload.check_format(offer.cover)
             rules.check_offer(self.model, offer)
-            if not self.from_form:  # A form is here whole, and its factors may show a graver fault first.
+            if not self.call.form:  # A form is here whole, and its factors may show a graver fault first.
                 rules.check_proof(self.model, offer)
         # Bytes that were accepted once are not judged again, whatever the policy has become.
         inspection = None

@@ -22,6 +22,7 @@ from exactmerge.formats.staging import STAGED_HEADER, Staged
 from exactmerge.rounds import trail
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.refusals import Named
+from exactmerge.rounds.scores import filing
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.clock import Reading
@@ -91,6 +92,10 @@ class Call:
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted
         self.upload: Named | None = None  # that it is about, once known
+        self.form = ""  # a name for its form's weights and examples, whatever their start
+        # A node that has just been away cannot tell how long this request has lain here.
+        model = services.view.models.get(request.match_info.get("model", "")) if services.has_ledger() else None
+        self.score_turn = filing.turn(services.view, model) if model else 0
         self.response: web.StreamResponse | None = None  # once its headers have gone out
         self.check_access: Callable[[], None] | None = None  # Raises once the token can no longer be vouched for.
         self._next_look: asyncio.TimerHandle | None = None

@@ -23,10 +23,11 @@ from exactmerge.flow.memory import form_bytes
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.pack import Header
+from exactmerge.formats.pack import Header, digest
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
 from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
+from exactmerge.rounds.refusals import NAME_CHARACTERS
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
@@ -188,15 +189,18 @@ async def push_adapter(call: Call) -> Receipt:
 
     def incoming_of(start: Stamp, form: _Converted) -> Incoming:
         named = (call.site or "", start.version + 1, form.header.name)
-        return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, True, form.verdict.reason)
+        return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, form.verdict.reason)
 
-    async def receipt_if_vouched(start: Stamp) -> Receipt | None:
+    async def receipt_if_vouched(start: Stamp, is_known: bool) -> Receipt | None:
         """A form that is refused as it stands may have been sent with `assume_start` too.
 
         This names that upload for the call, so the refusal also holds for such an attempt that is still on its way.
         """
         await services.mirror.sync()
         try:
+            entry = call.model.entries.get(site := call.site or "")
+            if not is_known and entry and entry.measures.form == call.form:
+                return await Incoming(call, site, entry.round, entry.upload, asked.again, {}, "").receipt()
             return await incoming_of(start, await spool.read(lambda: convert(start, True))).receipt()
         except Refused as answer:
             if answer.code == "set_aside":
@@ -207,14 +211,15 @@ async def push_adapter(call: Call) -> Receipt:
         services.admission.slot(size, buffer_bytes(layout, size)),
         spooled(call, size) as spool,
     ):
+        call.form = digest(spool.weights_hash, b"%d" % asked.examples)[:NAME_CHARACTERS]
         async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
-            start = stamp_for(call, layout, call.model.version, 0, None)  # of a fresh adapter, which shows none
+            start = fresh = stamp_for(call, layout, call.model.version, 0, None)  # A fresh adapter shows none.
             try:
                 start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
                 form = await spool.read(lambda: convert(start, asked.assume_start))
             except Refused:
                 _check_kept(call, start.version)  # It may have expired meanwhile.
-                if receipt := await receipt_if_vouched(start):
+                if receipt := await receipt_if_vouched(start, start is not fresh):
                     return receipt
                 raise
             await spool.use_up()

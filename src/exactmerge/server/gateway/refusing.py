@@ -21,11 +21,10 @@ async def final(call: Call, handler: Handler) -> object:
 async def _record(call: Call, site: str, error: Refused) -> Refused:
     error = Refused(str(error).replace(call.token, "TOKEN"), error.code)  # It may quote a URL that holds the token.
     await call.services.mirror.transact(
-        lambda view: refusals.refuse(view, call.model, site, call.upload, error, host.wall()), "refuse"
+        lambda view: refusals.refuse(view, call.model, site, call.upload, error, host.wall(), call.form), "refuse"
     )
     log.info("refused an upload of site %r: %s", site, error)
     count = refusals.of(call.model, site).count
-    is_form = call.upload is not None and call.request.content_type == "multipart/form-data"
-    if error.code in ("round_closed", "set_aside") or not (is_form or error.code == "refused_before"):
+    if error.code in ("round_closed", "set_aside") or not (call.form or error.code == "refused_before"):
         return error
     return Refused(f"{error}. If the cause is mended, push it with again={count} in the URL", error.code)

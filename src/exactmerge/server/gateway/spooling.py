@@ -37,6 +37,10 @@ class Spool:
         self._call, self._room = call, room
         self._hashes: dict[Path, blake3] = {}  # of the files, as they came
 
+    @property
+    def weights_hash(self) -> bytes:
+        return self._hashes.get(self.folder / ADAPTER_WEIGHTS, blake3()).digest()
+
     def _file_for(self, part: object) -> Path:
         wanted = {field for field, name in FILES.items() if self.folder / name not in self._hashes}
         if not isinstance(part, BodyPartReader) or part.name not in wanted:

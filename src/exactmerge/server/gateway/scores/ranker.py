@@ -1,4 +1,4 @@
-"""Keeps a model's ranking up to date with its scores. Any node may, and the first in turn does."""
+"""Keeps a model's ranking up to date with its scores. Every node does, and the first in turn most often."""
 
 import asyncio
 
@@ -11,7 +11,7 @@ from exactmerge.server.gateway.scores.reading import read_sheets
 from exactmerge.server.gateway.services import Services
 
 LOOK_S = 0.25
-BEHIND = 2  # versions without a ranking, after which every node tries, since the first may be cut off from the scores
+STAND_IN = 10  # times as long for each place in turn. The first may be cut off from the scores, and not know it.
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
 
@@ -24,8 +24,7 @@ class Ranker:
         services, name = self._services, self._name
         view = services.view
         model = view.model(name)
-        is_first = not placement.rank_of(view, f"ranking/{name}", services.store.node)
-        if model.policy.best is None or not (is_first or model.version >= model.ranking.newest + BEHIND):
+        if model.policy.best is None:
             await services.mirror.signals(name).milestone.wait(None)
             return
         newest, values = model.version, 0
@@ -37,7 +36,7 @@ class Ranker:
             filing.turn(view, model),
             (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
         )
-        if state != self._ranked:
+        if (state, model.ranking) != self._ranked:  # Another node's ranking may be of earlier scores.
             before, is_overtaken = view.revision_of(f"ranking/{name}"), False
             sheets = await read_sheets(services, model, model.versions, skips_lost=True)
 
@@ -49,6 +48,7 @@ class Ranker:
                 return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
 
             await services.mirror.transact(decide, "rank")
-            self._ranked = None if is_overtaken else state
+            self._ranked = None if is_overtaken else (state, services.view.model(name).ranking)
             values = sum(len(column) for sheet in sheets for column in sheet.columns.values())
-        await asyncio.sleep(LOOK_S + values / RANKED_VALUES_PER_S)
+        place = placement.rank_of(view, f"ranking/{name}", services.store.node)
+        await asyncio.sleep((LOOK_S + values / RANKED_VALUES_PER_S) * (1 + STAND_IN * place))
