@@ -1,15 +1,15 @@
-# Three rollbacks that can still pass unseen
+# Rollbacks that can still pass unseen
 
-Each has a test that is expected to fail. The first two rest on an argument, and no code was tried.
+Each has a test that is expected to fail. In all of them a site is the last witness. It refuses an older version, another version of the same number, and
+[a ledger that it has seen replaced](bugs/site-uploads-to-a-replaced-ledger.md). It sends an upload again if the cluster has forgotten its receipt, and says so if that round is over.
+
+We did not let a site's word stop a node or retire a ledger. Any one site could then stop the rounds of all.
 
 ## Most hosts of an earlier ledger return, with their settings
 
 Compare two runs. In one the ledger never grew, and its hosts reboot. In the other it grew, those hosts were put back to the same disks and settings, and no current host reaches them.
 Their disks and their messages are the same in both, and they must serve in the first. So no rule of theirs can stop them in the second.
-
-A site can tell the runs apart, if it has seen the later ledger. It already refuses an older version, and another version of the same number, and it notices a receipt that the cluster has forgotten.
-If it also kept the ids of retired ledgers, it could refuse one before the next version is published, and after the old ledger has overtaken the new. That is not built.
-It would not help a site that has seen nothing since the change, so it would narrow the loss and not end it.
+A site that has seen nothing since the growth is the same in both runs too, so no rule of its own can.
 
 ## A member is put back together with its memory
 
@@ -17,10 +17,31 @@ Take a copy of the running member a, while b is cut off. a and c confirm a write
 and there "2 of 3" makes them go on. To ask the nodes first would not end it either, since the only node that knows may be on c's host. It takes a counter that no snapshot holds, such as a hypervisor's.
 A node that saw the write does refuse that ledger.
 
-The same holds if the supervisor is killed, and the file system is put back in place to just after its last note in memory.
+## A member's log is put back in place, after a kill
 
-## A witness of 0.6.0
+The note in memory says how far the log went when the supervisor last looked. A log that is put back to just there is what a kill at that moment leaves.
 
-It has no position, only a version and the last upload to the next. Once the rolled-back ledger has published that round, and let its uploads go, its facts no longer say which uploads it had.
-Two partial checks are left to try: to look for that upload among the round's files while they are kept, and in the version's receipts. Both must tell a lost upload from one that an admin set aside,
-or they would stop a sound upgrade. The second needs a live holder, which an upgrade of all nodes may not have.
+We tried trusting only a note that was written after etcd had stopped. Then every kill counts as a reboot, and
+`test_a_majority_restarts_without_a_member_that_is_gone_for_good` got no write in 60 s: two crashed members of three waited for the third. That breaks a promise in a common case, so we took it back.
+The loss needs a killed supervisor, a file system that is rolled back under a running machine to that very moment, and a silent second holder.
+
+## A node is killed just after a write
+
+A node saves its witness and note up to 0.25 s after it has answered. A rollback passes if it undoes only such writes, and every node that saw them was killed within that time.
+A longer rollback is refused, and `recover` never takes a killed node's word that nothing was lost.
+
+We did not try a sync of the witness before each answer. It would put a second disk's sync into every write, and make each answer wait for a disk that may be hung.
+It would notice the loss and not undo it, and it would miss the likeliest cause: a power cut on a disk that lies about `fsync` takes the witness's last write too.
+The ledger has by then lost more than it promises to survive.
+
+## A witness of 0.5.0 or earlier
+
+[That of 0.6.0](bugs/old-witness-mark-ignored.md) has a mark, which shows a rollback however far the ledger has gone since, unless the node was killed before it wrote one.
+An earlier one has only a version and the last upload to the next. We look for both while the ledger keeps them. After that, a ledger that had them and one that did not can hold the same facts.
+
+A version's receipts may outlast its uploads by some rounds. But reading them takes a live holder, which an upgrade of all nodes does not have while each waits for this check.
+
+## A member's folder has nothing left but a stale mark
+
+The mark `unused` stays if the supervisor dies before it sees etcd's first entry. If all of etcd's files are then lost, the folder is byte for byte what a cut first start leaves, and reads as empty.
+It has no vote either way, so no start or recovery counts it. Only the message is wrong.

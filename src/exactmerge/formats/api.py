@@ -208,6 +208,8 @@ class Latest(Struct, frozen=True):
     # A site of the caller's name was erased, with its receipts. So `receipt` says nothing of the rounds before this.
     receipts_from: int = 0
     sealed: bool = False  # nobody may read the uploads to this round
+    ledger: str = ""  # the id of the ledger that this answer comes from
+    replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
 
 
 class UploadState(Struct, frozen=True):

@@ -96,7 +96,7 @@ class Client:
         if os.getpid() not in self._transports:
             forked, parents = self._connect(), next(reversed(self._transports.values()))
             forked.nodes.learn([*parents.nodes.urls, *parents.nodes.spares])
-            forked.credential = parents.credential
+            forked.credential, forked.replaced_ledgers = parents.credential, parents.replaced_ledgers
             self._transports[os.getpid()] = forked
         return self._transports[os.getpid()]
 

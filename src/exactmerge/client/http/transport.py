@@ -98,6 +98,7 @@ class Transport:
         if ca:
             tls_context(ca)  # A file that cannot be used is refused at once.
         self.links, self.presence = Links(), Announcer()
+        self.replaced_ledgers: frozenset[str] = frozenset()  # of which no answer is believed
         self.source: str | None = None  # the address that a benchmark's site connects from
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None

@@ -40,6 +40,7 @@ class History(Document, frozen=True):
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     out_of_turn: bool = False  # the round after the last pull's version had not drawn the site by then
     accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
+    replaced_ledgers: frozenset[str] = frozenset()
 
     @property
     def last_pulled(self) -> int | None:

@@ -93,7 +93,9 @@ class Site(Client):
         self._moved_to: str | None = None  # the model that has taken the site over
         self._has_begun = False  # From then on its caller may hold things of one model, so it follows no move unasked.
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
-            self.transport.nodes.learn(list(self.workspace.history().nodes))
+            history = self.workspace.history()
+            self.transport.nodes.learn(list(history.nodes))
+            self.transport.replaced_ledgers = history.replaced_ledgers
             self._moved_to = self.workspace.moved_to(self.transport.credential.token)
 
     @property

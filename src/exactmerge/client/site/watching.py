@@ -162,7 +162,8 @@ class Watcher:
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
 
         def seeing(history: History) -> History:
-            history = replace(history.saw(latest.version, latest.manifest), nodes=named)
+            replaced = history.replaced_ledgers.union(latest.replaced_ledgers)
+            history = replace(history.saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced)
             return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
 
         self._workspace.remember(seeing, origin)

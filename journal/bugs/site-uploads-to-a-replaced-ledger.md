@@ -1,0 +1,15 @@
+# A site uploaded to a ledger that it had seen replaced
+
+**Found by:** a model-run review of fixed seats.
+
+**How it showed:** After a growth, the old host was rolled back whole, out of the others' reach. It gave a receipt for an upload that never counted.
+
+**Cause:** Nothing on that host can tell it that it is outdated. A site knew only version numbers, so it noticed nothing while the old ledger's was as high.
+
+**Fix:** The answer with the newest version names its ledger, and those that recoveries have replaced. A site keeps the latter in its folder. It takes a node that serves one of them for behind, and tries the next.
+
+**Still open:** A site that has not seen the new ledger, a push with curl, and hosts that went back to a release which names no ledger. [The journal](../unseen-rollbacks.md) has the proof for the first.
+
+**Test:** `test_a_site_sends_nothing_to_a_ledger_that_it_has_seen_replaced` in `tests/recovery/test_sites_as_witnesses.py`.
+
+**Cost:** About 50 bytes an answer, and 19 more for each recovery. An operator who puts all hosts back on purpose, to before a recovery, must run `recover --from` once.
