@@ -29,3 +29,7 @@ A sound rule needs each node's free room in the ledger, and should make the new 
 **Considered, and not built:** The light node takes a fourth copy of an old blob, only from a holder that lists more bytes than it would then itself, and the heaviest holder lets go. That
 comes to rest, since the sum of the squares of the nodes' bytes falls with each move. But it changes which copy is surplus in every cluster, earlier releases
 would undo each move during an upgrade, and it does nothing for a large disk beside small full ones.
+
+**Tried again, and dropped:** Each node told the ledger whether it could hold half as much again. A refused third copy made way only for such a node, which was also asked first for every third copy.
+The copies came to rest, with a large new disk and with a small one. But 2 blobs of 25 stayed short: the new node had all of them, and the others had no room beside their reserves for two copies of each.
+So the test asks for about as much as its disks can hold. The rule would also send all third copies of a large cluster that is two thirds full to its one new node, which would leave far more blobs short than it mends.

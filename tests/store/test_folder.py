@@ -146,3 +146,13 @@ def test_a_witness_that_cannot_be_read_stops_the_start_and_is_named(tmp_path, fi
     monkeypatch.setattr(files, "read_whole", fail)
     with pytest.raises(Unavailable, match=r"cannot read .*witness.json \(Input/output error\)"):
         load_witness(disk)
+
+
+async def test_a_tight_disk_gives_up_only_the_cut_starts_that_it_must_and_the_resumed_one_last(tmp_path, files):
+    disk = disk_in(tmp_path, files, limit=100)
+    for name, size in {"resumed": 10, "long": 50, "short": 20}.items():
+        partial = disk.begin(BlobId("m", 1, name), 60, Reserve())
+        await partial.extend([bytes(size)])
+        partial.abandon(keep=True)
+    await disk.check_room(30, Reserve(), name="resumed")
+    assert sorted(blob.hash for blob, _ in disk.cut.values()) == ["long", "resumed"]

@@ -360,15 +360,19 @@ class Disk:
         free = self.files.free_bytes(self.folder) - self.awaited_bytes - self._keep_free_bytes - reserve.volume_bytes
         return size - (free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
 
-    async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False) -> None:
-        """Raises unless so many more bytes leave the reserve free."""
+    async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False, name: str = "") -> None:
+        """Raises unless so many more bytes leave the reserve free. `name` is the hash of their blob."""
         if self.room_beside(reserve) >= size:
             return
         cause = f"a node's disk is too full for {size} more bytes"
         if is_extra:
             self._tight_until = host.now() + FULL_FOR_S
             raise Unavailable(cause, "disk_full")
-        await self.discard_cut(lambda _: True)  # They only save a site some time.
+        # Cut starts only save a site some time, and the shortest save least.
+        for blob, _ in sorted(self.cut.values(), key=lambda start: (start[0].hash == name, start[1])):
+            if self.room_beside(reserve) >= size:
+                return
+            await self.discard_cut(blob.__eq__)
         if self.room_beside(reserve) < size:
             raise self._full(cause)
 

@@ -75,7 +75,7 @@ class Writer:
         if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
             await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))
         try:
-            await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA)
+            await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA, name=name)
         except Unavailable:
             if room.is_for_a_round(self._mirror.view, need, model_id):
                 self.refused[need] = Request(size, reserve)
