@@ -12,6 +12,8 @@ where six were. The job reserves room for that record with its sums. The node no
 
 Recording each upload's true sizes when it is accepted would be tighter. It was not done, since older nodes drop a new field, and the receipts that hold it are hashed.
 
+Counting the header first failed the storm test, at 0.59 and 0.63 of a loop. That simulation divides every named size by 1,024, and so took a header of 1.4 kB for 1.5 MB. The row's size is now named too.
+
 **Test:** `tests/rounds/test_memory_of_extras.py`.
 
 **Cost:** Slices of rounded uploads are overrated up to fourfold, so large ones take more requests. A large extra is no longer read while the last is added.

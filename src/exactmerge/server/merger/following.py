@@ -23,6 +23,7 @@ from exactmerge.server.store.waiting import spawn
 
 # A wave takes a request to each holder, so it has so many uploads for each so many nodes, up to so many times.
 WAVE_UPLOADS, WAVE_NODES, MOST_TIMES = 256, 6, 4
+HEADER_ROW_BYTES = float(ROW.size)  # A simulation scales it like the limits that it counts against.
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +44,7 @@ class Shares:
     """About the most bytes that some matrices take of an upload, whatever the ranks of its other records."""
 
     def __init__(self, layout: Layout, matrices: Collection[int]) -> None:
-        self.header_bytes = ROW.size * len(layout.parts)  # that come with every slice
+        self.header_bytes = HEADER_ROW_BYTES * len(layout.parts)  # that come with every slice
         self._sides, self._matrices = np.array(layout.sides), list(matrices)
         self._whole_ranks = np.array([layout.matrices[at].whole * layout.largest_rank(at) for at in self._matrices])
         self._by_changes: dict[bytes | None, _Changed] = {None: self._changed(self._sides)}
