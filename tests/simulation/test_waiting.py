@@ -2,7 +2,9 @@
 
 import asyncio
 import time
+from unittest.mock import AsyncMock
 
+import aiohttp
 import pytest
 
 from exactmerge import Admin
@@ -14,8 +16,10 @@ from exactmerge.formats.api import Latest
 from exactmerge.server.gateway import dashboard, warming
 from tests.faults.workload import Shape, Trainer
 from tests.simulation import switches
+from tests.simulation.network import Connector
 from tests.simulation.runner import simulate
 from tests.simulation.seeds import SimulatedWorkload
+from tests.simulation.test_disks import create
 
 SITES, WAIT_S = 20, 40
 
@@ -130,3 +134,26 @@ def pieces_at_hand_before_the_publish(cluster):
 @pytest.mark.parametrize("seed", range(3))
 def test_nodes_fetch_the_results_that_are_there_while_the_round_waits_for_one(seed):
     assert simulate(pieces_at_hand_before_the_publish, seed=seed) == (0, True, True)
+
+
+def piece_beside_large_records(cluster):
+    (server,) = cluster.add_nodes(1, copies=1)
+    _, (site,) = create(cluster)
+    server.node.services.staging.add = AsyncMock()  # It needs real files.
+
+    async def stage():
+        url, headers = f"{cluster.urls[0]}/v1/staged/{'a' * 16}?offset=0", {"Authorization": f"Bearer {site.token}"}
+        async with (
+            (bulk := server.node.services.bulk).claim(
+                bulk._total, None
+            ),  # as slow uploads with one large record each do
+            aiohttp.ClientSession(connector=Connector(cluster.network)) as session,
+            session.put(url, data=bytes(1000), headers=headers) as answer,
+        ):
+            return answer.status, await answer.text()
+
+    return cluster.world.wait_for(stage())
+
+
+def test_a_staged_piece_does_not_wait_for_slow_uploads_with_large_records():
+    assert simulate(piece_beside_large_records) == (204, "")

@@ -59,7 +59,7 @@ async def stage_piece(call: Call) -> None:
         most = max(TRIAL_BYTES, upload.largest_upload(await services.catalog.layout(call.site_model)))
     if offset + size > most:
         raise Refused(f"the body has over {most} bytes, which is the limit here", "too_large")
-    async with services.bulk.claim(size, limits.QUEUE_S):
+    async with services.bulk.claim(size, limits.QUEUE_S, party="pieces"):  # Others may hold theirs for minutes.
         data = await Source(call.body()).read(size)
         await services.staging.add(_key(call), offset, data, call.generation and call.generation.model_id)
 

@@ -93,7 +93,7 @@ class Node:
             other_peer_secret_hash=config.other_peer_secret and token_hash(config.other_peer_secret),
             credentials=host.credentials,
             admission=admission,
-            bulk=Budget(memory.transfers, "large requests", 1000),
+            bulk=Budget(memory.transfers * 7 // 8, "large requests", 1000, spare=memory.transfers // 8),
             archives=Budget(memory.archives, "archives", 1000),
             forms=Budget(memory.forms, "forms"),
             heads=self._tools.heads,
