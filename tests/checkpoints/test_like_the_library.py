@@ -43,6 +43,6 @@ def test_the_reader_agrees_with_the_library(tmp_path, row, size, valid):
 
 def test_a_base_may_have_a_header_as_long_as_the_library_reads(tmp_path):
     header = '{"model.layers.0.q_proj.weight":{"dtype":"F32","shape":[4,4],"data_offsets":[0,64]}}'
-    (tmp_path / "model.safetensors").write_bytes(file_of(header.ljust(17 << 20), 64))
+    (tmp_path / "model.safetensors").write_bytes(file_of(header.ljust(33 << 20), 64))
     (tmp_path / "config.json").write_text("{}")
     assert [tensor.size for tensor in Checkpoint(tmp_path).layout(["q_proj"]).tensors] == [64]

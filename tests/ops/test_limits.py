@@ -10,11 +10,14 @@ import struct
 import threading
 from urllib.parse import quote
 
+import numpy as np
 import psutil
 import pytest
+from safetensors.numpy import save_file
 
 from exactmerge import limits
 from exactmerge.arithmetic.bounds import check_factors
+from exactmerge.checkpoints.tensorfile import read_header
 from exactmerge.client.admin.audit import audit
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats import upload
@@ -265,3 +268,17 @@ def test_no_request_makes_a_node_fail(start_cluster, tmp_path):
         assert expected, (route.method, path, body, answer.body, logs_of(cluster)[-3000:])
     assert "Traceback" not in logs_of(cluster)
     assert audit(auditor(federation.admin), federation.model).problems == []
+
+
+def test_a_restore_reads_the_facts_of_a_very_large_fleet(federation):
+    cluster, facts = federation.cluster, b"{}".ljust(129 << 20)
+    asked = head("POST", "/v1/restore/models", cluster.admin_token, f"Content-Length: {len(facts)}")
+    assert status_of(cluster.url, asked + facts) == 400  # for what they lack, and not for their size
+
+
+def test_the_adapter_of_a_model_with_the_most_matrices_can_be_read(tmp_path):
+    key = "base_model.model.model.language_model.layers.{}.mlp.experts.{}.down_proj.lora_{}.weight"
+    keys = [key.format(*divmod(at, 512), side) for at in range(limits.MATRICES) for side in "AB"]
+    save_file(dict.fromkeys(keys, np.zeros((1, 1), np.float32)), tmp_path / "adapter")
+    with (tmp_path / "adapter").open("rb") as file:
+        assert len(read_header(file, "adapter")) == len(keys)

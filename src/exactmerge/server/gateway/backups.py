@@ -26,7 +26,7 @@ from exactmerge.server.store.intake import Source
 T = TypeVar("T")
 
 RESTORE = "/v1/restore/models"
-FACTS_BYTES = 128 * limits.MIB
+FACTS_BYTES = 2048 * limits.MIB  # all that a ledger holds by default, so that no backup is too large to restore
 
 routes = Routes()
 
