@@ -6,7 +6,7 @@
 
 **Cause:** The repeat carries the token that the first try has ended.
 
-**Fix:** The new token is derived from the old one, the key, the revision and the path. A request from which the token in force can be derived is admitted, only to be given its outcome. An ended token must not stay a way to its successor if the key is easy to guess, so this holds for five minutes. Whoever had it that shortly before could have rotated it anyway.
+**Fix:** The rotation records a digest of its old token, key and route. A request with that digest is admitted, only to be given its outcome. The first fix inferred this by deriving the new token again, and a model-run test showed that it missed a rotation by `token_hash`. An ended token must not stay a way to its successor if the key is easy to guess, so this holds for five minutes. Whoever had it that shortly before could have rotated it anyway.
 
 **Test:** `test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer` in `tests/ops/test_people.py`.
 

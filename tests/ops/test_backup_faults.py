@@ -22,7 +22,7 @@ from exactmerge.rounds.backup import Backup
 from tests.client.federation import Federation
 from tests.client.roles import as_auditor, auditor
 from tests.ops.test_backup import admin_of, push, replace_with_backup
-from tests.ops.tools import recorded_sites, until
+from tests.ops.tools import recorded_sites, request, until
 
 
 @pytest.fixture
@@ -463,3 +463,37 @@ def test_a_prune_deletes_the_draft_of_a_snapshot(federation, folder):
     (draft := folder / "snapshots" / f".killed{files.DRAFT}").write_text("every site's name")
     prune(folder, keep=1)
     assert not draft.exists()
+
+
+def test_a_restore_keeps_a_later_seal_and_its_lock_shows_as_a_stall(federation, folder, start_cluster):
+    admin, model = federation.admin, federation.model
+    early = back_up(admin, folder).snapshot
+    admin.set_policy(model, seal_uploads=True)
+    back_up(admin, folder)
+    restore(other := admin_of(new := start_cluster(nodes=1)), folder, snapshot=early)
+    assert other.model_status(model).policy.seal_uploads
+    assert f'round_stalled{{model="{model}"}} 1' in request(new.url, "GET", "/metrics", new.admin_token).body.decode()
+
+
+def test_a_forget_that_was_cut_is_repeated_on_a_new_cluster(federation, folder, start_cluster, monkeypatch):
+    admin, other = federation.admin, admin_of(start_cluster(nodes=1))
+    back_up(admin, folder)
+    admin.delete_model(federation.model, model_id := admin.model_status(federation.model).id)
+    back_up(admin, folder)
+    with monkeypatch.context() as patched, pytest.raises(ZeroDivisionError):
+        patched.setattr(Archive, "sweep", lambda _: 1 / 0)
+        back_up(other, folder, [model_id])
+    back_up(other, folder, [model_id])
+    assert not list(folder.glob(f"blobs/{model_id}.*"))
+
+
+def test_a_storage_that_is_put_back_to_before_an_upgrade_is_noticed_once(federation, folder):
+    admin, archive = federation.admin, Archive(Folder(folder))
+    archive.claim()
+    earlier = replace(facts_of(admin, look=True), models=[])
+    _, second = (archive.add(replace(earlier, time=day * 86400.0)).id for day in (1, 2))
+    for name in (second, lost := back_up(admin, folder).snapshot):
+        (folder / f"snapshots/{name}.json").unlink()
+    with pytest.raises(ExactMergeError, match=f"lacks snapshot {lost}"):
+        back_up(admin, folder)
+    assert back_up(admin, folder)

@@ -10,10 +10,11 @@ from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring
 from exactmerge.client.admin.backup.archive import Archive
-from exactmerge.rounds import books
+from exactmerge.rounds import books, erasure
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
 from tests.ops.tools import logs_of, request, until
+from tests.rounds.toy import Toy
 
 LEAVER, SECOND, LOSS = "St Mary's Leaver", "Other Leaver", 7.654321
 
@@ -247,3 +248,9 @@ def test_a_drop_that_was_cut_can_be_repeated(start_cluster, tmp_path, monkeypatc
         prune(backup, drop=[taken])
     assert prune(backup, drop=[taken]).freed_bytes and not list(backup.glob("blobs/*"))
     assert prune(backup, drop=[taken.rpartition("-")[0]]).dropped == [taken]
+
+
+def test_an_erasure_at_the_wrong_model_stores_no_name():
+    with pytest.raises(Refused, match="no site") as refusal:
+        erasure.begin(Toy().view(), "m", LEAVER, 0)
+    assert "Leaver" not in str(refusal.value)  # The ledger keeps a refusal, for the request's repeats.

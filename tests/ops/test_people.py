@@ -71,12 +71,14 @@ def test_a_restore_brings_the_admins_back_without_their_tokens(federation, start
     assert Admin(other.url, admin.rotate_admin("leaver")).whoami().admin_role == "viewer"
 
 
-def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(start_cluster, tmp_path):
+@pytest.mark.parametrize("own", [None, new_admin_token("repeater", b"seed")], ids=["the node makes it", "by hash"])
+def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(start_cluster, tmp_path, own):
     federation = Programme(start_cluster, tmp_path)
     token = federation.admin.add_admin("repeater", "viewer")
     path = f"/v1/admins/repeater/token?revision={federation.admin.whoami().revision}"
+    asked = f'{{"token_hash": "{token_hash(own)}"}}' if own else "{}"
 
-    def send(key="k", body="{}", method="POST"):
+    def send(key="k", body=asked, method="POST"):
         return request(federation.cluster.url, method, path, token, body, {"Idempotency-Key": key})
 
     first = send().json
@@ -84,7 +86,7 @@ def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(start_clust
     others = send("other"), send(body=f'{{"token_hash": "{"a" * 64}"}}'), send(body=None, method="DELETE")
     assert [each.status for each in (*others, federation.me(token))] == [401] * 4
     federation.go_to(1)
-    assert (send().status, federation.me(first["token"]).status) == (401, 200)
+    assert (send().status, federation.me(own or first["token"]).status) == (401, 200)
 
 
 def test_a_repeat_gets_the_same_token_at_a_node_in_another_pass_of_a_rotation():

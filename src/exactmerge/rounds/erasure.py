@@ -31,7 +31,9 @@ def _own_keys(name: str, site: str) -> list[str]:
 
 def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     """Ends its token, and takes it out of the round under way."""
-    model, old, key = view.model(name), admin.enrolment_of(view, name, site), f"site/{name}/{site}"
+    model, key = view.model(name), f"site/{name}/{site}"
+    if (old := model.sites.get(site)) is None:  # The ledger keeps this refusal, and so must not get the name.
+        raise Refused(f"model {name} has no site of that name", "not_found")
     alias, current = participation.alias(model, old), model.round
     if site == alias:
         raise Refused(f"{quote(site)} is all that is left of an erased site", "conflict")

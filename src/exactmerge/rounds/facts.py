@@ -390,6 +390,7 @@ class Person(Struct, frozen=True):
     token_hash: str | None  # None once revoked
     issued_by: str
     issued_at: float
+    request: str = ""  # a digest of the one by which it replaced its own token, with the old token in it
 
 
 class Trail(Struct, frozen=True):

@@ -39,7 +39,9 @@ def add(view: View, name: str, person: Person) -> Transaction | None:
     return _set(view, name, person, person.issued_at, "add_admin")
 
 
-def set_token(view: View, name: str, token_hash: str | None, by: str, now: float) -> Transaction | None:
+def set_token(
+    view: View, name: str, token_hash: str | None, by: str, now: float, request: str = ""
+) -> Transaction | None:
     _check_not_root(name)
     if (known := view.admins.get(name)) is None:
         raise Refused(f"there is no admin {quote(name)}; `exactmerge admin list` shows them", "not_found")
@@ -47,7 +49,7 @@ def set_token(view: View, name: str, token_hash: str | None, by: str, now: float
         return None
     if token_hash is None:
         return _set(view, name, replace(known, token_hash=None), now, "revoke_admin")
-    return _set(view, name, Person(known.role, token_hash, by, now), now, "rotate_admin")
+    return _set(view, name, Person(known.role, token_hash, by, now, request), now, "rotate_admin")
 
 
 def statuses(view: View) -> list[AdminStatus]:

@@ -8,7 +8,7 @@ from exactmerge.formats.chain import identity
 from exactmerge.limits import RECENT_ADAPTERS
 from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedModel
-from exactmerge.rounds.facts import Entry
+from exactmerge.rounds.facts import LOG_ID, Entry
 from exactmerge.rounds.lineage import NOWHERE
 
 FIRST_WITH_POSITIONS, FIRST_WITH_SOURCES = 6, 7  # of the formats
@@ -144,9 +144,13 @@ def deleted(snapshots: Sequence[Snapshot]) -> dict[str, str]:
     return {model.id: model.name for each in snapshots for model in each.backup.every_model if model.id not in present}
 
 
-def check_deleted(ids: Collection[str], cluster: Backup, snapshots: Sequence[Snapshot]) -> None:
-    """Before models are erased from every snapshot."""
-    if unknown := set(ids) - ({*cluster.deleted, *deleted(snapshots)} - {model.id for model in cluster.models}):
+def check_deleted(
+    ids: Collection[str], cluster: Backup, snapshots: Sequence[Snapshot], with_blobs: Collection[str] = ()
+) -> None:
+    """Before models are erased from every snapshot. A run that was cut may have left only their blobs."""
+    half_erased = {each for each in with_blobs if not any(backup.model(each) for _, backup in snapshots)} - {LOG_ID}
+    gone = {*cluster.deleted, *deleted(snapshots), *half_erased}
+    if unknown := set(ids) - (gone - {model.id for model in cluster.models}):
         raise Refused(f"no deleted model has the id {quote(min(unknown))}; nothing was changed", "not_found")
     for name, backup in tips([*snapshots, Snapshot("", cluster)]):
         if alive := [model.id for model in backup.models if model.id in ids]:

@@ -201,6 +201,8 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     """What the round waits for, with no site's name or claim, and whether it is stalled."""
     if model.has_ended:
         return "nothing, since the programme has ended", False
+    if model.round.model_id in model.locks and model.round.open:
+        return "the admin to confirm its sites, which are locked", True
     if model.policy.paused and model.round.open:
         return "the admin to resume the model, which is paused", True
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):

@@ -4,14 +4,14 @@ import weakref
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
-from exactmerge.formats.names import SiteName, admin_named_in, named_in, new_admin_token, token_matches
+from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
 from exactmerge.formats.people import ROOT
 from exactmerge.rounds import admin, obstacles, takeover, tokens
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Access, Call, Route
-from exactmerge.server.gateway.changing import token_seeds
+from exactmerge.server.gateway.changing import request_name
 from exactmerge.server.gateway.renewing import check_expiry
 
 _NO_TOKEN = "0" * 64
@@ -76,13 +76,10 @@ def _role_of(view: View, name: str, token: str) -> Role:
 
 
 def _repeats_own_rotation(call: Call, name: str) -> bool:
-    """Whether this very request, with the same token, key, revision and path, has just made the admin's token."""
-    person = call.services.view.admins.get(name)
-    if (call.request.method, call.request.match_info.get("admin")) != ("POST", name) or person is None:
+    """Whether this very request, with the same token, key and route, has just replaced the admin's token."""
+    if (person := call.services.view.admins.get(name)) is None or abs(host.wall() - person.issued_at) > REPEAT_S:
         return False
-    made = (new_admin_token(name, seed) for seed in token_seeds(call))
-    is_recent = abs(host.wall() - person.issued_at) < REPEAT_S
-    return is_recent and any(token_matches(token, person.token_hash or _NO_TOKEN) for token in made)
+    return person.request == request_name(call, ascii(call.token))
 
 
 async def _admit_admin(call: Call, route: Route) -> None:

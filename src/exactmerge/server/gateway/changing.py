@@ -48,7 +48,7 @@ def request_name(call: Call, content: object = None) -> str:
     return digest(encode([ascii(key), call.request.method, ascii(call.request.path), content]))[:32]
 
 
-def token_seeds(call: Call, *context: object) -> list[bytes]:
+def _token_seeds(call: Call, *context: object) -> list[bytes]:
     """Of a request that states its key and revision. While the peer secret is rotated, other nodes use the second."""
     key, revision = call.request.headers.get(REQUEST_HEADER), call.query(ChangeQuery).revision
     if not key or revision is None:
@@ -59,7 +59,7 @@ def token_seeds(call: Call, *context: object) -> list[bytes]:
 
 def made_token(call: Call, make: Callable[[bytes | None], str], in_force: str | None, *context: object) -> str:
     """Every attempt of a request gets the same token, whichever node makes it."""
-    made = [make(seed) for seed in token_seeds(call, *context)] or [make(None)]
+    made = [make(seed) for seed in _token_seeds(call, *context)] or [make(None)]
     return next((token for token in made if token_hash(token) == in_force), made[0])
 
 

@@ -10,7 +10,7 @@ from exactmerge.rounds.facts import Person
 from exactmerge.server import host
 from exactmerge.server.gateway.access import require
 from exactmerge.server.gateway.call import Access, Call, Routes
-from exactmerge.server.gateway.changing import ChangeQuery, about, change, made_token, witnessed
+from exactmerge.server.gateway.changing import ChangeQuery, about, change, made_token, request_name, witnessed
 
 ADMINS = "/v1/admins"
 
@@ -26,9 +26,9 @@ def _token(call: Call, name: str, given_hash: str | None) -> tuple[str | None, s
 
 
 async def _set_token(call: Call, name: str, hashed: str | None) -> None:
-    by = call.actor.name
+    by, own = call.actor.name, request_name(call, ascii(call.token)) if name == call.admin else ""
     await change(
-        call, about("admin/", name), lambda view: people.set_token(view, name, hashed, by, host.wall()), hashed
+        call, about("admin/", name), lambda view: people.set_token(view, name, hashed, by, host.wall(), own), hashed
     )
     if name != call.admin:  # A caller whose own token has ended could not ask again.
         await witnessed(call)

@@ -249,12 +249,17 @@ class Archive:
     def has_lost(self, snapshot: str) -> bool:
         return snapshot not in self._ids() and snapshot not in self.dropped()  # A prune writes the second first.
 
-    def series(self) -> str | None:
-        """What tells this backup from another that has been in its place, as on disks that take turns."""
-        for name in sorted(self._ids(), key=lambda name: (not name.startswith(EARLIER), name), reverse=True):
+    def series(self) -> list[str]:
+        """What tells this backup from another that has been in its place, as on disks that take turns.
+
+        One of an earlier release goes by its oldest snapshot. If it was put back, that may have been any of them.
+        """
+        ids = sorted(self._ids(), key=lambda name: (not name.startswith(EARLIER), name))
+        for name in reversed(ids):
             with contextlib.suppress(Refused, Damaged):
-                return _opened(self._store.get(f"{SNAPSHOTS}{name}.json") or b"", name).series or name
-        return None
+                series = _opened(self._store.get(f"{SNAPSHOTS}{name}.json") or b"", name).series
+                return [series] if series else ids
+        return ids
 
     def read(self) -> Listing:
         """The models are still to be checked, so that a faulty one does not keep the others from being restored."""

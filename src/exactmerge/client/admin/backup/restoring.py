@@ -113,6 +113,12 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     return replace(model, ended=model.ended.union(*others, *elsewhere))
 
 
+def _with_later_seal(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
+    last = (each.backup.model(model.id) for each in snapshots.tips([it for it in every if it.backup.model(model.id)]))
+    is_sealed = any(each.policy.seal_uploads for each in (model, *last) if each)
+    return replace(model, policy=replace(model.policy, seal_uploads=is_sealed))
+
+
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
     if source.admins:
         admin.run(admin.transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
@@ -181,6 +187,9 @@ def restore(
         blobs = archive.blobs()
         whole = [each for each in found.snapshots if blobs.has_all(each.backup)]
         chosen = [_with_ended_tokens(salvage.with_earlier_records(model, whole), found.snapshots) for model in picked]
+        chosen = [_with_later_seal(model, found.snapshots) for model in chosen]
+        for cause in found.unreadable.values():
+            log.warning("%s, so the restore cannot heed the revocations and erasures in it", cause)
         for model in chosen:
             model.check()
         if len({model.name for model in chosen}) < len(chosen):

@@ -47,10 +47,10 @@ def facts_of(admin: Client, look: bool = False) -> Backup:
     return admin.run(admin.transport.get(route("backup", look="true" if look else None), Backup))
 
 
-def lost_snapshot(archive: Archive, series: str | None, cluster: Backup) -> str | None:
+def lost_snapshot(archive: Archive, series: Sequence[str], cluster: Backup) -> str | None:
     """The last one that the cluster has had stored here, if it is gone without a prune."""
-    last = cluster.last_snapshots.get(place_key(archive, series or ""))
-    return last if last and archive.has_lost(last) else None
+    known = (cluster.last_snapshots.get(place_key(archive, each)) for each in series)
+    return next((last for last in known if last and archive.has_lost(last)), None)
 
 
 def put_back_text(archive: Archive, lost: str) -> str:
@@ -68,7 +68,7 @@ class _Run:
         self._failures = Counter[BlobId]()
         self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
         self._sound = set[BlobId]()  # those that it has written, or read back whole
-        self._series = archive.series() or secrets.token_hex(8)
+        self._series = archive.series() or [secrets.token_hex(8)]
         self.moved_bytes = 0
         self.lost: str | None = None
 
@@ -95,7 +95,7 @@ class _Run:
         for model in backup.models:
             model.check()
         self.lost = lost_snapshot(archive, self._series, backup)
-        backup = replace(backup, series=self._series, last_snapshots={})
+        backup = replace(backup, series=self._series[0], last_snapshots={})
         offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
@@ -124,7 +124,7 @@ class _Run:
         return snapshot
 
     def report(self, snapshot: Snapshot) -> None:
-        place = place_key(self._archive, self._series)
+        place = place_key(self._archive, self._series[0])
         stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
         try:
             self._admin.run(self._admin.transport.ask("POST", route("backup", "done"), object, stored))
@@ -192,7 +192,9 @@ def back_up(
 
     with archive_in(place, "the backup", key_file) as archive:
         if forget:
-            snapshots.check_deleted(forget, facts_of(admin, look=True), archive.read().only())
+            snapshots.check_deleted(
+                forget, facts_of(admin, look=True), archive.read().only(), archive.blobs().model_ids
+            )
         archive.claim()
         run = _Run(admin, archive, check_room)
         with archive.running():
