@@ -29,6 +29,9 @@ For a random Llama of 32 layers and width 512, with its norms and activations co
 
 The limits are 2% and 10%, at the median position. No pretrained model was measured, since the download failed here, and no real kernel.
 
+[A sweep](code/probe_architectures.py) built 478 tiny classes, each in both dtypes. None was objected to as loaded. A hook that adds noise to each layer was caught in 297, and in bfloat16 in 296.
+The others were not traced; about as many could not run a pass in the earlier sweep either. A harmless hook was objected to only in ViT-MAE, which masks at random even in inference, since that hook drew random numbers too.
+
 ## What went wrong
 
 - The probe's own pass called a layer that training bypasses, and so hid that fault. Only a call with gradients counts now.

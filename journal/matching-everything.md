@@ -61,5 +61,4 @@ The pull's hashing was not timed, and nothing was run on a GPU.
 
 ## Right runs that still lose
 
-A larger `max_position_embeddings` ends the proof. Dynamic RoPE and YaRN read it, so it would have to be judged for each kind.
 A site's own model on the pulled base, and a baseline under `exactmerge run`, are in memory the same as a mistake, and need `EXACTMERGE_VERIFY=0`.

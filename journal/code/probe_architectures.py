@@ -35,7 +35,7 @@ def judged(kind, folder, dtype):
     layers = [each for each in model.modules() if isinstance(each, torch.nn.Linear | torch.nn.Conv2d)]
     for name, shift in (("harmless", 0), ("harmful", 1)):
         for layer in layers:
-            layer.register_forward_hook(lambda _, __, out, by=shift: out + by * torch.rand_like(out))
+            layer.register_forward_hook(lambda _, __, out, by=shift: out + torch.rand_like(out) if by else out)
         found[name] = probe.objection(held, True)
     return found
 

@@ -14,6 +14,7 @@ from transformers import (
     AutoModelForCausalLM,
     AutoModelForSequenceClassification,
     BitsAndBytesConfig,
+    GemmaForCausalLM,
     LevitConfig,
     LevitForImageClassification,
 )
@@ -42,10 +43,17 @@ def with_other_frequencies(folder):
     return model
 
 
+def with_fewer_layers(folder):
+    del (model := AutoModelForCausalLM.from_pretrained(folder)).model.layers[1]
+    return model
+
+
 def test_a_model_that_is_not_the_checkpoint_is_refused_before_any_training(federation):
     for load, cause in [
         (resized, "embed_tokens.*another shape"),
         (with_other_frequencies, "inv_freq has changed"),
+        (with_fewer_layers, "layers.1.* was removed"),
+        (GemmaForCausalLM.from_pretrained, "not a class for a model of type llama"),
         (another_base, "embed_tokens.*has changed"),
         (AutoModelForSequenceClassification.from_pretrained, "score.weight is not in the checkpoint"),
     ]:

@@ -152,6 +152,12 @@ def test_a_head_that_was_drawn_at_random_stops_the_run():
     assert outcome.startswith("stopped") and "score.weight is not in the pulled base" in outcome
 
 
+def test_another_familys_class_ends_the_proof_even_with_the_pulled_config():
+    pull = Pulled("GraniteForCausalLM", logits_scaling=8.0)
+    assert pull.outcome(pull.load()) == "verified"
+    assert "not a class for" in pull.outcome(pull.load(LLAMA, config=transformers.AutoConfig.from_pretrained("base")))
+
+
 def test_a_whole_tower_may_be_dropped_but_no_layer():
     pull = Pulled("LlavaForConditionalGeneration")
     del (model := pull.load()).get_base_model().model.vision_tower
@@ -261,7 +267,11 @@ def test_a_pull_is_noticed_though_its_archive_gives_it_the_last_ones_time():
     assert pull.outcome(model, pull_again) == "verified"
 
 
-@pytest.mark.xfail(strict=True, reason="some kinds of RoPE read this setting, so it is compared for all")
 def test_a_longer_context_that_changes_no_answer_keeps_the_proof():
     pull = Pulled(LLAMA)
     assert pull.outcome(pull.load(max_position_embeddings=1 << 16)) == "verified"
+
+
+def test_one_that_stretches_the_positions_ends_it():
+    pull = Pulled(LLAMA, rope_parameters={"rope_type": "dynamic", "rope_theta": 1e4, "factor": 2.0})
+    assert "max_position_embeddings" in pull.outcome(pull.load(max_position_embeddings=1 << 16))

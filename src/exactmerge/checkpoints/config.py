@@ -9,7 +9,7 @@ from exactmerge.checkpoints.training_settings import IN_TRAINING
 from exactmerge.errors import Refused, quote
 
 Config = Mapping[str, Any]
-PADDING = "pad_token_id"
+PADDING, LONGEST = "pad_token_id", "max_position_embeddings"
 # Every other setting is compared, so one that is not known here is refused rather than lost.
 FREE = re.compile(
     # How the model was saved, and how it is loaded and run
@@ -70,10 +70,19 @@ def _settled(config: dict[str, Any]) -> dict[str, Any]:
     return config | {"id2label": labels, "problem_type": config.get("problem_type") or usual}
 
 
+def _has_fixed_rope(config: Config) -> bool:
+    """Other kinds, such as YaRN and dynamic RoPE, stretch the positions by the longest context."""
+    rope = config.get("rope_parameters")
+    if not (rope and isinstance(rope, dict)) or config.get("auto_map"):
+        return False
+    kinds = [each for each in rope.values() if isinstance(each, dict)] or [rope]  # by the type of layer
+    return all(each.get("rope_type") in ("default", "linear", "llama3") for each in kinds)
+
+
 def _differences(own: Config, published: Config, within: str = "") -> Iterator[tuple[str, Any, Any]]:
     for name in {**published, **own}:
         here, there = own.get(name), published.get(name)
-        is_free = FREE.fullmatch(name) or name in IN_TRAINING
+        is_free = FREE.fullmatch(name) or name in IN_TRAINING or (name == LONGEST and _has_fixed_rope(published))
         if here == there or (is_free and name not in ACTING.get(str(published.get("model_type")), ())):
             continue
         if isinstance(there, dict) and "model_type" in there and isinstance(here, dict):

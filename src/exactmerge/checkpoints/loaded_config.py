@@ -53,3 +53,12 @@ def _known(saved: Settings, published: Settings) -> Settings:
 
 def _is_config(value: Any) -> bool:
     return isinstance(value, dict) and "model_type" in value
+
+
+def is_class_for(name: str, config: Any) -> bool:
+    """Another family's class may take the same tensors, and compute something else with them."""
+    if isinstance(config, getattr(transformers, name).config_class):
+        return True
+    parts = filter(None, (getattr(config, part, None) for part in config.sub_configs))
+    named = (*auto_classes(config), *(config.architectures or ()))
+    return name in named or any(is_class_for(name, part) for part in parts if hasattr(part, "sub_configs"))

@@ -23,11 +23,11 @@ from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
 from exactmerge.train.precision import undo_cast_in_load
-from exactmerge.train.watch import CHANGED, ROUNDED, Seen, State, Watch, hash_of
+from exactmerge.train.watch import CHANGED, GONE, ROUNDED, Seen, State, Watch, hash_of
 from exactmerge.train.weights import dequantized, quantized_bits, shape_of, unthreaded
 from exactmerge.verify.trainer.comparing import is_computed_as
 from exactmerge.verify.trainer.shards import Weight, buffers_of
-from exactmerge.verify.trainer.twin import computed, library_class
+from exactmerge.verify.trainer.twin import computed, lacking, library_class, other_family
 
 QUANTIZED_ERROR = 0.3  # Four bits leave about 0.1 of a weight's norm, and another weight differs by 1.4.
 
@@ -146,7 +146,11 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
     published: State = stored
     settings, tokens = {}, {}
     if _config_of(model):
+        if layout.model_class and (reason := other_family(model, folder)):
+            raise Refused(reason, "wrong_start")
         twin, published = _published(model, folder, stored)
+        if name := lacking(twin, state, dict(model.named_modules())):
+            refuse({name: GONE})
         settings = _config_of(twin)
         undo_cast_in_load(model, twin)
         tokens = built_in_tokens(twin)

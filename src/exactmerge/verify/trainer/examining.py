@@ -2,7 +2,6 @@
 
 import functools
 import math
-import re
 from collections.abc import Collection, Iterator
 
 import torch
@@ -304,14 +303,13 @@ class Examination:
                     f"{place} is token {token} here and {published} in the published model, which computes with it. "
                     "Load the model with the special tokens of its config",
                 )
-        # A whole part may be dropped, such as a vision tower. Then it is not used.
-        kinds = set(map(_unnumbered, held.weights))
-        places = {WRAPPER.sub("", f"{path}.weight") for path, _ in held.model().named_modules()}
-        stood_in = places & self._twin.norms if self._twin else ()
-        for name in self._twin.parameters if self._twin else ():
-            if name not in held.weights and (_unnumbered(name) in kinds or name in stood_in):
-                yield Verdict("unverified", f"the model lacks {name}, which the merged model has. {RELOAD}")
-                return
+        if not (self._twin and start.base):
+            return
+        if reason := twin.other_family(held.model(), start.base):
+            yield Verdict("unverified", reason)
+        modules = {WRAPPER.sub("", f"{path}.")[:-1] for path, _ in held.model().named_modules()}
+        if name := twin.lacking(self._twin.model, held.weights, modules):
+            yield Verdict("unverified", f"the model lacks {name}, which the merged model has. {RELOAD}")
 
     def _expected(self, name: str, matrix: int | None) -> Tensor | None:
         """None for a weight that needs no comparison."""
@@ -401,10 +399,6 @@ def _sample(values: Tensor) -> bytes:
     entries = values.numel()
     sample = values.as_strided((min(entries, MARKED_ENTRIES),), (max(1, (entries - 1) // MARKED_ENTRIES),))
     return torch.empty(sample.shape, dtype=sample.dtype, device="cpu").copy_(sample).view(torch.uint8).numpy().tobytes()
-
-
-def _unnumbered(name: str) -> str:
-    return re.sub(r"\.\d+\.", "..", name)
 
 
 def _obstacle(weight: Weight, stored: Tensor) -> str | None:

@@ -52,13 +52,16 @@ class Probe:
         """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
         model = self._model()
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
+
+        def answers(is_lifted: bool) -> list[Tensor | None]:
+            with on_loan(model):
+                if is_lifted:
+                    self._reset_tables()
+                    lift(parts)
+                return [_answer(body) for body in bodies]
+
         with quietly(), torch.compiler.set_stance("force_eager"):
-            with on_loan(model):
-                here = [_answer(body) for body in bodies]
-            with on_loan(model):
-                self._reset_tables()
-                lift(parts)
-                published = [_answer(body) for body in bodies]
+            here, published = answers(is_lifted=False), answers(is_lifted=True)
         is_wide = all(each.dtype.itemsize > 2 for each in model.parameters())
         if (apart := max(map(_apart, here, published))) <= (APART_IN_FLOAT32 if is_wide else APART_IN_HALVES):
             return None

@@ -6,6 +6,7 @@ So the model's class is built once more, with no memory behind its weights. See 
 
 import contextlib
 import copy
+import re
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Collection
@@ -21,7 +22,7 @@ from transformers.modeling_utils import set_zero3_state
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import by_stored_key
 from exactmerge.checkpoints.inspection import NO_TABLE, is_more_than_a_table
-from exactmerge.checkpoints.loaded_config import part_like
+from exactmerge.checkpoints.loaded_config import is_class_for, part_like
 from exactmerge.checkpoints.skeleton import Skeleton, kept_in_float32, quietly
 from exactmerge.formats.layout import Half, Layout
 
@@ -33,6 +34,29 @@ def library_class(model: torch.nn.Module) -> str | None:
     kinds = (kind for kind in type(model).__mro__ if kind.__module__.startswith("transformers.models."))
     name = next((kind.__name__ for kind in kinds), "")
     return name if not name.endswith("PreTrainedModel") and hasattr(transformers, name) else None
+
+
+def other_family(model: torch.nn.Module, base: Path) -> str | None:
+    """In words, if the model's class is not one for the config in `base`."""
+    with quietly():
+        config = transformers.AutoConfig.from_pretrained(base, trust_remote_code=False)
+    if (name := library_class(model)) and not is_class_for(name, config):
+        return f"{name} is not a class for a model of type {config.model_type}. Load the one that config.json names"
+    return None
+
+
+def lacking(built: torch.nn.Module, tensors: Collection[str], modules: Collection[str]) -> str | None:
+    """A parameter that a model with these names should have. A whole part may go, such as a vision tower or a head."""
+    kinds = set(map(_unnumbered, tensors))
+    for name, each in built.named_parameters():
+        is_a_replaced_norm = each.ndim == 1 and name.removesuffix(".weight") in modules
+        if name not in tensors and (_unnumbered(name) in kinds or is_a_replaced_norm):
+            return name
+    return None
+
+
+def _unnumbered(name: str) -> str:
+    return re.sub(r"\.\d+\.", "..", name)
 
 
 def float32_names(model: torch.nn.Module) -> dict[str, tuple[Half, ...]]:
@@ -50,10 +74,7 @@ class Twin:
             self._skeleton = own = Skeleton(class_name, config, layout.tensors)
         self.tokens = built_in_tokens(own.model)
         self._stored, self._parts = stored, by_stored_key(layout.tensors)
-        self.parameters = [name for name, _ in own.model.named_parameters()]
-        self.norms = {
-            name for name, each in own.model.named_parameters() if each.ndim == 1 and name.endswith(".weight")
-        }
+        self.model = own.model
         self.keys = {name: key for key, name in own.names.items()}
         self._sources: dict[str, list[str]] = defaultdict(list)  # the stored keys, by the first name made of them
         for key in sorted(self._parts, key=dot_natural_key):
