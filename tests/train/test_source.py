@@ -45,3 +45,11 @@ def test_a_later_run_judges_by_its_own_file_though_the_old_one_is_still_there(tm
     assert not Source(new).has(notes.basis())
     new.write_text(TWO + ONE)
     assert Source(new).has(notes.basis())
+
+
+def test_an_edit_of_a_chats_tools_is_an_edit_of_the_record(tmp_path):
+    chat = '{"messages": [{"role": "user", "content": "hi"}], "tools": [{"description": "%s"}]}\n'
+    check = guard_of(path := tmp_path / "notes.jsonl", chat % "the chart of patient 7")
+    path.write_text(chat % "a chart")
+    with pytest.raises(Withdrawn):
+        check()

@@ -327,7 +327,8 @@ class Round:
         weight = 1 if self.weigh else max(1, round(examples * max(self.share, self.resumed)))
         done = UNTOLD_PROGRESS if self.progress is None else self._done
         claim = Claim(weight, done if was_stopped else 1.0, 1, {self.order: done} if self.order else {})
-        claim = self._carried.claim.plus(claim) if self._carried else claim
+        most = None if self.progress is None else examples  # A loop of its own gives only those that it got through.
+        claim = self._carried.claim.plus(claim, most) if self._carried else claim
         return replace(claim, examples=max(claim.examples, self.weigh(claim.taken))) if self.weigh else claim
 
     def _check(self, call: str) -> list[bool]:

@@ -90,5 +90,5 @@ def _hashes(records: list[Record]) -> bytes:
 
 
 def _hash(record: Record) -> bytes:
-    content = ascii(record if isinstance(record, str) else (record.messages, record.untrained))
+    content = ascii(record if isinstance(record, str) else (record.messages, record.tools, record.untrained))
     return hashlib.sha256(content.encode()).digest()[:HASH_BYTES]

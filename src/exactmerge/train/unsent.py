@@ -27,10 +27,14 @@ class Claim(Struct, frozen=True):
     pushes: int = 0
     taken: dict[str, float] = {}
 
-    def plus(self, later: "Claim") -> "Claim":
-        """An upload claims no example twice, and the two may have been trained on the same ones."""
+    def plus(self, later: "Claim", most: int | None = None) -> "Claim":
+        """An upload claims no example twice, and the two may have been trained on the same ones.
+
+        `most` is all that the site has by now, where that is known.
+        """
         taken = self.taken | {order: max(share, self.taken.get(order, 0.0)) for order, share in later.taken.items()}
-        return Claim(max(self.examples, later.examples), self.rounds + later.rounds, self.pushes + later.pushes, taken)
+        examples = max(min(self.examples, most or self.examples), later.examples)
+        return Claim(examples, self.rounds + later.rounds, self.pushes + later.pushes, taken)
 
     def is_enough(self, progress: float) -> bool:
         """Whether work that has missed its rounds should go now, with this share of a round's steps on top of it.
