@@ -20,3 +20,14 @@ three.
 
 **A fault of the first fix.** It refused a right adapter in a copied workspace, once the folder that it named had pulled again. The tests of upgrades showed that.
 A file that has changed since the save is now no evidence.
+
+**Against 0.6.0, refusal by refusal.** These rest on what the files state, had not come back, and now have:
+
+- A name that the card has quoted or folded.
+- The resolved path of an earlier version's `base`.
+- A copy that cannot be compared, and was written before this version was pulled.
+- A copy that differs only in a trained bias.
+- A fresh adapter that was saved while the folder held this version at another rank.
+
+These stay out as guesses: access times and opened files, a path that is sought in other directories, a name that only looks like one on the hub or is found in its cache, a save before any pull
+of this model that the folder remembers, an earlier pull's scale, and the statistics of draws, PiSSA, LoftQ, quantized copies and redrawn extras.
