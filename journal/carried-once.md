@@ -25,7 +25,7 @@ The receipt is the mark that the work is spent. It is written by the same transa
 A pull builds its start from the head and one folder, so repeating it adds nothing. Work that was never pushed needs no refusal, because the publish is one.
 The answer to `latest` gained the adapter's digest, so deciding after a counted push costs one small request and no write.
 
-The price is that doubt drops work. A plain script that pushes a checkpoint and then carries a later one loses the steps between, since nothing keeps the exact values of that push.
+The price is that doubt drops work. The steps after a pushed checkpoint needed [two more facts](bugs/steps-after-a-pushed-checkpoint.md).
 
 ## What we nearly got wrong
 
@@ -35,8 +35,7 @@ The price is that doubt drops work. A plain script that pushes a checkpoint and 
   workspace's own log, which now keeps the last four versions. A folder that has since pushed under another site's name carries nothing.
 - **A late push is refused before anyone looks at it.** So the pull applies the push's checks first, against the old version.
 - **The ledger replaces an upload's refusal when the same bytes are refused again.** An outlier that was sent again after the close would read as merely late.
-  The workspace therefore keeps the refusals that it has heard, and the ledger's list serves for those that never arrived. If the first answer is lost
-  and the repeat is late, the work is carried, and the next round judges it.
+  The workspace therefore keeps the refusals that it has heard, and the ledger's list serves for those that never arrived. The ledger now [keeps the first cause](bugs/late-repeat-hides-a-refusal.md) too.
 
 ## The carried start
 

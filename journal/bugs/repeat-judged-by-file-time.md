@@ -15,3 +15,6 @@ byte for byte, and new training got an undone round's receipt again. For that ad
 the round that accepted it.
 
 **Test:** `test_a_repeat_gets_its_receipt_whatever_the_time_of_its_files` in `tests/client/test_carry.py`.
+
+**The rest:** Training gives the same bytes only from the same weights. So while the kept versions show that the first upload stands, the time has no say, and the copy gets its receipt
+(`test_a_copy_of_an_adapter_that_names_no_start_gets_its_receipt_after_a_pull`). Two tests expected a refusal there. They now expect the old receipt, and no new one.

@@ -67,7 +67,9 @@ def step(site, row, start=None, state="verified"):
     save_file(factors, out / WEIGHTS)
     anew = Proof(pull.stamp.text(), (), state, "of a reason", training=new_training(), site=pull.site)
     [origin] = proofs.beside(start) or [anew]
-    proof = msgspec.structs.replace(origin, marks=(mark(read_trained(out, pull.layout)),))
+    proof = msgspec.structs.replace(
+        origin, marks=(mark(read_trained(out, pull.layout)),), parent="".join(origin.marks[:1])
+    )
     proofs.add(proof, pull.stamp, work)
     (out / PROOF_FILE).write_bytes(encode(proof))
     return out
@@ -163,6 +165,11 @@ def refused_unheard(federation, site, folder):
     (site.workspace.folder / ".exactmerge/pushes.json").unlink()
 
 
+def refused_unheard_and_then_late(federation, site, folder):
+    refused_unheard(federation, site, folder)
+    assert refusal(site.push, folder, 1) == "round_closed"
+
+
 def restored(federation, site, folder):
     close(federation)
     back_up(admin := federation.admin, federation.folder / "backup")
@@ -208,15 +215,18 @@ def test_work_that_began_after_a_restore_is_carried(federation):
     assert close(federation) == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing keeps the exact values that were pushed; see journal/carried-once.md")
 def test_the_steps_after_a_pushed_checkpoint_are_carried(federation, site):
-    site.push(pushed := step(site, 0), 1)
-    later = step(site, 1, pushed)
-    close(federation)
-    assert site.pull(4, carry=later).carried.state != "dropped"
+    site.push(pushed := step(site, 1, first := step(site, 0)), 1)
+    later, branch = step(site, 3, step(site, 2, pushed)), step(site, 4, first)
+    shutil.rmtree(pushed)
+    assert close(federation) == [0, 1]
+    assert refusal(site.push, later, 1) in ("duplicate", "round_closed")
+    assert [site.pull(4, carry=each).carried.state for each in (first, branch, later)] == ["dropped", "dropped", "late"]
+    site.push(site.workspace.adapter, 1)
+    assert close(federation) == [2, 3]
+    assert site.pull(4, carry=later).carried.state == "dropped"
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a copy of it equals new training, byte for byte")
 def test_a_copy_of_an_adapter_that_names_no_start_gets_its_receipt_after_a_pull(federation, site):
     receipt = site.push(pushed := federation.train(site.pull(0), fresh_rank=4), 1, assume_start=True)
     close(federation)
@@ -254,6 +264,7 @@ def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, cap
     back_up(admin := federation.admin, federation.folder / "backup")
     admin.set_policy(federation.model, seal_uploads=True)
     receipt = site.push(step(site, 0), 1)
+    admin.set_policy(federation.model, seal_uploads=False)
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
     restore(admin, federation.folder / "backup", [federation.model])
     assert site.latest().receipt is None and "--seal-uploads" in caplog.text
@@ -269,6 +280,7 @@ def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, cap
         (rolled_back, "rolled back"),
         (refused_and_then_late, "refused"),
         (refused_unheard, "refused"),
+        (refused_unheard_and_then_late, "refused"),
         (restored, "restored"),
     ],
 )

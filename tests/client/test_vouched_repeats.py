@@ -96,7 +96,6 @@ def test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_s
         federation.close()
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="without a stamp, nothing names the start to read it against")
 def test_so_does_one_without_a_stamp(federation):
     federation.advance()
     site = federation.site()
@@ -124,8 +123,7 @@ def test_check_knows_the_last_upload_again(federation):
     site.pull(rank=0)
     found = finding(federation, site, again := moved(first, "again", 1, 0))
     assert (found.state, "already pushed in round 1" in found.message) == ("failed", True)
-    with pytest.raises(Refused):
-        site.push(again, examples=1)
+    assert site.push(again, examples=1).round == site.latest().receipt.round == 1
     assert finding(federation, site, moved(first, "anew", 0, 1e-2)).state == "ok"
 
 

@@ -114,13 +114,15 @@ def test_the_same_training_may_be_vouched_for_only_if_its_upload_was_left_out(fe
             admin.rollback(federation.model, version)
     again = federation.train(start := site.pull(rank=0), fresh_rank=2)
     save_file(trained, again / WEIGHTS)
-    with pytest.raises(Refused, match="already accepted"):
-        site.push(again, examples=1)
     if fate in ("discarded", "rolled back"):
+        with pytest.raises(Refused, match="already accepted"):
+            site.push(again, examples=1)
         assert site.push(again, examples=1, assume_start=True).round == start.version + 1
     else:
+        assert [site.push(again, examples=1, assume_start=each).round for each in (False, True)] == [1, 1]
         with pytest.raises(Refused, match=r"change the seed$"):
-            site.push(again, examples=1, assume_start=True)
+            site.push(again, examples=2, assume_start=True)
+        assert site.latest().receipt.round == 1
 
 
 def test_a_fresh_adapter_is_no_cover_for_the_site_that_alone_trains_the_top_components(federation):

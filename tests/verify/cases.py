@@ -998,3 +998,21 @@ carried("rank 0, pushed as it is", lambda: loop(fresh()), as_it_is, **AT_RANK_0)
 carried("from rank 0 to rank 8", lambda: loop(fresh()), go_on(), onto=8, **AT_RANK_0)
 carried("on an earlier base", go_on(), go_on(path="stale"), OTHER_BASE)
 carried("the late adapter is resumed instead", go_on(), go_on(adapter="trained"), "stopped: .*trained from version 1")
+
+
+def after_a_checkpoint(title, expected, then):
+    @case(expected, f"carried after a pushed checkpoint: {title}")
+    def _(trial):
+        trial.begin(extras=["model.norm"])
+        trial.train(lambda: fit(pulled(), 4, save_steps=1))
+        forked(lambda: trial.site().push("out/checkpoint-2", 1))
+        trial.train(then)
+        trial.admin("close_round", wait=True)
+        trial.pull(8, carry="trained")
+        shutil.rmtree("trained")
+        as_it_is()
+
+
+after_a_checkpoint("the later steps", MERGED, lambda: shutil.rmtree("out"))
+after_a_checkpoint("a run that resumed it", MERGED, lambda: loop(pulled(adapter="out/checkpoint-2"), rate=1e-4))
+after_a_checkpoint("not a branch from before it", UNSEEN, lambda: loop(pulled(adapter="out/checkpoint-1")))

@@ -45,6 +45,7 @@ class Proof(Document, frozen=True):
     training: TrainingId = ""
     since: Annotated[int, Meta(ge=0)] | None = None  # the version under its oldest step, if work was carried into it
     site: Annotated[str, Meta(max_length=256)] = ""  # on whose pull the training began; none for pull.tar
+    parent: Annotated[str, Meta(max_length=32)] = ""  # the mark of the last saved state that its steps went through
 
 
 @dataclass(frozen=True)

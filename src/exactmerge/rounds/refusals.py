@@ -89,7 +89,7 @@ def refuse(
         raise Unavailable(f"{error}. But another attempt at this upload is accepted; ask again")
     cause = (error.code, printable(str(error))[:MESSAGE_CHARACTERS])
     same = [item for item in known.recent if upload and upload.is_refused_by(item)]
-    if same and error.code == "refused_before":
+    if same and error.code in ("refused_before", "round_closed"):  # Or the work would pass for merely late.
         cause = (same[0].code, same[0].message)
     number, pack, adapter = upload or (None, None, "")
     # It takes the place of an earlier refusal of the same bytes, so it must hold for all that one held for.

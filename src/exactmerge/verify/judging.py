@@ -93,6 +93,16 @@ def logged_for(trained: Trained, work: Path) -> tuple[Proof | None, Verdict]:
     return min(found, key=_soundness) if found else (None, unseen)
 
 
+def goes_on_from(later: Proof, earlier: Proof, work: Path) -> bool:
+    """Whether steps led through one state to the other. Two branches of one training share only some of theirs."""
+    own = (each for each in proofs.logged(work) if each.state == "verified" and each.stamp == later.stamp)
+    parents = {(each.training, each.marks[0]): each.parent for each in reversed(list(own)) if each.marks}
+    at = later.parent
+    while at and at not in earlier.marks:
+        at = parents.pop((later.training, at), "")
+    return bool(at)
+
+
 def read_trained(folder: Path, layout: Layout) -> Trained:
     file, names = TensorFile(checked_weights(folder)), Names(layout)
     pairs, copies = _sort_tensors(file, names, options := read_options(folder))

@@ -1,9 +1,10 @@
 """Carries a saved adapter that missed its round into the next pull."""
 
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -18,14 +19,14 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.site.fates import Fate, Work
 from exactmerge.client.site.folding import ADAPTER, Scaling
 from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
-from exactmerge.client.site.pushes import saved_digest
+from exactmerge.client.site.pushes import Pushed, saved_digest
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.proof import Verdict
+from exactmerge.formats.proof import Proof, Trained, Verdict
 from exactmerge.formats.review import asked_epsilon
 from exactmerge.verify import judging
 
@@ -108,7 +109,12 @@ class Carrier:
         pushes = self.workspace.pushes.after(stamp.version, stamp.model_id)
         saved_as = saved_digest(folder)
         name = next((it.factors for it in pushes if it.saved_as == saved_as), "")
-        fate = self.fate(Work(stamp, since, name, goes_on=False), onto)
+        counted = (
+            self._counted_before(proof, trained, layout, pushes, latest) if proof and name != latest.factors else {}
+        )
+        fate = self.fate(Work(stamp, since, latest.factors if counted else name, goes_on=bool(counted)), onto)
+        if counted and fate.state == "counted":
+            fate = replace(fate, state="late", reason=f"round {stamp.version + 1} has only an earlier checkpoint of it")
         if fate.state == "unknown":
             raise Unavailable(
                 f"{fate.reason}, so nothing tells yet whether {folder} counts there. Push it if the round is open, and "
@@ -132,13 +138,28 @@ class Carrier:
         for matrix, now in trained.items():
             if not isinstance(now, Factors):
                 began_at = verdict.start_of(matrix, begun.folded(matrix, stamp)).astype(now.dtype)
-                late.extras[matrix] = Trail(began_at, None, now.reshape(began_at.shape))
+                was = counted[matrix].reshape(began_at.shape) if matrix in counted else None
+                late.extras[matrix] = Trail(began_at, was, now.reshape(began_at.shape))
             else:
                 pulled = _pulled(begun, stamp, matrix, now.scale) if stamp.trains(matrix) else _zero(now)
-                late.factors[matrix] = Trail(pulled, None, now)
+                late.factors[matrix] = Trail(pulled, counted.get(matrix), now)
         if onto.rank and set(onto.matrices) != {*late.factors, *filter(stamp.trains, stamp.matrices)}:
             raise Refused(f"{folder} trains other modules than this pull would; name the same ones with --targets")
         return fate, late
+
+    def _counted_before(
+        self, proof: Proof, trained: Trained, layout: Layout, pushes: list[Pushed], latest: Latest
+    ) -> Mapping[int, Any]:
+        """The values of the site's last accepted upload, if this run went on from them."""
+        kept, work = self.workspace.pushes.last_adapter, self.workspace.folder
+        if not (stamp := Stamp.parse(proof.stamp)) or not latest.receipt or latest.receipt.round != stamp.version + 1:
+            return {}
+        if (saved_digest(kept), latest.factors) not in [(it.saved_as, it.factors) for it in pushes]:
+            return {}
+        earlier, verdict = judging.logged_for(pushed := judging.read_trained(kept, layout), work)
+        if not earlier or verdict.state != "verified" or _dtypes(pushed) != _dtypes(trained):
+            return {}  # The rounding of one would count as work.
+        return pushed if judging.goes_on_from(proof, earlier, work) else {}
 
     def _check(self, folder: Path, begun: Unfolded, stamp: Stamp, latest: Latest) -> None:
         """A late push is turned away before anyone looks at it. What it would have been refused for is not carried."""
@@ -152,6 +173,10 @@ class Carrier:
             "can be, as under `exactmerge run`. Pull without --carry, and train again",
             "wrong_start" if verdict.state == "wrong" else "unverified",
         )
+
+
+def _dtypes(trained: Trained) -> dict[int, object]:
+    return {matrix: (each.b if isinstance(each, Factors) else each).dtype for matrix, each in trained.items()}
 
 
 def _named(site: str) -> str:

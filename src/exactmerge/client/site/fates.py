@@ -77,7 +77,7 @@ def decide(
         if receipt.round != round or not work.pushed or latest.factors != work.pushed:
             return dropped(f"round {receipt.round} has an upload of this site, which may hold the same steps")
         if not work.goes_on:
-            undone = _undoing_of(round, lineage, onto.version)
+            undone = undoing_of(round, lineage, onto.version)
             return dropped(undone) if undone else Fate("counted", f"it counted in round {round}", onto.version)
     since = work.stamp.version if counted else work.since
     if onto.version - since > CARRIED_VERSIONS:
@@ -93,7 +93,7 @@ def decide(
     return Fate("late", f"round {round} closed without it", since)
 
 
-def _undoing_of(round: int, lineage: Iterable[Manifest], version: int) -> str | None:
+def undoing_of(round: int, lineage: Iterable[Manifest], version: int) -> str | None:
     """None unless the kept versions show that a rollback has taken this round out of `version`."""
     for manifest in lineage:
         if manifest.version <= version and manifest.restores is not None:

@@ -1,5 +1,6 @@
 """A workspace's one record of its uploads: which may have left, for which rounds, and what the cluster refused."""
 
+import shutil
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -9,7 +10,7 @@ from blake3 import blake3
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge.checkpoints.adapter import checked_weights
+from exactmerge.checkpoints.adapter import checked_weights, weights_path
 from exactmerge.checkpoints.starting import ADAPTER_CONFIG
 from exactmerge.client import files
 from exactmerge.errors import Refused, quote
@@ -56,7 +57,17 @@ class Pushes:
     """A push is noted before its first byte leaves."""
 
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self._path, self.last_adapter = path, path.with_name("pushed")
+
+    def keep_adapter(self, adapter: Path) -> None:
+        """A trainer may delete this checkpoint and save a later one. A copy that is cut short has another digest."""
+        with suppress(OSError):
+            shutil.rmtree(self.last_adapter, ignore_errors=True)
+            self.last_adapter.mkdir(0o700)
+            for path in (weights_path(adapter), adapter / ADAPTER_CONFIG):
+                shutil.copyfile(path, self.last_adapter / path.name)
+            return
+        shutil.rmtree(self.last_adapter, ignore_errors=True)
 
     def of(self, saved_as: str | None, model_id: str, site: str, examples: int) -> list[Pushed]:
         """The latest first."""

@@ -21,7 +21,7 @@ from exactmerge.client.http.versions import get_latest, get_version, which_versi
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
-from exactmerge.client.site.fates import Fate, Work, decide
+from exactmerge.client.site.fates import Fate, Work, decide, name_of, undoing_of
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.marks import FolderMark, MachineMark
@@ -42,7 +42,7 @@ from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
-from exactmerge.verify.judging import judge_factors, judge_folder
+from exactmerge.verify.judging import judge_factors, judge_folder, read_trained
 from exactmerge.verify.pulls import leave
 
 if TYPE_CHECKING:
@@ -260,7 +260,7 @@ class Site(Client):
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
             is_known = bool(earlier)
-            if earlier and self._was_made_again(folder, version, stamp):
+            if earlier and self._was_made_again(folder, version, stamp, [each.round for each in earlier]):
                 # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
                 earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
         try:
@@ -274,7 +274,10 @@ class Site(Client):
                 raise
             earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
             cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
-            return sender.send(cover, read.records, read.verdict, version, stamp, metrics, exact, saved_as)
+            receipt = sender.send(cover, read.records, read.verdict, version, stamp, metrics, exact, saved_as)
+            if read.verdict.state == "verified":
+                self.workspace.pushes.keep_adapter(folder)
+            return receipt
         except Refused as refusal:
             if not is_known and (own := self._read_as_stamped(folder, stamp, version.layout)):
                 records, version, stamp = own
@@ -403,15 +406,39 @@ class Site(Client):
                 if own.version in now.kept and now.receipt and now.receipt.round > own.version:
                     version = self._sender().started_from(own)
                     return read_saved(folder, self.workspace, version, own, assume_start=True).records, version, own
+            if own is None:
+                return self._read_as_last_upload(folder, pulled, layout)
         return None
 
-    def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp) -> bool:
-        """Of bytes that were pushed before. Their time decides only if neither a stamp nor a proof names a start."""
+    def _read_as_last_upload(
+        self, folder: Path, pulled: Stamp, layout: Layout
+    ) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
+        """It names no start, so each that it could have had is tried. Only the right one gives that upload's name."""
+        ranks = {at: each.rank for at, each in read_trained(folder, layout).items() if isinstance(each, Factors)}
+        now = self.run(get_latest(self.transport, self.model))
+        if not now.receipt or (number := now.receipt.round - 1) not in now.kept:
+            return None
+        version = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
+        for rank in (0, max(ranks.values())):
+            own = Stamp(pulled.model_id, number, version.published.digest, rank, tuple(ranks))
+            records = self._read_if_vouched(folder, version, own)
+            if records and name_of(records) == now.factors:
+                return records, version, own
+        return None
+
+    def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp, rounds: list[int]) -> bool:
+        """Of bytes that were pushed to `rounds`. Their time has a say only if no stamp or proof names a start."""
         with contextlib.suppress(Refused):  # Reading the adapter explains it.
             if judge_folder(adapter, start.layout, stamp, self.workspace.folder).state == "verified":
                 return True
             if stamp_of(adapter, start.layout):
                 return False
+        if not (past := [round for round in rounds if round <= stamp.version]):
+            return False
+        latest = self.run(get_latest(self.transport, self.model))
+        stands = (each in latest.kept and not undoing_of(each, self._lineage(stamp), stamp.version) for each in past)
+        if all(stands) and not latest.set_aside:  # Training on other weights does not give the same bytes.
+            return False
         saved_ns = weights_path(adapter).stat().st_mtime_ns
         pulls = self.workspace.history(start.published.manifest.origin).pulls
         return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)

@@ -172,7 +172,9 @@ class Verifier:
                 if self._stepped_from != run.stamp:
                     return  # The first step will judge it.
                 state = _moved_on(_disturbed(run.origin), run.held)
-            if (proof := replace(state, marks=run.held.factor_marks())) != run.proven:
+            last, marks = run.proven or run.origin, run.held.factor_marks()
+            parent = last.marks[0] if last.marks and marks[0] not in last.marks else last.parent
+            if (proof := replace(state, marks=marks, parent=parent)) != run.proven:
                 run.proven = proof
                 proofs.add(proof, run.stamp, run.work)
                 if run.held.is_sharded:
@@ -218,6 +220,7 @@ class Verifier:
         self.run = _run_from(start, held, origin)
         if last and last.stamp == start.stamp:
             self.run.has_moved = last.has_moved or last.has_stepped
+            self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
         self._ends_by_its_code(self.run, is_first=True)
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
