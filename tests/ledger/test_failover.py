@@ -10,7 +10,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import PROBE_AFTER_S, EtcdLedger
 from exactmerge.server.ledger.etcd_gateway import Gateway
-from tests.ledger.members import Members, pause
+from tests.ledger.members import Members, eventually, pause
 
 
 @pytest.fixture
@@ -24,14 +24,15 @@ def members(tmp_path):
 class Relay:
     """Stands between a client and one member, and can lose the replies."""
 
-    def __init__(self, url):
-        self.port = urlsplit(url).port
+    def __init__(self, url, hidden_at=None):
+        """With `hidden_at`, the member listens on that address, and this takes its place."""
+        self.port, self.hidden_at = urlsplit(url).port, hidden_at
         self.cut_replies = False
         self.muted = set()
         self.connections = []
 
     async def __aenter__(self):
-        self.server = await asyncio.start_server(self._relay, "127.0.0.1", 0)
+        self.server = await asyncio.start_server(self._relay, "127.0.0.1", self.port if self.hidden_at else 0)
         self.url = f"http://127.0.0.1:{self.server.sockets[0].getsockname()[1]}"
         return self
 
@@ -42,8 +43,11 @@ class Relay:
         await asyncio.sleep(0.05)
 
     async def _relay(self, client_in, client_out):
-        member_in, member_out = await asyncio.open_connection("127.0.0.1", self.port)
         self.connections.append(client_out)
+        try:
+            member_in, member_out = await asyncio.open_connection(self.hidden_at or "127.0.0.1", self.port)
+        except ConnectionError:
+            return client_out.close()
 
         async def pump(source, sink):
             with suppress(ConnectionError):
@@ -130,6 +134,28 @@ async def test_a_watch_whose_connection_goes_silent_reconnects_and_misses_nothin
             assert [change.revision for change in await asyncio.wait_for(anext(watch), 20)] == [second]
         await watcher.close()
         await writer.close()
+
+
+async def test_a_leader_that_the_others_cannot_call_hands_over_so_that_leases_live(tmp_path):
+    """It keeps its followers over the connections that it makes, but they pass on a renewal by calling it."""
+    with Members(tmp_path) as members:
+        members.give_settings(range(3), 0, settings='host = "127.0.0.2"\n')
+        seat = members.config(0).seat
+        async with Relay(seat.client_url, "127.0.0.2"), Relay(seat.supervisor_url, "127.0.0.2"):
+
+            def lead():
+                members.found()
+                move = ("move-leader", f"{members.voters(0)['ledger0']:x}")
+                eventually(lambda: members.etcdctl(members.leader(), *move))
+
+            async with Relay(seat.peer_url, "127.0.0.2"):
+                await asyncio.to_thread(lead)
+            ledger, renewed = members.ledger(1, 2), None
+            async with asyncio.timeout(60):
+                while not renewed:
+                    with suppress(Unavailable):
+                        renewed = await ledger.renew(await ledger.grant(60))
+            await ledger.close()
 
 
 async def test_a_member_without_a_quorum_ends_its_watch_and_answers_nothing(members):
