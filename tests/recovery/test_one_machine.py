@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactmerge import ExactMergeError, Refused, Unavailable
+from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
@@ -142,6 +142,7 @@ def test_a_file_that_is_rolled_back_under_running_nodes_is_refused_though_anothe
         scene.wait_for("no storage quorum", scene.urls[2:])
         for _ in range(revision + 50):  # Each is a write.
             assert request(scene.urls[2], "GET", "/v1/me", scene.cluster.admin_token).status == 200
+        Admin(scene.urls[2], scene.cluster.admin_token).add_site(scene.model, "rival")
         for node in scene.cluster.nodes[:2]:
             os.kill(node.pid, signal.SIGCONT)
         scene.wait_for("rolled back", scene.urls[:2])

@@ -292,10 +292,10 @@ def _parted(view: View, other: View) -> int:
 
 
 def _has_only_joins(view: View, other: View) -> bool:
-    """Since they parted. A node that joins also disowns the blobs that it has lost."""
+    """Since they parted. A node that joins also disowns the blobs that it has lost, and notes the rounds' figures."""
     parted = _parted(other, view)
     tables = {key.partition("/")[0] for key, fact in view.raw.items() if fact.revision > parted and is_fact(key)}
-    return tables <= {"node", "blob", STRETCH} and all(
+    return tables <= {"node", "blob", "history", "left", STRETCH} and all(
         set(copies.holders) <= set(other.blobs.get(blob, copies).holders)
         for blob, copies in view.blobs.items()
         if view.revision_of(blob.key(copies.kind)) > parted
