@@ -4,8 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, ended_tokens, obstacles, rules, status
+from exactmerge.rounds import admin, backup, ended_tokens, obstacles, rules, status, tokens
 from exactmerge.rounds.facts import Enrolment, Exposure
+from exactmerge.rounds.ledger import Transaction
 from tests.rounds.toy import LAYOUT, Toy
 
 BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"
@@ -253,3 +254,12 @@ def test_an_exposed_site_whose_entry_a_ledger_has_lost_stops_no_publish():
     assert toy.commit(toy.closing())
     toy.finish()
     assert toy.model().version == 1 and "b" in toy.model().round.exposed
+
+
+@pytest.mark.parametrize("round_every_s", [None, 60])
+def test_a_round_whose_sites_are_locked_is_stalled(round_every_s):
+    toy = Toy(round_every_s=round_every_s)
+    assert not status.told_to_sites(toy.model(), 0)[1]
+    assert toy.commit(Transaction((), (tokens.lock(toy.model().round.model_id),)))
+    told, stalled = status.told_to_sites(toy.model(), 0)
+    assert stalled and "confirm" in told
