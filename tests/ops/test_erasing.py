@@ -2,6 +2,7 @@
 
 import json
 import secrets
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,7 @@ from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.rounds import books, erasure
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
+from tests.ops.test_corners import cut_upload
 from tests.ops.tools import logs_of, request, until
 from tests.rounds.toy import Toy
 
@@ -254,3 +256,35 @@ def test_an_erasure_at_the_wrong_model_stores_no_name():
     with pytest.raises(Refused, match="no site") as refusal:
         erasure.begin(Toy().view(), "m", LEAVER, 0)
     assert "Leaver" not in str(refusal.value)  # The ledger keeps a refusal, for the request's repeats.
+
+
+def test_its_files_that_the_ledger_does_not_list_go_though_the_round_never_ends(start_cluster, tmp_path):
+    def files_of(site, folder="*"):
+        found = []
+        for path in Path(cluster.dir).glob(f"node*/data/{folder}/*.*.*"):
+            with suppress(FileNotFoundError):
+                found += [path] * (f'"site":"{site}"'.encode() in path.read_bytes())
+        return found
+
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, refuse_outliers=True)
+    admin, model = federation.admin, federation.model
+    push(federation, *"bcde")
+    federation.close()
+    cut_upload(federation)
+    for site in map(federation.site, (LEAVER, "stayer")):
+        with pytest.raises(Refused, match="outliers"):
+            site.push(federation.train(site.pull(rank=4), step=0.02), examples=5)
+    admin.set_policy(model, hold=True)
+    push(federation, SECOND, *"bcd")
+    federation.close()
+    admin.exclude(model, ["d"])
+    until(lambda: admin.model_status(model).held, "the second merge")
+    assert files_of("a", "partial") and files_of(LEAVER, "blobs") and len(files_of(SECOND, "blobs")) >= 3
+    for site in (leaving := ("a", LEAVER, SECOND)):
+        admin.erase_site(model, site)
+    admin.add_site(model, LEAVER)
+    until(lambda: not any(map(files_of, leaving)), "their files to go")
+    assert files_of("stayer", "blobs")
+    admin.set_policy(model, hold=False)
+    assert federation.site("b").wait(after=1, timeout=120) == 2
+    assert audit(auditor(admin), model, 2).verdict == "passed" and "Traceback" not in logs_of(cluster)

@@ -91,6 +91,13 @@ def receipts_from(view: View, model: Model, site: str) -> int:
     return model.sites[site].first_round + 1 if has_namesake else 0
 
 
+def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
+    """Whether the site that had this name in that round may have been erased."""
+    if tokens.ended(model.round.model_id, tokens.erased(site)).key not in view.raw:
+        return False
+    return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
+
+
 def set_aside_again(current: Round, entries: Mapping[str, Entry], ended: Collection[str]) -> tuple[Round, str]:
     """A round that comes back from before some erasures, and words for the log if that changes it."""
     sites = [

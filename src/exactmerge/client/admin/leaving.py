@@ -66,7 +66,7 @@ def elsewhere(snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> 
         if were_read
         else "All of it in backups from before 0.7.0, which were not logged."
     )
-    yield "Until the round under way ends: any cut or refused upload, and figures in files that the round has replaced."
+    yield "Until the round under way ends: its figures, without its name, in files that the round has replaced."
     if down := [node.name for node in cluster.nodes if node.state == "down"]:
         yield f"Its files on node {_some(down)}, until that returns."
     yield (

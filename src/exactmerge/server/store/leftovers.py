@@ -1,10 +1,11 @@
-"""What stays on a node's disk of the histories that a recovery or a restore has given up."""
+"""What stays on a node's disk of the histories that a recovery or a restore has given up, and of erased sites."""
 
 from functools import partial
 
 from exactmerge.rounds import retention
 from exactmerge.rounds.facts import LOG_ID, BlobId
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.traces import Traces
 
 
 class Leftovers:
@@ -14,8 +15,15 @@ class Leftovers:
         self._sifted: set[str] | None = None  # the models that were deleted when those were listed
         self._forks: dict[str, object] = {}  # each model's, as last seen
         self._strays: dict[str, set[BlobId]] = {}  # by model: what the disk had then, and the ledger did not
+        self._traces, self._traced = Traces(store), set[BlobId]()
 
     async def tend(self) -> None:
+        await self._tend_left()
+        if not self._mirror.problem:
+            self._traced = await self._traces.find()
+            await self._disk.discard_cut(self._traced.__contains__)
+
+    async def _tend_left(self) -> None:
         """Counts what is under `left/`, removes deleted models from it, and tells the ledger once it is pruned."""
         view, disk = self._mirror.view, self._disk
         if self._mirror.problem or not retention.has_left(view, self._node):
@@ -29,11 +37,11 @@ class Leftovers:
         disk.left_bytes = sum(size for blob, size in self._sizes.items() if not disk.has_file(blob))
 
     def to_erase(self) -> set[BlobId]:
-        """The blobs of rounds that were given up, once a site that they may name is erased.
+        """The traces of erased sites, and the blobs of rounds that were given up, which may name one.
 
         The sweep spares them until the model has passed those rounds again, which it may never do.
         """
-        view, found = self._mirror.view, set[BlobId]()
+        view, found = self._mirror.view, set(filter(self._is_spared, self._traced))
         for model in (model for model in view.models.values() if model.version >= 0 and model.round.forks):
             model_id = model.round.model_id
             if self._forks.get(model_id) != model.round.forks:
