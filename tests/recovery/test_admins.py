@@ -3,7 +3,11 @@
 import pytest
 
 from exactmerge import Admin, Refused
+from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup.taking import back_up, facts_of
+from exactmerge.deploy.local import down
+from exactmerge.recovery import sqlite
+from tests.client.roles import auditor
 from tests.ops.tools import until
 
 
@@ -58,3 +62,36 @@ def test_one_from_an_older_copy_keeps_the_lines_and_versions_whose_files_were_wr
     scene.admin.erase_site(scene.model, "second")
     scene.advance()
     assert not back_up(scene.admin, scene.folder / "backup").gaps and scene.admin.verify_log(head)
+
+
+def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_published_round_again(one_machine):
+    scene = one_machine(keep_uploads=2)
+    erased, kept = scene.push("leaver").upload, scene.push("stayer").upload
+    scene.close()
+    (path,) = scene.data().glob(f"blobs/*{erased}")
+    data, copy = path.read_bytes(), scene.copy_ledger("before.db")
+    scene.admin.erase_site(scene.model, "leaver")
+    down(scene.cluster.dir)
+    path.write_bytes(data)  # as on a node that was away meanwhile
+    scene.choose_copy(copy)
+    listed = {blob.hash for blob in sqlite.read(scene.copy_ledger()).blobs}
+    assert kept in listed and erased not in listed
+    until(lambda: not path.exists(), "the upload to go")
+    scene.admin.erase_site(scene.model, "leaver")
+    found = audit(auditor(scene.admin), scene.model, 1)
+    assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable
+
+
+def test_changes_that_an_erasure_has_moved_out_of_the_ledger_are_named_as_given_up(one_machine):
+    scene = one_machine()
+    scene.site("first"), scene.site("second"), scene.push("poisoned")
+    scene.admin.erase_site(scene.model, "first")
+    copy = scene.copy_ledger()
+    scene.admin.exclude(scene.model, ["poisoned"])
+    scene.admin.set_policy(scene.model, seal_uploads=True)
+    scene.admin.erase_site(scene.model, "second")
+    from_running_node = scene.candidates("--copy", copy)["copy:copy.db"]["gives_up"]
+    from_folder = scene.choose_copy(copy)["gave_up"]
+    for said in map(str, (from_running_node, from_folder, scene.recover("--prune", code=3)["message"])):
+        assert "admin's exclude" in said and "seal_uploads" in said
+        assert "create_model" not in said and "add_site" not in said and "admin's actions" not in said

@@ -8,7 +8,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import aclosing, nullcontext
+from contextlib import aclosing, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -17,7 +17,7 @@ from exactmerge import failpoints
 from exactmerge.deploy import local
 from exactmerge.deploy.ports import accepts_connections
 from exactmerge.errors import Refused, Unavailable, unless_landed
-from exactmerge.recovery import founding, sqlite
+from exactmerge.recovery import bound, founding, sqlite
 from exactmerge.recovery.backups import add_snapshots
 from exactmerge.recovery.etcd import EtcdHome
 from exactmerge.recovery.nodes import Nodes, RunningNode, StoppedNode
@@ -140,8 +140,19 @@ class _Recovery:
             del survey.unreachable_nodes[forgotten]
         if self.request.backup:
             add_snapshots(survey, self.request.backup, self.request.key_file)
-        survey.blobs.update(*(await self._each(reports, lambda node: node.blobs(), survey.unreachable_nodes)).values())
+        held = await self._each(reports, lambda node: node.blobs(), survey.unreachable_nodes)
+        survey.blobs.update(*held.values())
+        await self._add_volumes(survey, held)
         return survey
+
+    async def _add_volumes(self, survey: Survey, held: dict[str, set[str]]) -> None:
+        """They only put losses into words, so a node that cannot give them, like one of 0.7.0, stops nothing."""
+        wanted = bound.to_read([each.view for each in survey.candidates])
+        for name, blobs in held.items():
+            with suppress(Unavailable, OSError):
+                for blob in wanted:
+                    if str(blob) in blobs and not survey.volumes.get(blob):
+                        survey.volumes[blob] = await self.nodes[name].log_volume(str(blob))
 
     async def _add_notes(self, survey: Survey, reports: dict[str, Report]) -> None:
         """A note is as large as the ledger, so one that a candidate includes is fetched only if it is asked for."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from exactmerge.deploy.owners import require_same_user
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.formats.api import Problem
+from exactmerge.formats.api import Action, Problem
 from exactmerge.formats.documents import decode
 from exactmerge.rounds.witness import Note
 from exactmerge.server.files import Files
@@ -36,6 +36,9 @@ class StoppedNode:
 
     async def blobs(self) -> set[str]:
         return self._folder.blobs()
+
+    async def log_volume(self, name: str) -> list[Action]:
+        return self._folder.log_volume(name)
 
     async def retire(self, ledgers: Iterable[str]) -> None:
         witness = self._folder.witness()
@@ -67,6 +70,9 @@ class RunningNode:
 
     async def blobs(self) -> set[str]:
         return await self._ask("GET", "/blobs", set[str])
+
+    async def log_volume(self, name: str) -> list[Action]:
+        return await self._ask("GET", f"/log/{name}", list[Action])
 
     async def retire(self, ledgers: Iterable[str]) -> None:
         await self._ask("PUT", f"/retired/{','.join(ledgers)}", bool)

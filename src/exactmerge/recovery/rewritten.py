@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import books
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.facts import BlobId, blob_prefix
 from exactmerge.rounds.ledger import Change, Put
 from exactmerge.rounds.view import View
 
@@ -42,6 +42,14 @@ def changes(view: View, later: View, present: Container[str]) -> Iterator[Change
                 yield Change(old.key(view.blobs[old].kind), None, view.revision)
             if new in later.blobs:
                 yield Change(new.key("records"), encode(later.blobs[new]), view.revision)
+            if fact.key.startswith("version/"):
+                yield from _erased_uploads(view, later, old.model_id, int(fact.key.rpartition("/")[2]))
+
+
+def _erased_uploads(view: View, later: View, model_id: str, number: int) -> Iterator[Change]:
+    """They go with the receipts that named their sites, since no second erasure could find them without those."""
+    prefix = blob_prefix(model_id, number, "upload")
+    return (Change(key, None, view.revision) for key in view.raw if key.startswith(prefix) and key not in later.raw)
 
 
 def superseded(view: View, later: View, present: Container[str]) -> set[str]:

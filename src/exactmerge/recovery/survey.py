@@ -8,11 +8,14 @@ from functools import cached_property
 from typing import Literal
 
 from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.formats.api import Action
 from exactmerge.formats.chain import identity
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
+from exactmerge.recovery import bound
 from exactmerge.recovery.rewritten import superseded
+from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
@@ -101,6 +104,7 @@ class Survey:
     unreachable_members: list[str] = field(default_factory=list)
     unreadable: list[str] = field(default_factory=list)  # in words
     blobs: set[str] = field(default_factory=set)  # on the nodes that answered
+    volumes: dict[BlobId, list[Action]] = field(default_factory=dict)  # of the log, where candidates differ
     in_use: Candidate | None = None  # the ledger, if it commits writes on the seats that the settings give
     has_stuck_node: bool = False
 
@@ -258,7 +262,7 @@ class Survey:
         view, losses = candidate.view, list[str]()
         others = (other for other in self.candidates if not other.is_snapshot)
         ends = _ends(other for other in others if candidate.is_snapshot or not other.is_settled_by(view))
-        losses += (loss for end in ends for loss in _lacking(view, end.view))
+        losses += (loss for end in ends for loss in _lacking(view, end.view, self.volumes))
         for node, seen in self.witnesses.items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
@@ -271,7 +275,7 @@ class Survey:
         """What the histories that were left have, and the ledger with this view lacks."""
         left = (each for each in self.candidates if each.name.startswith(("ledger:", "note:")))
         ends = _ends(each for each in left if not each.seen.is_in(view))
-        losses = [f"{end.name} has {loss}" for end in ends for loss in _lacking(view, end.view)]
+        losses = [f"{end.name} has {loss}" for end in ends for loss in _lacking(view, end.view, self.volumes)]
         found = sorted([*(encode(end.seen) for end in ends), *map(encode, self.unreadable)])
         return Pruning([*losses, *self.unreadable], digest(b"".join(found))[-2 * ID_DIGITS :])
 
@@ -310,7 +314,7 @@ def _needed_blobs(view: View) -> Iterator[str]:
                 yield str(blob)
 
 
-def _lacking(view: View, other: View) -> Iterator[str]:
+def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
     for name, theirs in other.models.items():
         own = view.models.get(name)
         if own is None or own.round.model_id != theirs.round.model_id:
@@ -321,12 +325,14 @@ def _lacking(view: View, other: View) -> Iterator[str]:
     # Earlier lines have left its ledger. It lacks those of them that were written after the two histories parted.
     first = next(iter(view.log.values())).number if view.log else 0
     parted = _parted(view, other) or math.inf
-    lines = [
+    earlier = bound.lines(other, volumes)
+    lines = bound.lacking(view, earlier, volumes) + [
         line
         for key, line in other.log.items()
         if identity(line) not in known and (not 0 < line.number < first or other.revision_of(f"log/{key}") > parted)
     ]
     unseen = min((line.number for line in other.log.values()), default=0) - 1 - view.trail.lines
+    unseen -= sum(line.number > view.trail.lines for line in earlier)
     named = [line for line in lines if line.action not in UNNAMED][:MOST_ACTIONS]
     yield from (f"the admin's {line.action} ({line.detail[:200]})" for line in named)
     if others := len(lines) - len(named) + max(0, unseen) * bool(view.trail.lines):

@@ -1,6 +1,9 @@
 """The routes that `exactmerge recover` uses. They need no ledger."""
 
+from functools import partial
+
 from exactmerge.errors import Refused
+from exactmerge.formats.api import Action
 from exactmerge.rounds.witness import Note
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.store.folder import Report
@@ -27,6 +30,13 @@ async def blobs(call: Call) -> set[str]:
     """The blobs on this node's disk, of any history."""
     store = call.services.store
     return await store.disk.wait_for(store.memory.folder.blobs)
+
+
+@routes.add("GET", "/peer/history/log/{blob}", Access.PEER)
+async def log_volume(call: Call) -> list[Action]:
+    """The lines in one of those blobs, if it is a whole volume of the log."""
+    store = call.services.store
+    return await store.disk.wait_for(partial(store.memory.folder.log_volume, call.path("blob")))
 
 
 @routes.add("PUT", "/peer/history/retired/{ledgers}", Access.PEER)

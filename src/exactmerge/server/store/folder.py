@@ -18,10 +18,12 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from exactmerge.errors import Refused
+from exactmerge.errors import Damaged, Refused
+from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.pack import digest
-from exactmerge.rounds.facts import BlobId
+from exactmerge.formats.pack import Header, digest
+from exactmerge.rounds import books
+from exactmerge.rounds.facts import LOG_ID, BlobId
 from exactmerge.rounds.migration import OldNote, OldWitness
 from exactmerge.rounds.witness import Note, Witness
 from exactmerge.server.files import File, Files
@@ -132,9 +134,21 @@ class Folder:
     def left(self) -> list[str]:
         return self._names(self.path / LEFT)
 
+    def _blob_folders(self) -> list[Path]:
+        return [self.path / "blobs", *(self.path / LEFT / which for which in self.left())]
+
     def blobs(self) -> set[str]:
-        folders = (self.path / "blobs", *(self.path / LEFT / which for which in self.left()))
-        return {name for folder in folders for name in self._names(folder)}
+        return {name for folder in self._blob_folders() for name in self._names(folder)}
+
+    def log_volume(self, name: str) -> list[Action]:
+        """The lines in this blob, of any history. There are none unless it is a whole volume of the log."""
+        for folder in self._blob_folders():
+            with suppress(ValueError, FileNotFoundError, Damaged):
+                if (blob := BlobId.parse(name)).model_id == LOG_ID:
+                    header = Header.parse(data := self._files.read_whole(folder / str(blob)), blob.hash)
+                    (rows,) = header.split(data[len(header.raw) :], [0])
+                    return [decode(bytes(value), Action, "a line of the log") for _, value in books.rows_in(rows)]
+        return []
 
     def _names(self, folder: Path) -> list[str]:
         return sorted(self._files.names(folder)) if self._files.exists(folder) else []
