@@ -10,6 +10,7 @@ Erasing again changed neither.
 The second erasure found no receipt of the site, and so no upload.
 
 **Fix:** With a version's later receipts, the new ledger also drops that round's uploads that the later history had deleted.
+An audit calls them erased, even before the erasure is repeated.
 
 **Test:** `test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_published_round_again` in
 `tests/recovery/test_admins.py`.

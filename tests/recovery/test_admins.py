@@ -77,6 +77,7 @@ def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_publish
     listed = {blob.hash for blob in sqlite.read(scene.copy_ledger()).blobs}
     assert kept in listed and erased not in listed
     until(lambda: not path.exists(), "the upload to go")
+    assert "erased" in audit(auditor(scene.admin), scene.model, 1).not_recomputed
     scene.admin.erase_site(scene.model, "leaver")
     found = audit(auditor(scene.admin), scene.model, 1)
     assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable

@@ -6,6 +6,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import admin_named_in
 from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.participation import ERASED
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.access import require
@@ -36,7 +37,8 @@ async def release_uploads(call: Call, model: Model, blobs: Sequence[BlobId], act
         receipts = [*published.counted, *published.dropped]
     senders = {receipt.upload: receipt.site for receipt in receipts}
     for blob in blobs:
-        if (sender := model.sites.get(senders.get(blob.hash, ""))) and sender.erased:
+        sender = senders.get(blob.hash, "")  # After a recovery, a made-up name may be in receipts and not enrolled.
+        if model.sites[sender].erased if sender in model.sites else sender.startswith(ERASED):
             raise Refused(f"an upload to round {number} was erased with its site", "erased")
         if blob not in services.view.blobs or services.view.blobs[blob].kind != "upload":
             raise Refused("that upload is not kept; see the model's keep_uploads", "not_found")
