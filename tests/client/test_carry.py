@@ -3,6 +3,7 @@
 Each step here changes a row of B that no other step does. So a round's update shows which steps it holds.
 """
 
+import contextlib
 import itertools
 import json
 import multiprocessing
@@ -12,6 +13,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import msgspec
@@ -25,6 +27,7 @@ from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
 from exactmerge.client.site.fates import Work, name_of
 from exactmerge.client.site.judging import read_saved
+from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import PROOF_FILE, Proof, Verdict, mark, new_training
 from exactmerge.limits import CARRIED_VERSIONS
@@ -260,16 +263,30 @@ def test_an_upload_that_a_restore_lost_is_sent_again_or_its_site_is_told(federat
     assert close(federation) == ([0] if event == "none" else [])
 
 
-def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, caplog):
-    back_up(admin := federation.admin, federation.folder / "backup")
-    admin.set_policy(federation.model, seal_uploads=True)
-    receipt = site.push(step(site, 0), 1)
+@pytest.mark.parametrize("steps", ["back up, seal, push", "back up, push, seal", "push, back up, seal"])
+def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, caplog, steps):
+    admin, trained = federation.admin, step(site, 0)
+    for name in steps.split(", "):
+        if name == "push":
+            site.push(trained, 1)
+        elif name == "seal":
+            admin.set_policy(federation.model, seal_uploads=True)
+        else:
+            with contextlib.suppress(ExactMergeError):  # An owner's backup fails for want of the upload.
+                back_up(admin, federation.folder / "backup")
+    if name == "seal":
+        site.latest()
     admin.set_policy(federation.model, seal_uploads=False)
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
     restore(admin, federation.folder / "backup", [federation.model])
-    assert site.latest().receipt is None and "--seal-uploads" in caplog.text
-    admin.set_policy(federation.model, seal_uploads=True)
-    assert site.latest().receipt == receipt
+    assert bool(site.latest().receipt) == steps.startswith("push")
+    with pytest.raises(Unavailable, match="--seal-uploads"):
+        site.push(trained, 1)
+    assert "sent again" not in caplog.text and "sending it again" not in caplog.text
+    with ThreadPoolExecutor() as thread:
+        waiting = thread.submit(site.wait, timeout=120)
+        admin.set_policy(federation.model, seal_uploads=True, close_at=1)
+        assert waiting.result() == site.latest().receipt.round == 2
 
 
 @pytest.mark.parametrize(

@@ -196,3 +196,19 @@ def test_any_command_sends_it_again_if_the_file_has_only_grown(federation, lost)
     with (federation.folder / "notes.txt").open("a") as notes:
         notes.write("coughs coughs")
     assert lost.latest().receipt.examples == COUNT
+
+
+def test_train_awaits_a_lost_seal_and_trains_nothing_again(federation, command, tmp_path, monkeypatch):
+    def seal(*_, is_on=True):
+        admin.set_policy(federation.model, seal_uploads=is_on)
+
+    federation.token("site")
+    back_up(admin := federation.admin, tmp_path / "backup")
+    seal()
+    command("--rounds", 1)
+    seal(is_on=False)
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, tmp_path / "backup", [federation.model])
+    monkeypatch.setattr("exactmerge.train.schedule.Schedule._sit_out", wait := mock.Mock(side_effect=seal))
+    assert command("--until", 1)[:2] == (0, []) and wait.called
+    assert admin.model_status(federation.model).accepted

@@ -10,6 +10,7 @@ from typing import Any
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.http.versions import wait_for_version
+from exactmerge.client.site.history import SEAL_LOST
 from exactmerge.client.site.timing import SPARE_S
 from exactmerge.client.units import time_text
 from exactmerge.errors import ExactMergeError, Unavailable
@@ -165,6 +166,9 @@ class Schedule:
             return False
         return latest.drawn or (self._carries(latest) and self._learner.carrier.has_late_work(latest))
 
+    def _misses_seal(self, latest: Latest) -> bool:
+        return self._site.workspace.history().misses_seal(latest)
+
     def _carries(self, latest: Latest) -> bool:
         return self._overlap and asked_epsilon(latest.settings) is None
 
@@ -185,7 +189,8 @@ class Schedule:
             if latest.paused and not in_turn:  # The site must not train ahead all through the pause.
                 return latest
             if last_round <= latest.version:
-                if not in_turn or self._takes_part(latest):
+                # An upload that is kept back must not be trained, and paid for, again.
+                if not self._misses_seal(latest) and (not in_turn or self._takes_part(latest)):
                     return latest
                 self._sit_out(latest)
                 continue
@@ -198,14 +203,18 @@ class Schedule:
                     raise
 
     def _sit_out(self, latest: Latest) -> None:
-        """Until the round is published, draws this site after all, or is resumed."""
+        """Until the round is published, draws this site after all, or is resumed or sealed."""
         site, version = self._site, latest.version
-        if not latest.paused:
+        if self._misses_seal(latest):
+            log.warning("%s", SEAL_LOST)
+        elif not latest.paused:
             log.info("round %d drew other sites; waiting for this site's turn", version + 1)
 
         def is_news(now: Latest) -> bool:
             return (
-                (now.drawn, now.paused) != (latest.drawn, latest.paused) or now.ended or now.manifest != latest.manifest
+                (now.drawn, now.paused, now.sealed) != (latest.drawn, latest.paused, latest.sealed)
+                or now.ended
+                or now.manifest != latest.manifest
             )
 
         with contextlib.suppress(Unavailable):

@@ -10,6 +10,7 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Metrics
 
 PULLS_KEPT = 64
+SEAL_LOST = "the round has lost its seal, as by a restore, so nothing is sent until the admin sets --seal-uploads again"
 
 
 class Pulled(Struct, frozen=True):
@@ -24,7 +25,6 @@ class Accepted(Struct, frozen=True):
 
     receipt: Receipt
     metrics: Metrics
-    was_sealed: bool = False
 
     def is_forgotten_in(self, latest: Latest) -> bool:
         """The answer must be to this site, and younger than the receipt."""
@@ -39,6 +39,7 @@ class History(Document, frozen=True):
     seen_manifest: str | None = None  # of `seen`, since a cluster that was restored gives that number again
     seen_forks: tuple[tuple[int, float], ...] = ()  # that led to `seen`, and outlast the cluster's copy of it
     out_of_turn: bool = False  # the round after the last pull's version had not drawn the site by then
+    sealed_round: int = 0  # the last that it has seen sealed
     accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
     replaced_ledgers: frozenset[str] = frozenset()
 
@@ -58,6 +59,13 @@ class History(Document, frozen=True):
                 )
             return replace(self, seen_manifest=manifest)
         return self
+
+    def saw_seal(self, latest: Latest) -> "History":
+        return replace(self, sealed_round=max(self.sealed_round, latest.version + 1)) if latest.sealed else self
+
+    def misses_seal(self, latest: Latest) -> bool:
+        """No admin can unseal a round, but a restore can."""
+        return self.sealed_round == latest.version + 1 and not latest.sealed
 
     def with_receipt(self, new: Accepted) -> "History":
         site = new.receipt.site

@@ -14,7 +14,7 @@ from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.fates import RECODED
-from exactmerge.client.site.history import Accepted
+from exactmerge.client.site.history import SEAL_LOST, Accepted
 from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pushes import Pushed
@@ -200,12 +200,15 @@ class Sender:
             return start.start_of(matrix, factors.start_rank if (factors := records[matrix]) else 0)
 
         now = self._client.run(get_latest(self._client.transport, self._model))
+        self._workspace.remember(lambda history: history.saw_seal(now), offer.origin)
+        if self._workspace.history(offer.origin).misses_seal(now) and offer.round > now.version:
+            raise Unavailable(SEAL_LOST)
         if (objection := objection_to_plain(now, offer.metrics)) and not self._is_wanted_again(offer, now):
             return self._withhold(offer, now, Refused(objection, "not_private"), self._may_have_left(offer))
         # An earlier attempt may have counted, so it goes first even if the tolerance has changed since.
         if outbox.names(offer.round) and (kept := outbox.find(offer.draft.cover, exact)):
             try:
-                return self._attempt(offer, kept, [outbox.read(offer.round, kept)], now, is_repeat=True)
+                return self._attempt(offer, kept, [outbox.read(offer.round, kept)], is_repeat=True)
             except Refused as refusal:
                 if refusal.code not in RECODED:
                     raise
@@ -220,7 +223,7 @@ class Sender:
             return self._withhold(offer, now, refusal, outbox.has_adapter(offer.draft.cover))
         outbox.keep(start.origin.model_id, offer.round, header.name, buffers)
         try:
-            return self._attempt(offer, header.name, buffers, now, self._was_sent(offer))
+            return self._attempt(offer, header.name, buffers, self._was_sent(offer))
         except Refused as refusal:
             if refusal.code != "tolerance" or self._latest().upload_tolerance >= tolerance:
                 raise
@@ -260,7 +263,7 @@ class Sender:
         """Early releases noted an upload only by keeping it."""
         return self._was_sent(offer) or self._workspace.outbox.find(offer.draft.cover, exact=False) is not None
 
-    def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], now: Latest, is_repeat: bool) -> Receipt:
+    def _attempt(self, offer: _Offer, name: str, buffers: Sequence[Buffer], is_repeat: bool) -> Receipt:
         workspace, cover, round = self._workspace, offer.draft.cover, offer.round
         try:
             workspace.pushes.add(offer.pushed, cover.vouched)
@@ -277,7 +280,7 @@ class Sender:
             raise
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
-        accepted = Accepted(receipt, offer.metrics, now.sealed)
+        accepted = Accepted(receipt, offer.metrics)
         workspace.remember(lambda history: history.saw(cover.version).with_receipt(accepted), offer.origin)
         return receipt
 

@@ -14,7 +14,7 @@ from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
-from exactmerge.client.site.history import Accepted, History
+from exactmerge.client.site.history import SEAL_LOST, Accepted, History
 from exactmerge.client.site.notes import Teller
 from exactmerge.client.site.sending import send_pack
 from exactmerge.client.site.unfolded import Unfolded
@@ -36,6 +36,7 @@ class Heard:
 
     teller: Teller = field(default_factory=Teller)
     unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
+    of_lost_seal: bool = False
 
 
 class _NotYet(ExactMergeError):
@@ -48,7 +49,7 @@ def has_turn(latest: Latest) -> bool:
 
 
 def _state(latest: Latest) -> object:
-    return latest.manifest, latest.drawn, latest.paused, latest.receipt
+    return latest.manifest, latest.drawn, latest.paused, latest.receipt, latest.sealed
 
 
 def _sit_out(error: Unavailable, deadline: float) -> None:
@@ -99,6 +100,11 @@ class Watcher:
             self._remember(latest, manifest.origin)
             self._workspace.outbox.discard_published(model_id, latest.version)
             self._heard.teller.tell(latest)
+            if history.misses_seal(latest) and (latest.resend or (accepted and accepted.is_forgotten_in(latest))):
+                if not self._heard.of_lost_seal:
+                    log.warning("the cluster no longer has this site's upload, which is kept back: %s", SEAL_LOST)
+                self._heard.of_lost_seal = True
+                return latest
             if latest.resend and latest.receipt:
                 self._resend(latest.receipt)
             if accepted and accepted.is_forgotten_in(latest):
@@ -125,8 +131,6 @@ class Watcher:
                 raise Refused("a site of this name was erased", "set_aside")
             if latest.version >= round:
                 raise Refused("the cluster was restored, and has published that round without it", "round_closed")
-            if accepted.was_sealed and not latest.sealed:
-                raise _NotYet("It is kept back until the admin sets --seal-uploads again, which was lost with it")
             kept = self._workspace.outbox.read(round, name)
             with guarded_by(check_records):
                 send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
@@ -163,7 +167,9 @@ class Watcher:
 
         def seeing(history: History) -> History:
             replaced = history.replaced_ledgers.union(latest.replaced_ledgers)
-            history = replace(history.saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced)
+            history = replace(
+                history.saw_seal(latest).saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced
+            )
             return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
 
         self._workspace.remember(seeing, origin)
