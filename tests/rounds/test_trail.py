@@ -1,5 +1,7 @@
 """The log's chain: what breaks it, and what must not."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -117,3 +119,13 @@ def test_a_line_of_a_restore_does_not_hide_a_change_of_order(lines, tmp_path, ca
     assert [run(["log", "--file", str(file), "--head", head.hash]) for head in (lines[3], last)] == [1, 0]
     assert "do not vouch for the order of 1 lines, from line 3" in capsys.readouterr().out
     assert (chain.verify(forged).late, chain.verify(lines).late) == ((3,), ())
+
+
+@pytest.mark.parametrize(
+    ("order", "is_mended"), [("0-231", True), ("0213-", False), ("0-213", False), ("-0231", False)]
+)
+def test_a_lost_line_excuses_only_the_line_that_belongs_in_its_place(lines, order, is_mended):
+    last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (lines[1].hash, lines[3].hash), str)
+    log = [*(chain.lost(0) if each == "-" else lines[int(each)] for each in order), last]
+    with nullcontext() if is_mended else pytest.raises(ExactMergeError, match="does not vouch"):
+        chain.verify([replace(line, number=number) for number, line in enumerate(log, 1)], lines[3].hash)

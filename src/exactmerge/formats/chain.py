@@ -8,7 +8,7 @@ A line follows the one before it. The line after a restore also follows the last
 
 import hashlib
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence, Set
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -108,15 +108,31 @@ def _late(places: Mapping[str, int], previous: Mapping[str, tuple[str, ...]]) ->
     return tuple(late)
 
 
+def _fill_gaps(
+    late: Mapping[str, int], gaps: Mapping[str, int], restores: Set[int], previous: Mapping[str, tuple[str, ...]]
+) -> bool:
+    """Whether the late lines stand where a restore puts them, and belong in the gaps before these lines."""
+    left = set(late)
+    for after, length in gaps.items():
+        found = [after]
+        for each in found:  # It grows.
+            found += left.intersection(previous[each])
+            left.difference_update(previous[each])
+        if len(found) > length + 1:
+            return False
+    return not left and {place + 1 for place in late.values()} <= {*late.values(), *restores}
+
+
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     """`head` is from an earlier check. Without it, whoever can write the log could have made all of it anew."""
     seen, tips, found = dict[str, tuple[str, ...]](), dict[str, int](), Verified(0, "")
     order, places = list[str](), dict[str, int]()
-    first_lost = last_lost = lost_lines = last_restored = last_false_join = 0
+    first_lost = last_lost = last_restored = last_false_join = 0
+    gaps, restores = dict[str, int](), set[int]()
     owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
         if line == lost(place):
-            first_lost, last_lost, lost_lines = first_lost or place, place, lost_lines + 1
+            first_lost, last_lost = first_lost or place, place
             continue
         if hash_of(line) != line.hash:
             raise _broken(f"line {place} does not match its hash")
@@ -126,7 +142,10 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         seen[line.hash] = line.previous
         order.append(line.hash)
         places.setdefault(line.hash, place)
+        if place > found.lines + 1:
+            gaps[line.hash] = place - found.lines - 1
         if line.action == RESTORED:
+            restores.add(place)
             owed, last_restored = {each: at for each, at in owed.items() if each not in seen}, place
         elif len(line.previous) > 1:
             last_false_join = place
@@ -147,7 +166,9 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"it has no line with the hash {head}, so it was cut or rewritten since")
     if (others := _beside(head, order, seen)) and last_false_join > order.index(head) + 1:
         raise _broken(f"line {others[0]} was put in before the line with the hash {head}")
-    moved = found.late if last_restored > places[head] and len(found.late) > lost_lines else ()
+    hashes = {place: each for each, place in places.items()}
+    is_mended = _fill_gaps({hashes[place]: place for place in found.late}, gaps, restores, seen)
+    moved = found.late if last_restored > places[head] and not is_mended else ()
     if doubtful := sorted({*others, *moved}):
         raise ExactMergeError(
             f"all hashes hold, but your head does not vouch for {len(doubtful):,} lines or their order, from line "
