@@ -121,3 +121,19 @@ def test_a_member_whose_disk_takes_no_new_ledger_does_not_fail_the_recovery_and_
     assert scene.held_by(2) == sorted(scene.written.values()) and not scene.etcd(0)
     obstacle.unlink()
     scene.check_whole()
+
+
+def test_the_mark_of_an_earlier_move_does_not_account_for_an_unreachable_sole_member(tmp_path):
+    with Scene(tmp_path) as scene:
+        urls = [scene.config(i).seat.peer_url for i in range(3)]
+        for i in range(3):
+            scene.give_settings([i], i, settings=f"reseated = {i}\nretired = {urls[:i]}\n")
+        scene.found(1)
+        scene.write(0)
+        scene.start(1)
+        scene.recover(1, 0)
+        scene.kill(1)
+        scene.start(2)
+        scene.await_answers(2)
+        with pytest.raises(ExactMergeError, match=f"no word from {urls[1].removeprefix('http://')};"):
+            found_first(scene.config_path(2), wait_s=0)

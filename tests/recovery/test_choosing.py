@@ -326,3 +326,19 @@ def test_a_prune_names_left_versions_however_far_the_ledger_has_gone_and_its_id_
     go_on(toy, *["xz"] * 12)
     assert 1 not in toy.model().versions and "note:n0 has version 1 of m" in pruning(left[0]).losses
     assert pruning(left[0]).id == shown.id != pruning(*left).id
+
+
+def test_a_deletion_reaches_a_node_that_was_away_for_a_later_recovery_unless_that_may_be_undone():
+    def recovered(chosen, *others):
+        survey = survey_of(chosen, *others)
+        return first_view(survey, by_word(survey, survey.candidates[0]), Cluster(f"{chosen.founding.id}0", 3), 0)
+
+    toy = Toy()
+    copy, before = dict(toy.keys), toy.view()
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+    deleted = toy.view()
+    roll_back(toy, copy)
+    toy.round()
+    for other, expected in ((before, {"m1"}), (toy.view(), set())):
+        first = recovered(deleted, other)
+        assert retention.deleted_for_good(first) == retention.deleted_for_good(recovered(first, other)) == expected

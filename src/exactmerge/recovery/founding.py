@@ -14,7 +14,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, erasure, lineage, people, tokens, trail
+from exactmerge.rounds import admin, ended_tokens, erasure, lineage, people, retention, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
@@ -70,7 +70,10 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     founding = Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.word or chosen.source)
-    put(Put("founding", encode(replace(founding, known=survey.known_beside(view)))))
+    rivals = (other.view for other in survey.candidates if other.is_whole and not other.is_settled_by(old))
+    living = {model.round.model_id for rival in rivals for model in rival.models.values()}
+    deleted = tuple(sorted(retention.deleted_for_good(old) - living))
+    put(Put("founding", encode(replace(founding, known=survey.known_beside(view), deleted_for_good=deleted))))
     return view
 
 

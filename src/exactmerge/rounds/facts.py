@@ -90,6 +90,8 @@ class Founding(Struct, frozen=True):
     is_open: bool = True  # False while its facts are being copied in
     # By stretch, the last write that it or an earlier recovery knew of, beside its own lineage. 0.7.0 did not say.
     known: dict[str, int] | None = None
+    # The ids of deleted models that no history has which was given up since, so no undo needs their files.
+    deleted_for_good: tuple[str, ...] = ()
 
 
 class Member(Struct, frozen=True):

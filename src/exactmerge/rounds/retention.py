@@ -163,9 +163,10 @@ def note_left(view: View, node: str, has_any: bool) -> Transaction | None:
     return Transaction((view.unchanged(key),), (Put(key, b"1") if has_any else Delete(key),))
 
 
-def deleted_since_founding(view: View) -> set[str]:
-    """Ids of models. A deletion that came with the chosen history is part of that choice, which may yet be undone."""
-    return {each for each in view.gone if view.revision_of(f"deleted/{each}") > view.revision_of("founding")}
+def deleted_for_good(view: View) -> set[str]:
+    """Ids of models. A deletion that only came with a recovery's choice is not, since that may yet be undone."""
+    since = (each for each in view.gone if view.revision_of(f"deleted/{each}") > view.revision_of("founding"))
+    return {*since, *view.gone.intersection(view.founding.deleted_for_good)}
 
 
 def set_holding(view: View, blobs: Iterable[BlobId], node: str, incarnation: int, holds: bool) -> Transaction | None:

@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import Collection
 from contextlib import aclosing
+from itertools import takewhile
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -101,8 +102,11 @@ class Seats:
         holdings = await self._holdings()
         copies = [copy for holding in holdings.values() for copy in holding.copies]
         silent = [name for seat, name in self._names.items() if seat not in holdings]
-        replaced = [name for name, seat in self._config.retired_seats.items() if seat not in holdings]
-        is_accounted_for = any(copy.seats for copy in copies) or any(each.retired for each in holdings.values())
+        # A seat that has retired a ledger of its own accounts for the machines that were replaced before it.
+        ended = {seat for seat, holding in holdings.items() if any(holding.retired.values())}
+        later = takewhile(lambda each: each[1] not in ended, reversed(self._config.retired_seats.items()))
+        replaced = sorted(name for name, seat in later if seat not in holdings)
+        is_accounted_for = any(copy.seats for copy in copies) or not ended.isdisjoint(self._config.members.values())
         if not is_accounted_for and len(replaced) > len(self._config.members) // 2:  # They may still have the ledger.
             silent += replaced
         answered = [name for seat, name in self._names.items() if seat in holdings]

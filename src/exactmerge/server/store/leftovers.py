@@ -32,7 +32,7 @@ class Leftovers:
             disk.left_bytes = 0
             await self._mirror.transact(partial(retention.note_left, node=self._node, has_any=False))
             return
-        if (deleted := retention.deleted_since_founding(view)) != self._sifted:
+        if (deleted := retention.deleted_for_good(view)) != self._sifted:
             self._sizes, self._sifted = await disk.wait_for(partial(self._folder.sift_left, deleted)), deleted
         disk.left_bytes = sum(size for blob, size in self._sizes.items() if not disk.has_file(blob))
 
