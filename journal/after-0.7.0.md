@@ -28,7 +28,6 @@ The witness in `tests/store/test_surviving.py` still has 10 s, and the fault tha
 
 ## Leads
 
-- The case of a wrong clock that made `train` miss rounds passed with its fix. It now stops in its set-up, where a claim of 10,000 examples is refused as far above the last round's. That is untraced.
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
 - The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.

@@ -32,3 +32,10 @@ We kept the resumption of a user's own loop. Its resumed steps add nothing to th
 
 `tests/train/test_claims.py` ends `train` at random by SIGTERM, a kill between steps or in the upload, a late push or the deadline, and closes rounds in between.
 Each receipt's examples must equal the records whose embedding its round changed. All three seeds failed under the old rule.
+Its kills are exceptions within one process, raised once the work is saved, and not signals.
+
+## A refusal that looked like a regression
+
+The case of a wrong clock sometimes stopped in its set-up, where a claim of 10,000 was refused as dominant. Its `train` is alone in round 1, which lasts 25 s. If it is ready only seconds before the deadline,
+it takes one step and rightly claims 8, and 10,000 is over 100 times that. 0.7.0's `train` did the same in one of our runs, with right clocks, and 0.7.0's nodes refuse the same pair of claims.
+With a quicker start the case passes.

@@ -57,3 +57,8 @@ and to put that back to float32 in a 16-bit model would break the forward pass. 
 These tensors are put back before an evaluation too, or the reported loss would be that of other experts.
 
 One more fault showed on the way. With a router among the extras, the cast replaced its bias, which is a buffer, and an honest push was refused.
+
+## Why the case that is left stays
+
+Writing the pulled matrix as float32 would pass its test and mend nothing, since transformers widens it anyway and the values would still be the grid's. Finer values need other grids, in every
+version that sites hold, and the layout that names their dtype cannot change. The way out is a new model from a float32 export, which takes the sites over. We reasoned about this, and built nothing.

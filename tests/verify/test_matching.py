@@ -219,6 +219,20 @@ def test_a_setting_is_free_only_if_it_changes_no_answer(kind, config, harmless, 
     assert "in the published model" in pull.outcome(pull.load(**acting))
 
 
+@pytest.mark.parametrize(("name", "state"), [("use_cache", "verified"), ("sliding_window", "unverified")])
+def test_a_setting_that_changes_between_steps_is_judged_too(name, state):
+    pull = Pulled("MistralForCausalLM")
+    assert pull.outcome(
+        model := pull.load(), lambda: setattr(model.config, name, name != "use_cache" and 2)
+    ).startswith(state)
+
+
+@pytest.mark.xfail(strict=True, reason="its norms gather ranges in each pass, and the model counts those as extras")
+def test_an_i_bert_with_its_norms_as_extras_is_verified():
+    pull = Pulled("IBertForMaskedLM", ["LayerNorm"])
+    assert pull.outcome(pull.load()) == "verified"
+
+
 class Embedder(torch.nn.Sequential):
     def forward(self, tokens):
         return self[1](self[0](tokens)[0])

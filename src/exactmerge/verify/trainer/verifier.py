@@ -66,6 +66,7 @@ class Verifier:
         self._declared: tuple[Start, Any] | None = None  # with one of the layers that it was declared for
         self._stepped_from: Stamp | None = None
         self._pulls: object = None
+        self._config: object = None  # when the model was last looked at whole
         self._said = ""
         self._stopped_for = ""
         self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
@@ -112,8 +113,10 @@ class Verifier:
             # Nothing of ours may become a part of the user's graph. See journal/measured-starts.md.
             if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
                 raise ExactMergeError("the optimizer's step is replayed from a CUDA graph")
-            if is_first or self._pulls != self._pulls_now() or (chain and not chain.looks_undisturbed()):
+            is_disturbed = chain and not (chain.looks_undisturbed() and self._config == self._config_now())
+            if is_first or self._pulls != self._pulls_now() or is_disturbed:
                 self._begin(stepped)
+                self._config = self._config_now()
             elif self.run and chain:
                 chain.before_step()
                 if self._ends_by_its_code(self.run, is_first=False):
@@ -283,6 +286,9 @@ class Verifier:
         else:
             level = logging.WARNING if switch.was_asked else logging.INFO
             switch.log.log(level, "exactmerge has verified that this run starts from version %d", run.stamp.version)
+
+    def _config_now(self) -> object:
+        return self.run.held.config.to_dict() if self.run and self.run.held.config and not self._declared else None
 
     def _pulls_now(self) -> object:
         """Changes with a pull, by this process or by another."""
