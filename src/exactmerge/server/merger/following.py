@@ -19,7 +19,7 @@ from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.store.waiting import Signal, spawn
 
 # A wave takes a request to each holder, so it has so many uploads for each so many nodes, up to so many times.
 WAVE_UPLOADS, WAVE_NODES, MOST_TIMES = 256, 6, 4
@@ -76,6 +76,7 @@ async def follow(
     mirror, signals = store.mirror, store.mirror.signals(name)
     waves: deque[asyncio.Task[list[Slice]]] = deque()
     held_bytes = deque[float]()  # of the wave that the caller has, and of those
+    news = Signal()  # of a wave that has come, or of the round
     note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
     started, next_wave_at = 0, host.now() + GATHER_S
     gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
@@ -87,6 +88,9 @@ async def follow(
         pairs = zip(receipts, found, strict=True)
         return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]
 
+    def has_room() -> bool:
+        return len(waves) < WAVES and sum(held_bytes) < window_bytes()
+
     def start_waves() -> bool:
         """Whether anything is left to start, now or later."""
         nonlocal started, next_wave_at, gathered, sizes, gathered_bytes
@@ -94,7 +98,7 @@ async def follow(
         if model.round.number != number:
             raise asyncio.CancelledError  # Others have published the round, so nothing is left to do.
         counted, most = model.counted, WAVE_UPLOADS * min(MOST_TIMES, max(1, len(mirror.view.live) // WAVE_NODES))
-        while started < len(counted) and len(waves) < WAVES and sum(held_bytes) < window_bytes():
+        while started < len(counted) and has_room():
             room = window_bytes() / (WAVES + 1)
             for receipt in counted[started + len(sizes) : started + most]:
                 if sizes and gathered_bytes >= room:
@@ -109,6 +113,7 @@ async def follow(
                 break
             next_wave_at = host.now() + GATHER_S
             waves.append(spawn(read(gathered, sizes)))
+            waves[-1].add_done_callback(lambda _: news.fire())
             held_bytes.append(gathered_bytes)
             started += len(sizes)
             gathered, sizes, gathered_bytes = [], {}, 0.0
@@ -116,16 +121,19 @@ async def follow(
 
     try:
         while start_waves() or waves:
-            if not waves and started == len(mirror.view.model(name).counted):
-                await signals.changed.wait(None)
-            elif not waves:
-                await signals.milestone.wait(WAVE_LOOK_S)
-            elif (await asyncio.wait([waves[0]], timeout=WAVE_LOOK_S))[0]:
+            if waves and waves[0].done():
                 wave = waves.popleft().result()
                 start_waves()
                 yield wave
                 wave.clear()
                 held_bytes.popleft()
+            elif waves and not has_room():  # A wave may wait for a lost upload for days, and must then cost nothing.
+                await news.wait(None)
+            elif started == len(mirror.view.model(name).counted):
+                signals.changed.once(news.fire)
+                await news.wait(None)
+            else:
+                await (news if waves else signals.milestone).wait(WAVE_LOOK_S)
     finally:
         for task in waves:
             task.cancel()

@@ -171,7 +171,12 @@ class Health:
         return bool(self._meters.for_sites.rate.per_s or self._disk.arriving or self.is_finishing())
 
     def is_working(self) -> bool:
-        return self._is_active() or bool(self.merge_backlog())
+        return self._is_active() or (bool(self.merge_backlog()) and self._can_merge())
+
+    def _can_merge(self) -> bool:
+        """A backlog that waits for lost inputs is no work to be slow at."""
+        view = self._mirror.view
+        return any(model.accepted and not placement.unreachable_inputs(view, model) for model in view.models.values())
 
     def load(self) -> Load:
         received, sent, written = self._meters.received.rate, self._meters.sent.rate, self._meters.written
