@@ -307,23 +307,26 @@ def shut_down_in_turn(scene):
         ledger = scene.ledger(leader)
         await ledger.commit(Transaction((), ()))
         pause(scene.etcd(second))
-        with suppress(Unavailable, TimeoutError):
-            await asyncio.wait_for(ledger.commit(Transaction((), ())), 1)
+        while position(leader) <= position(second):
+            with suppress(Unavailable, TimeoutError):
+                await asyncio.wait_for(ledger.commit(Transaction((), ())), 1)
         await ledger.close()
+
+    def position(i):
+        return read_log(scene.data(i) / "etcd").position
 
     scene.check_whole()
     leader = scene.leader()
     first, second = {0, 1, 2} - {leader}
     scene.cut_power(first)
     scene.write(leader)
-    asyncio.run(write_alone())
+    asyncio.run(asyncio.wait_for(write_alone(), 40))
     scene.cut_power(second, leader)
-    positions = {read_log(scene.data(i) / "etcd").position: i for i in range(3)}
-    if len(positions) < 3:
-        pytest.skip("the leader changed at the wrong moment")
-    return [positions[position] for position in sorted(positions)]
+    assert position(first) < position(second) < position(leader)
+    return first, second, leader
 
 
+@steady
 def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene):
     _, middle, _ = shut_down_in_turn(scene)
     with (scene.data(middle) / "etcd/member/snap/db").open("r+b") as database:
@@ -333,6 +336,7 @@ def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene
 
 
 @pytest.mark.parametrize("pid_file_fails", [False, True])
+@steady
 def test_two_sound_members_elect_after_a_reboot_beside_one_whose_disk_is_full(scene, pid_file_fails):
     oldest, middle, newest = shut_down_in_turn(scene)
     unfinished = scene.config(middle).pid_file.with_suffix(".new")
