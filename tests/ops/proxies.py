@@ -42,7 +42,7 @@ def running(program, arguments, port, cluster):
 def haproxy(cluster, folder, urls=None):
     (port,), urls = take_ports(1), urls or [node.url for node in cluster.nodes]
     changes = {f"{name}.example.org:7420": url.removeprefix("https://") for name, url in zip("abc", urls, strict=True)}
-    changes |= {":443": f"127.0.0.1:{port}", "/etc/exactmerge/ca.pem": cluster.ca}
+    changes |= {"bind :443": f"bind 127.0.0.1:{port}", "/etc/exactmerge/ca.pem": cluster.ca}
     (folder / "haproxy.cfg").write_text(example("haproxy.cfg", changes))
     return running("haproxy", ["-db", "-f", folder / "haproxy.cfg"], port, cluster)
 
