@@ -55,6 +55,8 @@ def test_a_form_that_states_no_start_is_known_by_its_file(federation):
     assert curl(federation, rebuilt, query).get("code") == "refused_before"  # as an attempt that was held up
     receipt = curl(federation, rebuilt, f"{query}&again=2")
     assert receipt["round"] == 2 and curl(federation, rebuilt) == receipt
+    (rebuilt / CONFIG).write_text(json.dumps(json.loads((rebuilt / CONFIG).read_text()) | {"lora_alpha": 3}))
+    assert curl(federation, rebuilt).get("outcome") == "refused"
 
 
 def test_a_push_that_was_refused_as_moved_does_not_count_once_the_site_is_back(federation, tmp_path):

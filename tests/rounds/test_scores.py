@@ -354,3 +354,11 @@ def test_any_node_ranks_the_scores_that_the_first_in_turn_has_not(monkeypatch):
     mirror, store = SimpleNamespace(transact=transact), SimpleNamespace(node=node)
     asyncio.run(ranker.Ranker(SimpleNamespace(view=toy.view(), mirror=mirror, store=store), "m").step())
     assert toy.model().best == 1
+
+
+def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
+    view = (toy := Toy()).view()
+    subject, generation = Subject(0, "manifest", True, ("f1",)), view.generation(view.model("m"))
+    lines = [Line(site, 0, 1, (value,), 1) for site, value in ((1, 0.8), (1, 0.2), (11, 0.2))]
+    filings = [filing.file_alone(view, "m", generation, subject, line, view.revision) for line in lines]
+    assert [bool(toy.commit(each)) for each in filings] == [True, False, True]

@@ -87,6 +87,17 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     return None if row.key in view.raw or not left else Transaction(guards, (row,))
 
 
+def file_alone(
+    view: View, name: str, generation: Generation, subject: Subject, line: Line, checked_at: int
+) -> Transaction | None:
+    """For a score that nothing orders. It fails if the site has filed another such since that revision."""
+    if (shared := file(view, name, generation, subject, [line])) is None:
+        return None
+    batch, own = Batch(subject, [line]), f"{first_key(subject.version)}{line.site}-"
+    row = books.row(name, BOOK, own + digest(encode(batch))[:16], batch)
+    return Transaction((*shared.guards, NotWritten(books.row(name, BOOK, own, batch).key, checked_at)), (row,))
+
+
 def at_publish(model: Model, version: Version) -> list[Put]:
     """The scores outlive the version, so the book itself must say which of the held merges was published."""
     if version.manifest not in model.asked.requests and model.asked.shown != model.round.number:

@@ -211,7 +211,7 @@ async def push_adapter(call: Call) -> Receipt:
         services.admission.slot(size, buffer_bytes(layout, size)),
         spooled(call, size) as spool,
     ):
-        call.form = digest(spool.weights_hash, b"%d" % asked.examples)[:NAME_CHARACTERS]
+        call.form = digest(*spool.adapter_hashes, b"%d" % asked.examples)[:NAME_CHARACTERS]
         async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
             start = fresh = stamp_for(call, layout, call.model.version, 0, None)  # A fresh adapter shows none.
             try:

@@ -38,8 +38,8 @@ class Spool:
         self._hashes: dict[Path, blake3] = {}  # of the files, as they came
 
     @property
-    def weights_hash(self) -> bytes:
-        return self._hashes.get(self.folder / ADAPTER_WEIGHTS, blake3()).digest()
+    def adapter_hashes(self) -> list[bytes]:
+        return [self._hashes.get(self.folder / name, blake3()).digest() for name in (ADAPTER_CONFIG, ADAPTER_WEIGHTS)]
 
     def _file_for(self, part: object) -> Path:
         wanted = {field for field, name in FILES.items() if self.folder / name not in self._hashes}

@@ -80,19 +80,21 @@ async def _turn(call: Call) -> int:
     return turn if stated is None else min(stated, turn)
 
 
-async def _check_not_overtaken(call: Call, subject: Subject, line: Line) -> None:
-    """Of two scores that were under way at once, only their sender knows the later. So it must send that again."""
+async def _check_not_overtaken(call: Call, subject: Subject, line: Line) -> int:
+    """Of two scores that were under way at once, only their sender knows the later. Returns the revision checked."""
     site, stated = call.site or "", call.query(ScoreQuery).turn
     since = call.score_turn if stated is None else stated
     await call.services.mirror.sync()
+    revision = call.services.view.revision
     if since >= filing.turn(call.services.view, call.model):
-        return
+        return revision
     sheets = await read_sheets(call.services, call.model, [subject.version], site, skips_lost=True)
     if any(sheet.has_another(site, subject, line, since) for sheet in sheets):
         cause = f"another score of version {subject.version} from this site has come meanwhile"
         if stated is None:
             raise Unavailable(f"{cause}; send this one again to replace it")
         raise Refused(f"{cause}; to replace it, send this one with a new `turn`", "stale")
+    return revision
 
 
 @routes.add("PUT", MODEL + "/versions/{version}/score", Access.SITE, query=ScoreQuery, body=NewScore, current=False)
@@ -110,7 +112,13 @@ async def file_score(call: Call) -> None:
     subject = Subject(number, manifest, number <= model.version, metrics)
     values = tuple(score.metrics[name] for name in metrics)
     line = Line(enrolment.number, round(score.measured_at or host.wall(), 4), score.examples, values, turn)
-    if score.measured_at is None or call.query(ScoreQuery).turn is None:  # Those two together would order it.
+    if score.measured_at is None:
+        revision, view = await _check_not_overtaken(call, subject, line), call.services.view
+        alone = filing.file_alone(view, model.name, view.generation(call.model), subject, line, revision)
+        if alone and not await call.services.mirror.commit(alone):
+            raise Unavailable("the site's scores have changed meanwhile; send this one again")
+        return
+    if call.query(ScoreQuery).turn is None:
         await _check_not_overtaken(call, subject, line)
     await call.services.desk.file(model, subject, line)
 
