@@ -7,8 +7,5 @@
 **Cause:** The test. Its rounds close after 4 s if they have two uploads, and under that load a pull and a push took 3 to 9 s. So only the two or three quickest of seven sites counted in a round,
 and there were six rounds. Every refusal was a true `round_closed`.
 
-**Fix:** For the first half of that wait all sites compete as before. In the second, those that have been served make no new upload, so the round stays open for the rest. The limit and the checker's rule are unchanged.
-
-**Test:** The same. The planted bug `shut_a_site_out` in `tests/simulation/test_seeds.py` is still found.
-
-**Cost:** A site that the nodes starved only while others compete would now pass, unless a refusal is unfair by the checker's other rules.
+**Fix:** None. We tried letting the sites that had been served make no new upload in the second half of that wait. A model-run check of that change found it less strict:
+a site that the nodes starve only while others compete would pass. So it was taken back, and the test needs a machine on which a pull and a push fit into 4 s.

@@ -215,13 +215,6 @@ class Workload:
         healed = self.record.healed[-1] if self.record.healed else None
         return healed.sites - self.record.served(healed) if healed and healed.sites else frozenset()
 
-    def must_give_way(self, site: str) -> bool:
-        """Rounds close on the quickest sites. So after half of the wait, those that were served leave them open."""
-        if not (awaited := self._awaited()) or site in awaited:
-            return False
-        healed = self.record.healed[-1]
-        return (healed.time + healed.deadline) / 2 < time.monotonic() < healed.deadline
-
     def finish(self, deadline_s: float = DEADLINE_S, rounds: int = 3) -> Record:
         """Have every site get through once more, let every upload's round publish, and read each version."""
         self.steering = False
@@ -406,8 +399,6 @@ class Trainer:
         load.stopped.wait(rng.uniform(0, load.shape.think_s))
         if start.version >= load.last_round or start.version > load.exported + LEAD or not load.training:
             load.stopped.wait(load.shape.pause_s * (1 if start.version >= load.last_round else 1 / 3))
-        elif load.must_give_way(self.site):
-            load.until(lambda: not load.must_give_way(self.site), DEADLINE_S)
         elif rng.random() < 0.1:
             wanted = start.version + rng.randint(1, 8)  # It comes back to a chain of patches, or to none.
             load.until(lambda: load.newest >= wanted, 3.0)
