@@ -16,10 +16,9 @@ The same tests read the changed assertions, and found these narrower:
 
 - `test_it_names_a_damaged_copy` no longer damages a version's blob.
 - The heirs' test no longer closes before its fault is known.
-- `tests/recovery/test_choosing.py` bypasses `choose()` five times.
 
 Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
-The witness in `tests/store/test_surviving.py` still has 10 s, and the fault that cuts off two whole hosts is still to be brought back.
+The witness in `tests/store/test_surviving.py` still has 10 s.
 
 ## Small gaps that have no test
 

@@ -12,4 +12,4 @@ The command names those files before it deletes. The earlier ledger and the note
 
 **Test:** `test_they_count_as_used_and_go_with_their_model` in `tests/recovery/test_leftovers.py`, and the next one for a deletion that must spare them. The last test of `test_choosing.py` has the later recovery.
 
-**Cost:** No undo brings back a model that was deleted after the recovery, even if it was deleted in order to restore it. A node reaches `disk_bytes` sooner.
+**Cost:** No undo brings back a model that was deleted after the recovery, even if it was deleted in order to restore it. A node reaches `disk_bytes` sooner, and can need twice its usual room. With 1.7 times, rounds stopped four rounds after a recovery. `status` then names the prune.

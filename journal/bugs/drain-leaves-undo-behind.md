@@ -10,6 +10,7 @@
 The drain itself is still allowed, since a failing disk may need one.
 
 The first try was a field of the node's own key. That key's revision is its incarnation, so a prune made every node join again at once.
+The second wrote the key too late for a node that stays out because the recovery missed its writes, as a model-run test showed.
 
 **Test:** `test_a_node_is_not_forgotten_with_the_undo_of_a_recovery_until_that_is_pruned` in `tests/recovery/test_leftovers.py`.
 

@@ -1,14 +1,18 @@
 """The files that a recovery or a restore leaves behind, beside drains, deletions, erasures and a disk's limit."""
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
+from exactmerge.rounds.retention import note_left
+from exactmerge.rounds.status import hindrances
 from tests.ledger.members import files_in
 from tests.ops.conftest import command  # noqa: F401
 from tests.ops.tools import logs_of, until
 from tests.recovery.scenes import noted
+from tests.rounds.toy import Toy
 
 NAME = "clinic-that-leaves"
 
@@ -47,6 +51,14 @@ def test_they_count_as_used_and_go_with_their_model(one_machine):
     until(lambda: (usage := scene.admin.status().nodes[0].usage) and usage.disk_bytes >= size, "them to count")
     scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
     until(lambda: not left(scene), "the deletion to reach them")
+
+
+def test_a_full_disk_is_blamed_on_them():
+    toy = Toy()
+    toy.put("alive/a", replace(toy.view().presence["a"], full=True))
+    assert "--prune" not in "".join(hindrances(toy.view(), toy.model()))
+    assert toy.commit(note_left(toy.view(), "a", has_any=True))
+    assert "recover --prune" in "".join(hindrances(toy.view(), toy.model()))
 
 
 def test_a_deletion_that_only_came_with_the_chosen_history_spares_them(one_machine):

@@ -268,6 +268,8 @@ def test_a_node_that_was_away_keeps_what_only_it_knows_and_undoes_nothing(one_ma
         scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
         assert (scene.site("a").latest().version, scene.site("a").latest().receipt) == (0, receipt)
         assert scene.works(fresh) and not scene.works(leaver)
+        with pytest.raises(Refused, match="left/"):
+            scene.admin.forget_node("node2")
     finally:
         programs.kill([node for node in nodes if node.running])
     assert scene.recover(code=3)["code"] == "undecided"

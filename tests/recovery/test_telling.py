@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge import ExactMergeError
+from exactmerge import ExactMergeError, Unavailable
+from exactmerge.cli.main import run
 from exactmerge.deploy import bundle
 from exactmerge.recovery import command
 from exactmerge.recovery.settings import Settings
@@ -127,3 +128,16 @@ def test_a_rolled_back_ledger_that_an_emptied_node_has_joined_needs_no_choice(on
         node.process.wait()
     assert scene.recover()["founded_from"].startswith("note:")
     assert scene.state() == right
+
+
+def test_what_is_left_to_do_is_said_though_the_cluster_then_fails_to_start(one_machine, monkeypatch, capsys):
+    def fail(_):
+        raise Unavailable("ledger0 is not ready", "not_ready")
+
+    scene = one_machine()
+    copy = scene.copy_ledger()
+    scene.advance()
+    monkeypatch.setattr(command.local, "up", fail)
+    assert run(["recover", "--dir", scene.cluster.dir, "--copy", str(copy), "--from", "copy:copy.db"]) == 4
+    said = capsys.readouterr().err
+    assert "ledger0 is not ready" in said and "Founded a new ledger" in said and "exactmerge site confirm" in said

@@ -55,12 +55,15 @@ def _recover(args: argparse.Namespace) -> None:
         if not (args.json or args.prune):
             print("\n".join(map(printable, _listing(result))), flush=True)
 
+    def describe(founded: "Founded") -> str:
+        return "\n".join(_next_steps(args, founded))
+
     settings = Settings.of_folder(args.dir) if args.dir else Settings.of_files(args.config, args.member_config)
     request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune, args.id, args.key_file)
-    if founded := recover(settings, request, show_survey):
+    if founded := recover(settings, request, show_survey, describe):
         result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
         result |= {"gave_up": founded.losses, "nodes_behind": founded.behind}
-        show(args, result, "\n".join(_next_steps(args, founded)))
+        show(args, result, describe(founded))
     elif args.prune:
         show(args, result, "The histories that earlier recoveries left are deleted.")
     else:

@@ -16,7 +16,7 @@ from typing import TypeVar
 from exactmerge import failpoints
 from exactmerge.deploy import local
 from exactmerge.deploy.ports import accepts_connections
-from exactmerge.errors import Refused, Unavailable, unless_landed
+from exactmerge.errors import ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.recovery import bound, founding, sqlite
 from exactmerge.recovery.backups import add_snapshots
 from exactmerge.recovery.etcd import EtcdHome
@@ -54,7 +54,12 @@ class Founded:
     behind: list[str]  # running nodes that have not taken it up
 
 
-def recover(settings: Settings, request: Request, show: Callable[[Survey], object] = id) -> Founded | None:
+def recover(
+    settings: Settings,
+    request: Request,
+    show: Callable[[Survey], object] = id,
+    describe: Callable[[Founded], str] = lambda _: "A new ledger was founded.",
+) -> Founded | None:
     """None if no ledger was founded. `show` is given the survey before anything is changed."""
 
     async def run() -> Founded | None:
@@ -65,7 +70,12 @@ def recover(settings: Settings, request: Request, show: Callable[[Survey], objec
     with local.members_running(settings.local) if settings.local else nullcontext():
         founded = asyncio.run(run())
     if settings.local and not (request.only_list or request.prune):
-        local.up(settings.local)
+        try:
+            local.up(settings.local)
+        except ExactMergeError as error:
+            if founded:
+                raise Unavailable(f"{describe(founded)}\nBut the cluster is not up: {error}", "not_ready") from error
+            raise
     return founded
 
 

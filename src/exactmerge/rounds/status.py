@@ -35,6 +35,8 @@ def hindrances(view: View, model: Model) -> list[str]:
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
             "keep_versions and keep_uploads"
         )
+    if any(retention.has_left(view, node) for node in full):
+        causes.append("The files that can undo a recovery take room there, until you run `exactmerge recover --prune`")
     if failed := sorted(node for node in view.live if view.presence[node].failed):
         causes.append(f"The disks of {obstacles.listed(failed)} hang or cannot be written: mend or replace them")
     if hung := sorted(node for node in view.live if view.presence[node].hangs and not view.presence[node].failed):

@@ -71,13 +71,13 @@ class Memory:
                     await self._end_tokens(note.view())
                 elif which == founding.id:  # It has the revocations of all the earlier notes.
                     raise Unavailable(f"{note}. Mend the disk, or remove that file")
+        if await disk.wait_for(self.folder.left):
+            await self._mirror.transact(partial(retention.note_left, node=self._holdings.node, has_any=True))
+            log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if before.was_missed(view):
             log.error("%s", MISSED)
             tell(MISSED)
             await asyncio.Event().wait()
-        if await disk.wait_for(self.folder.left):
-            await self._mirror.transact(partial(retention.note_left, node=self._holdings.node, has_any=True))
-            log.warning("%s holds a history that was left, until `exactmerge recover --prune`", disk.folder / LEFT)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
             await self._end_tokens(old.view())
             await disk.wait_for(partial(self.folder.retire_old_note, old, blobs))
