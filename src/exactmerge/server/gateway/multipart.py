@@ -90,9 +90,13 @@ async def _fixed_tensor(call: Call, layout: Layout, key: str) -> Array:
 
 
 def largest_form(layout: Layout) -> int:
-    """Factors at the largest rank and a copy of every tensor, all in float64, and the longest texts."""
+    """Factors at the largest rank and a copy of every tensor, all in float64, and the longest texts.
+
+    Only a model with many matrices has a use for the second half of the longest header.
+    """
     copies = 8 * sum(math.prod(tensor.shape) for tensor in layout.tensors)
-    texts = limits.ADAPTER_CONFIG_BYTES + limits.SAFETENSORS_HEADER_BYTES + PROOF_BYTES
+    header = min(limits.SAFETENSORS_HEADER_BYTES, limits.SAFETENSORS_HEADER_BYTES // 2 + 512 * len(layout.matrices))
+    texts = limits.ADAPTER_CONFIG_BYTES + header + PROOF_BYTES
     return min(limits.UPLOAD_BYTES, 2 * upload.largest_upload(layout) + copies + texts)
 
 
