@@ -6,7 +6,7 @@
 
 **Cause:** A restore writes the snapshot's policy.
 
-**Fix:** A restore keeps a seal that is in the model's newest snapshot. A warning was the other way, but a seal is easy to lift again, and a read cannot be undone.
+**Fix:** A deletion records the seal, and a restore keeps it, as it does one in the model's newest snapshot. A warning was the other way, but a seal is easy to lift again, and a read cannot be undone.
 
 **Test:** `test_a_restore_keeps_a_later_seal_and_its_lock_shows_as_a_stall` in `tests/ops/test_backup_faults.py`.
 

@@ -469,6 +469,9 @@ def test_a_restore_keeps_a_later_seal_and_its_lock_shows_as_a_stall(federation, 
     admin, model = federation.admin, federation.model
     early = back_up(admin, folder).snapshot
     admin.set_policy(model, seal_uploads=True)
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, folder)
+    assert admin.model_status(model).policy.seal_uploads
     back_up(admin, folder)
     restore(other := admin_of(new := start_cluster(nodes=1)), folder, snapshot=early)
     assert other.model_status(model).policy.seal_uploads

@@ -42,6 +42,8 @@ from exactmerge.rounds.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
+SEALED = "sealed/"  # with a model's id: it was deleted under `seal_uploads`, which a restore must not lift
+
 
 def logged(transaction: Transaction | None, now: float, action: str, detail: str) -> Transaction | None:
     if transaction is None:
@@ -135,12 +137,14 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     model = view.model(name, unfinished=True)
     if model.round.model_id != model_id:
         raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
-    writes = (
+    writes: tuple[Write, ...] = (
         Delete(f"model/{name}"),
         Delete(f"policy/{name}"),
         *leftovers(model),
         Put(f"deleted/{model_id}", encode(view.generation(model).deletions + 1)),
     )
+    if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
+        writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")

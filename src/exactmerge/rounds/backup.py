@@ -395,7 +395,8 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     name = saved.name
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
-    yield [Put(f"policy/{name}", encode(saved.policy)), Put(f"history/{name}", encode(saved.history))]
+    policy = replace(saved.policy, seal_uploads=saved.policy.seal_uploads or admin.SEALED + saved.id in view.raw)
+    yield [Put(f"policy/{name}", encode(policy)), Put(f"history/{name}", encode(saved.history))]
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
     yield [Put(f"asked/{name}", encode(saved.asked)), Put(f"ranking/{name}", encode(saved.ranking))]

@@ -29,6 +29,7 @@ history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
 last_snapshots                  by backup, the last snapshot that was stored in it; see backup.py
+sealed/MODELID                  its uploads were sealed when it was last deleted
 source/MODELID                  the position of the snapshot that it was last restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 expiry/MODEL/ITEM               the key that seals renewals, each token's last, and changed lifetimes; see expiry.py
