@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 import signal
 import time
 from pathlib import Path
@@ -23,6 +24,7 @@ from tests.client.federation import Federation
 from tests.client.roles import as_auditor, auditor
 from tests.ops.test_backup import admin_of, push, replace_with_backup
 from tests.ops.tools import recorded_sites, request, until
+from tests.rounds.test_restoring import check_against_restored_head
 
 
 @pytest.fixture
@@ -396,7 +398,7 @@ def test_a_restore_that_cannot_read_the_log_fails_and_its_repeat_adds_it(federat
     assert command(other, "restore", "--from", folder, "--json", code=4)["restored"] == [federation.model]
     spoil(volume)  # The fault passes.
     command(other, "restore", "--from", folder)
-    assert admin_of(other).verify_log() and head in {line.hash for line in admin_of(other).log()}
+    check_against_restored_head(admin_of(other).log(), head)
 
 
 def test_a_restore_takes_no_more_lines_from_a_volume_than_its_ledger_counted(federation, folder, start_cluster):
@@ -500,3 +502,18 @@ def test_a_storage_that_is_put_back_to_before_an_upgrade_is_noticed_once(federat
     with pytest.raises(ExactMergeError, match=f"lacks snapshot {lost}"):
         back_up(admin, folder)
     assert back_up(admin, folder)
+
+
+def test_a_copy_that_takes_turns_with_its_original_is_reported_only_once(federation, folder):
+    def swap_and_back_up():
+        folder.rename(held := folder.with_name("held"))
+        spare.rename(folder)
+        held.rename(spare)
+        return back_up(federation.admin, folder)
+
+    back_up(federation.admin, folder)
+    spare = shutil.copytree(folder, folder.with_name("spare"))
+    swap_and_back_up()
+    with pytest.raises(ExactMergeError, match="put back"):
+        swap_and_back_up()
+    assert all(swap_and_back_up() for _ in range(3))

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import asdict, replace
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
@@ -54,6 +54,13 @@ def restore(toy, saved):
     for facts in finishing.batches:
         assert (adding := finishing.add(toy.view(), facts)) is None or toy.commit(adding)
     assert toy.commit(finishing.end(toy.view(), toy.revision))
+
+
+def check_against_restored_head(lines, head):
+    """That code comes only once every other check has passed, and the head that it gives then holds."""
+    with pytest.raises(ExactMergeError, match=f"--head {lines[-1].hash}") as doubt:
+        chain.verify(lines, head)
+    assert doubt.value.code == "restored_log" and chain.verify(lines, lines[-1].hash)
 
 
 def with_uploads(sites="x", **policy):
@@ -256,8 +263,7 @@ def test_lines_that_differ_only_in_a_name_or_in_their_hashes_are_all_restored(wa
     chained = list(old.view().log.values())
     for lines in backup.batches_of_lines(bare[:40] * was_unchained + chained):
         assert new.act(backup.add_lines(new.view(), lines, 2.0))
-    restored = new.view().log.values()
-    assert chain.verify(restored) and {line.hash for line in chained} <= {line.hash for line in restored}
+    check_against_restored_head(list(new.view().log.values()), chained[-1].hash)
 
 
 def test_a_client_that_would_drop_the_newer_facts_refuses_the_snapshot(monkeypatch):
