@@ -39,7 +39,8 @@ def test_half_sent_bodies_do_not_keep_the_first_of_them_or_a_direct_upload_out(s
     assert federation.admin.latest(federation.model).version == 1
 
 
-def test_a_sites_pieces_go_once_their_round_is_published(federation):
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_a_sites_pieces_go_once_their_round_is_published_or_it_is_erased(federation, is_erased):
     federation.site("a")
     tokens, name = (federation.tokens["a"], federation.cluster.admin_token), "ab" * 16
     assert all(stage(federation, token, name) for token in tokens)
@@ -48,7 +49,7 @@ def test_a_sites_pieces_go_once_their_round_is_published(federation):
         return [bool(request(federation.cluster.url, "GET", f"/v1/staged/{name}", token).json) for token in tokens]
 
     assert holders() == [True, True]
-    federation.advance()
+    federation.admin.erase_site(federation.model, "a") if is_erased else federation.advance()
     until(lambda: holders() == [False, True], "the site's pieces to go")
 
 

@@ -207,8 +207,6 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
         return "the admin to confirm its sites, which are locked", True
     if model.policy.paused and model.round.open:
         return "the admin to resume the model, which is paused", True
-    if model.round.model_id in model.locks and model.round.open:
-        return "the admin to confirm the model's sites, which are locked", True
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
         least = obstacles.min_sites(model)
         by_hand = (

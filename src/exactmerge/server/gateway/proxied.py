@@ -61,7 +61,7 @@ async def stage_piece(call: Call) -> None:
         raise Refused(f"the body has over {most} bytes, which is the limit here", "too_large")
     async with services.bulk.claim(size, limits.QUEUE_S, party="pieces"):  # Others may hold theirs for minutes.
         data = await Source(call.body()).read(size)
-        await services.staging.add(_key(call), offset, data, call.generation and call.generation.model_id)
+        await services.staging.add(_key(call), offset, data, call.generation and call.generation.model_id, call.site)
 
 
 @routes.add("GET", STAGED, Access.SITE | Access.DECIDERS, answer=list[Range], current=False)

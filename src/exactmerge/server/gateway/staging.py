@@ -33,10 +33,10 @@ MOST_RANGES = 1 << 16  # of one body on one node
 class _Pieces:
     """One body's, each at its offset in a sparse file. That is open only while in use: thousands may be waiting."""
 
-    def __init__(self, folder: Path, model_id: str | None) -> None:
+    def __init__(self, folder: Path, model_id: str | None, site: str | None) -> None:
         self._path = Path(tempfile.mkdtemp(dir=folder), "pieces")  # A start removes the folders in there.
         self._path.touch()
-        self.model_id = model_id  # of the site that sent it
+        self.model_id, self.site = model_id, site  # that sent it
         self.ranges: list[Range] = []
         self.size = 0
         self.added_at = host.now()
@@ -66,7 +66,7 @@ class Staging:
         self._deleting: set[asyncio.Task[None]] = set()
         store.writer.drop_staged = self._make_way
 
-    async def add(self, key: str, offset: int, data: bytes, model_id: str | None) -> None:
+    async def add(self, key: str, offset: int, data: bytes, model_id: str | None, site: str | None = None) -> None:
         """A site, which names its model, has one body at a time. The admin may have several."""
         disk, (owner, _, name) = self._store.disk, key.partition(".")
         for other in [other for other in self._bodies if model_id and other.startswith(owner) and other != key]:
@@ -78,18 +78,20 @@ class Staging:
         reserve = await self._store.writer.check_room(model_id, 2 * len(data) + held_bytes, need, name)
         room = disk.begin(BlobId("staged", 0, "piece"), len(data), reserve)  # until the piece is counted
         try:
-            await self._write(key, offset, data, model_id, reserve)
+            await self._write(key, offset, data, model_id, site, reserve)
         finally:
             room.abandon(keep=False)
 
-    async def _write(self, key: str, offset: int, data: bytes, model_id: str | None, reserve: Reserve) -> None:
+    async def _write(
+        self, key: str, offset: int, data: bytes, model_id: str | None, site: str | None, reserve: Reserve
+    ) -> None:
         def write() -> None:
             with disk.taking(len(data), reserve):
                 pieces.write(data, offset)
 
         disk = self._store.disk
         if key not in self._bodies:
-            made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id))
+            made = await disk.run(lambda: _Pieces(disk.folder / FORMS, model_id, site))
             if self._bodies.setdefault(key, made) is made:
                 spawn(self._expire(key, made))
             else:
@@ -156,10 +158,14 @@ class Staging:
         self._deleting.add(task := spawn(self._store.disk.run(pieces.delete)))
         task.add_done_callback(self._deleting.discard)
 
+    def _has_left(self, pieces: _Pieces) -> bool:
+        models = (each for each in self._store.mirror.view.models.values() if each.round.model_id == pieces.model_id)
+        return any(not ((site := model.sites.get(pieces.site or "")) and site.token_hash) for model in models)
+
     async def _expire(self, key: str, pieces: _Pieces) -> None:
         while self._bodies.get(key) is pieces:
             is_over = pieces.model_id in self._store.mirror.view.gone or pieces.round != self._round_of(pieces.model_id)
-            if is_over or host.now() - pieces.added_at > KEPT_S:
+            if is_over or self._has_left(pieces) or host.now() - pieces.added_at > KEPT_S:
                 self.discard(key)
             await asyncio.sleep(LOOK_S)
 
