@@ -17,6 +17,7 @@
 
 A backup of an earlier release takes its oldest snapshot's id as its series. At first it took the newest's, which a model-run test put back past.
 An alarm begins a new series. Without that, another such test saw a disk and its copy raise alarms in turn for ever.
+That series is a numbered object. Kept only in the newest snapshot, it was missed whenever two ids shared a second, and would have been after a wrong clock.
 The series is inside the snapshots, so with a key it cannot be changed. A prune needs no cluster, so it leaves `dropped/ID`, whose name takes the key too.
 
 **Test:** `test_the_cluster_tells_a_storage_that_was_put_back_from_a_prune_and_from_another_disk` in `tests/ops/test_encrypted.py`.

@@ -6,6 +6,7 @@ blobs/BLOB[~N]      a pack
 damaged/BLOB        a check has found it damaged, so the next run copies it again
 unfinished          the blobs that the latest run is copying, so that a prune does not waste its work
 dropped/ID          that snapshot was deleted on purpose
+series/N-RANDOM     the backup's name since it was found to be put back for the Nth time
 condemned/RANDOM    the objects that one sweep may delete
 erasing/RANDOM[.X]  a run that is writing snapshots anew, and what others have deleted meanwhile
 
@@ -41,7 +42,7 @@ from exactmerge.rounds.snapshots import Snapshot
 
 LABEL, UNFINISHED = "backup.json", "unfinished"
 SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
-ERASING, DROPPED = "erasing/", "dropped/"
+ERASING, DROPPED, SERIES = "erasing/", "dropped/", "series/"
 NAMES_A_BLOCK = 30
 
 
@@ -254,12 +255,19 @@ class Archive:
 
         One of an earlier release goes by its oldest snapshot. If it was put back, that may have been any of them.
         """
+        if begun := self._store.list(SERIES):
+            return [max(begun)]
         ids = sorted(self._ids(), key=lambda name: (not name.startswith(EARLIER), name))
         for name in reversed(ids):
             with contextlib.suppress(Refused, Damaged):
                 series = _opened(self._store.get(f"{SNAPSHOTS}{name}.json") or b"", name).series
                 return [series] if series else ids
         return ids
+
+    def new_series(self) -> str:
+        """For a backup that seems put back. It may be a copy that takes turns with its original."""
+        self._store.put(SERIES + (name := f"{len(self._store.list(SERIES)) + 1:06}-{secrets.token_hex(8)}"), b"")
+        return name
 
     def read(self) -> Listing:
         """The models are still to be checked, so that a faulty one does not keep the others from being restored."""

@@ -95,8 +95,7 @@ class _Run:
         for model in backup.models:
             model.check()
         self.lost = lost_snapshot(archive, self._series, backup)
-        series = secrets.token_hex(8) if self.lost else self._series[0]  # It may be a copy that is used in turn.
-        backup = replace(backup, series=series, last_snapshots={})
+        backup = replace(backup, series=self._series[0], last_snapshots={})
         offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
@@ -125,7 +124,7 @@ class _Run:
         return snapshot
 
     def report(self, snapshot: Snapshot) -> None:
-        place = place_key(self._archive, snapshot.backup.series)
+        place = place_key(self._archive, self._archive.new_series() if self.lost else self._series[0])
         stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
         try:
             self._admin.run(self._admin.transport.ask("POST", route("backup", "done"), object, stored))
