@@ -87,6 +87,9 @@ def test_a_repeated_rotation_of_ones_own_token_gets_its_first_answer(start_clust
     assert [each.status for each in (*others, federation.me(token))] == [401] * 4
     federation.go_to(1)
     assert (send().status, federation.me(own or first["token"]).status) == (401, 200)
+    federation.go_to(0)
+    federation.admin.revoke_admin("repeater")
+    assert send().status == 401
 
 
 def test_a_repeat_gets_the_same_token_at_a_node_in_another_pass_of_a_rotation():

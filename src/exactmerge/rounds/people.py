@@ -48,7 +48,7 @@ def set_token(
     if known.token_hash == token_hash:
         return None
     if token_hash is None:
-        return _set(view, name, replace(known, token_hash=None), now, "revoke_admin")
+        return _set(view, name, replace(known, token_hash=None, request=""), now, "revoke_admin")
     return _set(view, name, Person(known.role, token_hash, by, now, request), now, "rotate_admin")
 
 
