@@ -8,4 +8,4 @@
 
 **Fix:** They also go once their site has no token at that model.
 
-**Test:** `test_a_sites_pieces_go_once_their_round_is_published_or_it_is_erased` in `tests/ops/test_staged_room.py`.
+**Test:** `test_a_sites_pieces_go_once_it_is_erased` in `tests/ops/test_staged_room.py`.

@@ -39,8 +39,7 @@ def test_half_sent_bodies_do_not_keep_the_first_of_them_or_a_direct_upload_out(s
     assert federation.admin.latest(federation.model).version == 1
 
 
-@pytest.mark.parametrize("is_erased", [False, True])
-def test_a_sites_pieces_go_once_their_round_is_published_or_it_is_erased(federation, is_erased):
+def test_a_sites_pieces_go_once_their_round_is_published(federation):
     federation.site("a")
     tokens, name = (federation.tokens["a"], federation.cluster.admin_token), "ab" * 16
     assert all(stage(federation, token, name) for token in tokens)
@@ -49,8 +48,16 @@ def test_a_sites_pieces_go_once_their_round_is_published_or_it_is_erased(federat
         return [bool(request(federation.cluster.url, "GET", f"/v1/staged/{name}", token).json) for token in tokens]
 
     assert holders() == [True, True]
-    federation.admin.erase_site(federation.model, "a") if is_erased else federation.advance()
+    federation.advance()
     until(lambda: holders() == [False, True], "the site's pieces to go")
+
+
+def test_a_sites_pieces_go_once_it_is_erased(start_cluster, tmp_path):
+    federation = Federation(start_cluster(dir=tmp_path / "cluster", nodes=1), tmp_path)
+    assert stage(federation, federation.admin.add_site(federation.model, "a"), "ab" * 16)
+    (pieces,) = tmp_path.glob("cluster/node*/data/forms/*/pieces")
+    federation.admin.erase_site(federation.model, "a")
+    until(lambda: not pieces.exists(), "the site's pieces to go")
 
 
 def test_a_body_that_was_short_of_room_for_a_while_has_its_place_again(start_cluster, tmp_path):
