@@ -199,13 +199,13 @@ def test_a_client_of_an_earlier_release_is_told_to_upgrade_for_a_new_model(clust
 
 @pytest.mark.parametrize("commit", [UNSHARDED, LAST])
 def test_an_admin_of_an_earlier_release_creates_a_model_that_new_sites_train(cluster, tmp_path, commit):
-    options = ("older", "--base", make_base(tmp_path / "base"), "--min-sites", "1")
+    options = (commit, "--base", make_base(tmp_path / "base"), "--min-sites", "1")
     run_as(built(commit), cluster.url, cluster.admin_token, "model", "create", *options).check_returncode()
     admin = Admin(cluster.url, cluster.admin_token)
-    site = Site(cluster.url, admin.add_site("older", "a"), tmp_path / "a")
+    site = Site(cluster.url, admin.add_site(commit, "a"), tmp_path / "a")
     site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
-    admin.close_round("older", wait=True, timeout=120)
-    assert audit(auditor(admin), "older").verdict == "passed"
+    admin.close_round(commit, wait=True, timeout=120)
+    assert audit(auditor(admin), commit).verdict == "passed"
 
 
 def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
