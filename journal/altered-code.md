@@ -38,8 +38,15 @@ The others were not traced; about as many could not run a pass in the earlier sw
 - transformers keeps each attention's rotary function on the module, so the class that was read again still called the patched one.
 - With `kernels` installed, `train()` removed a patched `forward` from a norm, so our first wrong cases were right runs.
 
+A model-run test then broke it in four ways:
+
+- A pass that raised counted as no change, so a patch that needs the mask passed, and so did any patch beside a hook that logs gradients. The input now has a mask, a hook's error is passed over, and a patch that fails ends the proof.
+- Noise that asks the `PeftModel` whether it trains lost its proof. The modules around the model now evaluate too.
+- A hook that gathers outputs for a loss kept the probe's. The lists and dicts near a hook are now put back. Its other effects are not.
+- Lookahead was stopped if it wrote its slow weights just after a resume. There a copy is stale only if it moved by under a tenth of its lag.
+
 ## What stays unseen
 
 Whether two programs agree on all inputs cannot be decided, and a test that is expected to fail shows a hook that waits for a batch of two. Also unseen: a hook that is there only
-during the pass, a patch of torch or of a table of functions, a model that does not take the input, and a sharded model. There one process's extra pass would wait for the others for ever,
+during the pass, a patch of torch or of a table of functions, a class that does not take the input, and a sharded model. There one process's extra pass would wait for the others for ever,
 and a hook is often in the first process alone. These keep their proof, as before.

@@ -13,3 +13,6 @@ The training's id would not do: a run that resumes an earlier checkpoint has it 
 **Test:** `test_the_steps_after_a_pushed_checkpoint_are_carried` in `tests/client/test_carry.py`, and the trials "carried after a pushed checkpoint".
 
 **Cost:** One copy of the adapter on disk, written after the receipt and not synced.
+
+**Faults of the first fix,** which a model-run test found: steps that their own round had refused were carried, steps over a limit made every pull fail, and a cast of the extras after the push was carried as work.
+All three now drop the steps (`test_but_not_if_they_were_refused_or_would_be`, and the last of those trials).

@@ -230,6 +230,19 @@ def test_the_steps_after_a_pushed_checkpoint_are_carried(federation, site):
     assert site.pull(4, carry=later).carried.state == "dropped"
 
 
+@pytest.mark.parametrize("was_refused", [True, False])
+def test_but_not_if_they_were_refused_or_would_be(federation, site, was_refused):
+    later = step(site, 1, pushed := step(site, 0))
+    if was_refused:
+        federation.admin.set_policy(federation.model, max_update=1e-6)
+        assert refusal(site.push, later, 1) == "invalid"
+        federation.admin.set_policy(federation.model, max_update=1.0)
+    site.push(pushed, 1)
+    close(federation)
+    federation.admin.set_policy(federation.model, max_update=1.0 if was_refused else 1e-6)
+    assert site.pull(4, carry=later).carried.state == "dropped"
+
+
 def test_a_copy_of_an_adapter_that_names_no_start_gets_its_receipt_after_a_pull(federation, site):
     receipt = site.push(pushed := federation.train(site.pull(0), fresh_rank=4), 1, assume_start=True)
     close(federation)

@@ -1016,3 +1016,8 @@ def after_a_checkpoint(title, expected, then):
 after_a_checkpoint("the later steps", MERGED, lambda: shutil.rmtree("out"))
 after_a_checkpoint("a run that resumed it", MERGED, lambda: loop(pulled(adapter="out/checkpoint-2"), rate=1e-4))
 after_a_checkpoint("not a branch from before it", UNSEEN, lambda: loop(pulled(adapter="out/checkpoint-1")))
+after_a_checkpoint(
+    "not a rounding of the extras",
+    UNSEEN,
+    lambda: loop(loop(pulled(adapter="out/checkpoint-2"), out=None).bfloat16().float()),
+)

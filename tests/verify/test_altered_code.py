@@ -4,6 +4,7 @@ import functools
 
 import pytest
 import torch
+from peft import PeftModel
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
@@ -101,6 +102,32 @@ def test_noise_for_training_keeps_the_proof_and_the_probe_changes_no_step(monkey
     assert outcome == "verified" and probed.any() and probed.equal(trained()[1])
 
 
+def test_noise_may_ask_the_peft_model_whether_it_trains():
+    pull = Pulled(LLAMA)
+    table = (model := pull.load()).get_input_embeddings()
+    table.register_forward_hook(lambda _, __, output: output + model.training * torch.randn_like(output))
+    assert pull.outcome(model) == "verified" and model.training
+
+
+def test_a_hook_that_gathers_outputs_keeps_none_of_the_probes():
+    def gather(_, __, output):
+        seen["norm"].append(output)
+        output.register_hook(lambda _: None)
+
+    pull, seen = Pulled(LLAMA), {"norm": []}
+    (model := pull.load()).get_base_model().model.norm.register_forward_hook(gather)
+    assert (pull.outcome(model), len(seen["norm"])) == ("verified", 2)
+
+
+@pytest.mark.parametrize("fails", ["a hook beside it", "the patch"])
+def test_a_patch_does_not_pass_because_the_probe_fails(fails):
+    pull = Pulled(LLAMA)
+    table = (body := (model := pull.load()).get_base_model().model).embed_tokens
+    table.forward = lambda tokens: table.weight[tokens.view_as(TOKENS) if fails == "the patch" else tokens] + 1
+    body.norm.register_forward_hook(lambda _, __, output: output.retain_grad())
+    assert pull.outcome(model).startswith("unverified: the model")
+
+
 def test_a_norm_that_is_taken_out_ends_the_proof():
     pull = Pulled(LLAMA)
     (model := pull.load()).get_base_model().model.norm = torch.nn.Identity()
@@ -178,3 +205,18 @@ def test_an_optimizers_copies_must_be_of_the_start_however_it_keeps_them(kind):
     assert state(is_set_later=False) == "verified"
     with pytest.raises(WrongStart, match="steps copies of the adapter"):
         state(is_set_later=True)
+
+
+def test_slow_weights_may_lag_behind_a_checkpoint_that_is_resumed():
+    def trained(model, steps, **state):
+        vars(optimizer := Lookahead([each for each in model.parameters() if each.requires_grad])).update(state)
+        for _ in range(steps):
+            model(TOKENS)[0].square().mean().backward()
+            optimizer.step()
+        model.save_pretrained("checkpoint")
+        return optimizer
+
+    first = trained(Pulled(LLAMA).load(), 2)
+    model = PeftModel.from_pretrained(llama.LlamaForCausalLM.from_pretrained("base"), "checkpoint", is_trainable=True)
+    trained(model, 2, slow=first.slow, count=first.count)
+    assert Verifier.of(model.get_base_model()).verdict().state == "verified"

@@ -112,7 +112,9 @@ class Carrier:
         counted = (
             self._counted_before(proof, trained, layout, pushes, latest) if proof and name != latest.factors else {}
         )
-        fate = self.fate(Work(stamp, since, latest.factors if counted else name, goes_on=bool(counted)), onto)
+        fate = self.fate(
+            Work(stamp, since, latest.factors if counted else name, goes_on=bool(counted), was_offered=True), onto
+        )
         if counted and fate.state == "counted":
             fate = replace(fate, state="late", reason=f"round {stamp.version + 1} has only an earlier checkpoint of it")
         if fate.state == "unknown":
@@ -129,11 +131,22 @@ class Carrier:
             return _dropped(fate, "the admin asks for private uploads, which hold only their planned steps"), None
         if stamp.version not in latest.kept:
             return _dropped(fate, f"the cluster no longer keeps version {stamp.version}"), None
+        try:
+            return self._gather(Late(folder, fate, verdict, {}, {}), trained, counted, stamp, onto, latest)
+        except Refused as refusal:
+            if not counted:
+                raise
+            return _dropped(fate, str(refusal)), None  # The round counted, so a loop that always carries must go on.
+
+    def _gather(
+        self, late: Late, trained: Trained, counted: Mapping[int, Any], stamp: Stamp, onto: Stamp, latest: Latest
+    ) -> tuple[Fate, Late | None]:
+        folder, fate, verdict = late.folder, late.fate, late.verdict
         if verdict.state != "verified":
             raise self._unproven(folder, verdict)
         if verdict.site != self.site:  # This site's receipt cannot show whether that one has brought the work in.
             return _dropped(fate, f"it is the work of {_named(verdict.site)}, and a site carries only its own"), None
-        begun, late = self.load(stamp.version, stamp.manifest), Late(folder, fate, verdict, {}, {})
+        begun = self.load(stamp.version, stamp.manifest)
         self._check(folder, begun, stamp, latest)
         for matrix, now in trained.items():
             if not isinstance(now, Factors):
@@ -157,7 +170,9 @@ class Carrier:
         if (saved_digest(kept), latest.factors) not in [(it.saved_as, it.factors) for it in pushes]:
             return {}
         earlier, verdict = judging.logged_for(pushed := judging.read_trained(kept, layout), work)
-        if not earlier or verdict.state != "verified" or _dtypes(pushed) != _dtypes(trained):
+        if not earlier or verdict.state != "verified":
+            return {}
+        if _dtypes(pushed) != _dtypes(trained) or verdict.casts != {each.matrix: each.casts for each in proof.extras}:
             return {}  # The rounding of one would count as work.
         return pushed if judging.goes_on_from(proof, earlier, work) else {}
 

@@ -29,6 +29,7 @@ class Work(Struct, frozen=True):
     since: int  # the version under their oldest step that had not counted by then
     pushed: str = ""  # the `name_of` the values on their way that were pushed, or may have been
     goes_on: bool = True  # False if there are no steps after those
+    was_offered: bool = False  # The steps after those may have been pushed to their own round too.
 
 
 @dataclass(frozen=True)
@@ -84,9 +85,11 @@ def decide(
         return dropped(f"it began on version {since}, and work is carried over {CARRIED_VERSIONS} versions at most")
     if reason := _break_in(lineage, work.stamp):
         return dropped(reason)
-    first = round + counted  # of the rounds to which the uncounted steps may have been offered
+    first = round + (
+        counted and not work.was_offered
+    )  # of the rounds to which the uncounted steps may have been offered
     for number, code in refusals if first <= onto.version else ():
-        if number >= first and code not in NOT_OF_THE_WORK:
+        if number >= first and code not in NOT_OF_THE_WORK and not (counted and (number, code) == (round, "duplicate")):
             return dropped(f"round {number} refused an upload of this site as {code}")
     if counted:
         return Fate("counted", f"it counted in round {round}", since)

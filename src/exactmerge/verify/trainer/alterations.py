@@ -19,6 +19,7 @@ LIBRARIES = sys.stdlib_module_names | {
     *("trl", "sentence_transformers", "opacus", "huggingface_hub", "numpy", "exactmerge"),
 }
 HOOKS = ("_forward_pre_hooks", "_forward_hooks")
+STORES_DEPTH = 3  # from a hook to the lists that it fills
 OF_THE_RUN = {"training", "gradient_checkpointing", "name_or_path"}
 PLAIN = {bool, int, float, str, type(None)}
 ROUTINES = {FunctionType, MethodType, functools.partial}
@@ -51,15 +52,23 @@ def as_published(kind: Any) -> Any:
 
 @contextlib.contextmanager
 def on_loan(model: Module) -> Iterator[None]:
-    """Whatever is set on its modules meanwhile is undone."""
+    """Whatever is set on its modules meanwhile is undone, and so is what its hooks gather."""
+    stores: dict[int, Any] = {}
     with contextlib.ExitStack() as undo:
         for module in list(model.modules()):
             undo.callback(_become, module, type(module), vars(module))
-            state = {name: copy.copy(it) if isinstance(it, dict) else it for name, it in vars(module).items()}
+            state = {name: copy.copy(it) if isinstance(it, dict | list) else it for name, it in vars(module).items()}
             _become(module, type(module), state)
         for table in _global_hooks():
             undo.callback(table.update, dict(table))
             undo.callback(table.clear)
+        for table in (*_global_hooks(), *(vars(module)[name] for module in model.modules() for name in HOOKS)):
+            for key, hook in table.items():
+                if _foreign(hook):
+                    table[key] = _tolerant(hook)
+                    stores |= {id(each): each for each in _stores(hook, STORES_DEPTH)}
+        for store in stores.values():
+            undo.callback(_refill, store, copy.copy(store))
         yield
 
 
@@ -82,6 +91,49 @@ def lift(parts: Counterparts) -> None:
         for name in [name for name, it in state.items() if callable(it) and callable(getattr(type(module), name, 0))]:
             if _foreign(getattr(state[name], "func", state[name]) if "_old_forward" in state else state[name]):
                 del state[name]
+
+
+def _tolerant(hook: Any) -> Any:
+    """One that logs gradients fails without them, and must not hide the others."""
+
+    def tried(*arguments: Any) -> Any:
+        with contextlib.suppress(Exception):
+            return hook(*arguments)
+
+    vars(tried)["__wrapped__"] = hook
+    return tried
+
+
+def _stores(thing: Any, depth: int) -> Iterator[Any]:
+    """The lists and dicts that it can reach."""
+    inner: list[Any] = []
+    if isinstance(thing, dict | list):
+        yield thing
+        inner = list(thing.values()) if isinstance(thing, dict) else []
+    elif isinstance(thing, FunctionType):
+        with contextlib.suppress(ValueError):  # A variable is not set yet.
+            found = inspect.getclosurevars(thing)
+            inner = [*found.nonlocals.values(), *found.globals.values()]
+    elif isinstance(thing, functools.partial):
+        inner = [thing.func, *thing.args, *thing.keywords.values()]
+    elif isinstance(thing, MethodType):
+        inner = [thing.__func__, thing.__self__]
+    elif _foreign(type(thing)):
+        inner = [
+            it for name, it in getattr(thing, "__dict__", {}).items() if not isinstance(thing, Module) or name[0] != "_"
+        ]
+    for each in inner if depth else ():
+        yield from _stores(each, depth - 1)
+
+
+def _refill(store: Any, was: Any) -> None:
+    if isinstance(store, list):
+        store[:] = was
+    else:
+        for key in store.keys() - was.keys():
+            del store[key]
+        for key in (key for key in was if store.get(key) is not was[key]):
+            store[key] = was[key]
 
 
 def _become(module: Module, kind: type, state: dict[str, Any]) -> None:

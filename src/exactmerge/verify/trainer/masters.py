@@ -19,6 +19,7 @@ STALE = (
 DEPTH = 7  # of lists, dicts and other optimizers within an optimizer
 WATCHED_WEIGHTS = 8  # An adapter is set as a whole, so a few of its tensors tell.
 WATCHED_STEPS = 1000  # Lookahead writes its slow weights after about 5, and DiLoCo after 500.
+LEAST_PULL = 0.1  # A slow copy moves at least this share of its lag, where a stale one takes only a step.
 TRIED_PLACES = 64  # of one weight in a flat tensor
 
 
@@ -56,6 +57,7 @@ class Copies:
         fitting = (it for it in own if it.numel() in watched or (it.numel() > min(watched) and it.numel() not in sizes))
         # One that is still empty was not copied from any adapter.
         self._own = [(each, each.data.flatten().to("cpu", copy=True)) for each in fitting if each.any()]
+        self._may_lag = not is_at_the_start
         self._steps_left = WATCHED_STEPS if is_at_the_start else 1
 
     @property
@@ -71,7 +73,9 @@ class Copies:
             began = [then[at : at + len(now)].to(now) for each, then in self._own for at in _places(now, each.data)]
             if began:
                 self._steps_left = 0
-                if not any(map(start.equal, began)):
+                moves = (((now - then).float().norm(), (start - then).float().norm()) for then in began)
+                is_slow = self._may_lag and any(moved >= LEAST_PULL * lag for moved, lag in moves)
+                if not (is_slow or any(map(start.equal, began))):
                     return True
         return False
 

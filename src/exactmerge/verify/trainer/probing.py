@@ -3,7 +3,9 @@
 import contextlib
 import copy
 import functools
-from collections.abc import Callable
+import gc
+import inspect
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
@@ -18,6 +20,7 @@ from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
 
 LENGTH = 16
+CAUSES = "through a hook, a patched function, or a module that was edited or replaced"
 # Of an answer's norm. Another kernel rounds otherwise, and may work in fewer bits than the weights have.
 APART_IN_FLOAT32, APART_IN_HALVES = 0.02, 0.1
 
@@ -52,9 +55,15 @@ class Probe:
         """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
         model = self._model()
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
+        modules = (
+            each
+            for each in gc.get_objects()
+            if issubclass(type(each), Module) and {"_modules", "training"} <= vars(each).keys()
+        )
+        owners = [each for each in modules if each not in parts and model in each.modules()]
 
         def answers(is_lifted: bool) -> list[Tensor | None]:
-            with on_loan(model):
+            with on_loan(model), _evaluating(owners):
                 if is_lifted:
                     self._reset_tables()
                     lift(parts)
@@ -62,12 +71,14 @@ class Probe:
 
         with quietly(), torch.compiler.set_stance("force_eager"):
             here, published = answers(is_lifted=False), answers(is_lifted=True)
+        if all(each is None for each in here) and any(each is not None for each in published):
+            return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
         is_wide = all(each.dtype.itemsize > 2 for each in model.parameters())
         if (apart := max(map(_apart, here, published))) <= (APART_IN_FLOAT32 if is_wide else APART_IN_HALVES):
             return None
         return (
-            f"the model's answers are {apart:.0%} from those of the published model with the same weights, through a "
-            "hook, a patched function, or a module that was edited or replaced. No upload carries that, so leave it out"
+            f"the model's answers are {apart:.0%} from those of the published model with the same weights, {CAUSES}. "
+            "No upload carries that, so leave it out"
         )
 
     def _reset_tables(self) -> None:
@@ -81,6 +92,16 @@ class Probe:
 @functools.cache
 def _unwrapped(path: str) -> str:
     return COPY.sub("", WRAPPER.sub("", f"{path}."))[:-1]
+
+
+@contextlib.contextmanager
+def _evaluating(owners: list[Module]) -> Iterator[None]:
+    """A script's noise may ask the PeftModel, or a module of its own around that."""
+    with contextlib.ExitStack() as undo:
+        for each in owners:
+            undo.callback(vars(each).update, training=each.training)
+            vars(each)["training"] = False
+        yield
 
 
 def _answer(model: Any) -> Tensor | None:
@@ -125,7 +146,10 @@ def _inputs(model: Any) -> dict[str, Tensor]:
         "input_values": lambda: noise(16_000),
         "input_features": lambda: noise(config.num_mel_bins, 2 * config.max_source_positions),
     }
-    return {name: makers[name]()} | ({"decoder_input_ids": tokens()} if config.is_encoder_decoder else {})
+    inputs = {name: makers[name]()}
+    if name == "input_ids" and "attention_mask" in inspect.signature(type(model).forward).parameters:
+        inputs["attention_mask"] = torch.ones_like(inputs[name])
+    return inputs | ({"decoder_input_ids": tokens()} if config.is_encoder_decoder else {})
 
 
 def _apart(here: Tensor | None, published: Tensor | None) -> float:
