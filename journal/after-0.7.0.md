@@ -30,3 +30,4 @@ The witness in `tests/store/test_surviving.py` still has 10 s.
 - The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
 - The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
+- Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`. Nobody has checked whether that ends a running `train`.

@@ -64,4 +64,7 @@ The ledger's watch then stopped asking for fragments, and three scenarios passed
 | `governed`, `walk` and `outbox`, with whole reboots | passed |
 | A member dead for the real five minutes, on etcd 3.4 | It lost its vote after 310 s. Two versions then came 12 s after a reboot of one other host, and 10 s after one of both |
 
-Not tried under load: a recovery that must give something up, a restore with locked sites, and a crowd large enough to be told `busy` while the ledger fails.
+Later, six sites pushed on SQLite through four recoveries from a copy and four restores. Of 261 receipts, 72 were given up, each from between a copy and the return to it.
+None counted twice, and none was given while the sites were locked. The merged weights were not recomputed.
+
+Not tried under load: a crowd large enough to be told `busy` while the ledger fails.

@@ -46,6 +46,8 @@ def test_a_site_sends_nothing_to_a_ledger_that_it_has_seen_replaced(one_machine)
     roll_hosts_back(scene)
     with pytest.raises(Unavailable, match="which a recovery has replaced"):
         scene.site("a", patience_s=3).push(trained, examples=1)
+    with pytest.raises(Unavailable, match="--from"):  # So is any other request, such as a cut upload's repeat.
+        scene.site("a", patience_s=3).whoami()
     assert scene.admin.model_status(scene.model).accepted == 0
     scene.recover("--from", scene.furthest())
     assert scene.site("a").push(trained, examples=1).round == 1

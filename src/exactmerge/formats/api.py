@@ -13,6 +13,7 @@ from exactmerge.formats.scores import GoalText, ScoreRequest
 
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
+REPLACED_HEADER = "Exactmerge-Replaced"  # of a request: the `replaced_ledgers` that the caller has seen, with commas
 REQUEST_HEADER = "Idempotency-Key"  # the same in every attempt of one call
 # In `Connection`, it says that the caller understands `102 Processing`. A proxy does not pass that header on.
 WAITS_IN_LINE = "wait-in-line"
@@ -208,7 +209,6 @@ class Latest(Struct, frozen=True):
     # A site of the caller's name was erased, with its receipts. So `receipt` says nothing of the rounds before this.
     receipts_from: int = 0
     sealed: bool = False  # nobody may read the uploads to this round
-    ledger: str = ""  # the id of the ledger that this answer comes from
     replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
 
 

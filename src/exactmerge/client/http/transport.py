@@ -31,7 +31,7 @@ from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.client.http.renewals import Credential
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
-from exactmerge.formats.api import NODES_HEADER, REQUEST_HEADER
+from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, REQUEST_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.presence import Announcer
 
@@ -49,6 +49,7 @@ MOST_ASKED = 6  # other nodes at once, when one is silent
 INCONCLUSIVE = frozenset({"unauthorized", "forbidden", "moved", "not_found", "too_few_sites", "proxy"})
 # A node gives these answers before it does anything. Not so `behind`: its view may lag behind its own write.
 WITHOUT_EFFECT = frozenset({"busy", "not_ready", "locked"})
+MOST_REPLACED = 200  # ids of ledgers, so that the header fits any proxy's buffer
 JSON = {"Content-Type": "application/json"}
 
 
@@ -98,7 +99,7 @@ class Transport:
         if ca:
             tls_context(ca)  # A file that cannot be used is refused at once.
         self.links, self.presence = Links(), Announcer()
-        self.replaced_ledgers: frozenset[str] = frozenset()  # of which no answer is believed
+        self.replaced_ledgers: frozenset[str] = frozenset()  # from which no node is to answer
         self.source: str | None = None  # the address that a benchmark's site connects from
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
@@ -132,6 +133,8 @@ class Transport:
         attempt = Attempt(self._open(), self.links, url, quiet_s, hold_s, probes)
         attempt.headers["Authorization"] = self.credential.bearer
         attempt.headers.update(self.presence.headers)
+        if self.replaced_ledgers:
+            attempt.headers[REPLACED_HEADER] = ",".join(sorted(self.replaced_ledgers)[:MOST_REPLACED])
         return attempt
 
     async def call(

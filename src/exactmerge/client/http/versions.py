@@ -14,7 +14,7 @@ from exactmerge.client.http.caches import CachedPath
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.units import whole_number
-from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
+from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
@@ -70,27 +70,13 @@ def _spans(kind: str, path: str, pieces: Sequence[Piece]) -> list[Span]:
 
 def _heeded(transport: Transport, latest: Latest) -> Latest:
     transport.nodes.note_all_down(latest.down, asyncio.get_running_loop().time())
+    transport.replaced_ledgers = transport.replaced_ledgers.union(latest.replaced_ledgers)
     return latest
-
-
-async def _ask_latest(transport: Transport, path: str, hold_s: float = 0.0, probes: bool = True) -> Latest:
-    async def action(attempt: Attempt) -> Latest:
-        latest = parse(await attempt.read("GET", path), Latest)
-        if latest.ledger in transport.replaced_ledgers:
-            raise Unavailable(
-                f"this node serves the ledger {latest.ledger}, which a recovery has replaced, so its host was rolled "
-                "back. Ask the admin to start the current hosts, or to go on from this state with `exactmerge recover`",
-                "behind",
-            )
-        transport.replaced_ledgers = transport.replaced_ledgers.union(latest.replaced_ledgers)
-        return latest
-
-    return _heeded(transport, await transport.call(action, hold_s=hold_s, probes=probes))
 
 
 async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
     """The newest version, which is never below `seen`."""
-    return await _ask_latest(transport, route("models", model, "latest", seen=seen))
+    return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
 
 
 def which_version(version: object) -> Which:
@@ -142,7 +128,7 @@ async def wait_for_version(
     while True:
         wait_s = max(0.0, min(poll_s, deadline - clock()))
         path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
-        latest = await _ask_latest(transport, path, wait_s, probes=False)
+        latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
         if latest.version > after or latest.resend or (is_news and is_news(latest)) or clock() >= deadline:
             return latest
         seen, poll_s = latest.version, min(max(POLL_S, latest.poll_s), LONGEST_POLL_S)

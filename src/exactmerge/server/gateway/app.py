@@ -12,7 +12,7 @@ from aiohttp import web
 
 from exactmerge import failpoints, limits
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import NODES_HEADER, Problem
+from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
@@ -139,6 +139,17 @@ def _using_up_staged(call: Call, route: Route) -> Iterator[None]:
             spawn(call.services.staging.discard_everywhere(call.staging_key(staged.name)))
 
 
+def _check_not_replaced(call: Call) -> None:
+    """It takes the caller's word only for that caller, or any site could stop the cluster."""
+    replaced, ledger = call.request.headers.get(REPLACED_HEADER), call.services.view.founding.id
+    if replaced and ledger in replaced.split(","):
+        raise Unavailable(
+            f"this node serves the ledger {ledger}, which a recovery has replaced. Ask the admin to start the current "
+            "hosts, or to go on from this state with `exactmerge recover --list` and then `--from CANDIDATE`",
+            "not_ready",
+        )
+
+
 def _patience_s(call: Call, route: Route) -> float | None:
     """After how long the caller would rather be told where to ask for the answer (RFC 7240)."""
     preferred = call.request.headers.get("Prefer", "")
@@ -241,7 +252,9 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
         try:
             if call.caller and route.access is not Access.ANYONE:
                 await crowd.enter()
+            _check_not_replaced(call)
             await access.admit(call, route)
+            _check_not_replaced(call)  # A node that is starting may have read the ledger only now.
             ACTOR.set(partial(_actor_of, weakref.ref(call)))  # Timers inherit it, and must not keep the call alive.
             call.revision = services.view.revision
             wait_s = _patience_s(call, route)

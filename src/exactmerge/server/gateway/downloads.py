@@ -132,7 +132,6 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         sealed=model.seals(model.version + 1),
         refuse_outliers=model.policy.refuse_outliers,
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
-        ledger=services.view.founding.id,
         replaced_ledgers=services.view.founding.replaces,
     )
     if call.response is None:
