@@ -5,6 +5,7 @@ import json
 import shutil
 
 import pytest
+import torch
 import transformers
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
@@ -120,7 +121,7 @@ def test_a_site_may_add_a_space_before_its_texts_but_not_drop_the_models(tmp_pat
         tokenizer.save_pretrained(tmp_path / name)
     for check in (
         lambda: check_tokenizer(tmp_path / "saved", tmp_path / "base"),
-        lambda: Setup(None, tmp_path / "base").check_other(tokenizer),
+        lambda: Setup(torch.nn.Module(), tmp_path / "base").check_other(tokenizer),
     ):
         with pytest.raises(Refused, match="splits") if published else contextlib.nullcontext():
             check()
