@@ -288,3 +288,11 @@ def test_a_square_conv1d_that_the_cluster_takes_for_a_linear_layer_is_refused(fe
 
     with pytest.raises(Refused, match="q_proj is a Conv1D here"):
         federation.learner("site", load=load)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="the wrapper renames its tensors, which then seem removed")
+def test_a_learners_layer_may_be_compiled_by_itself(federation):
+    round = next((learner := federation.learner("site")).rounds())
+    layers = round.model.get_base_model().model.layers
+    layers[0] = torch.compile(layers[0], backend="eager")
+    learner.check()

@@ -57,14 +57,14 @@ def setting(path, value):
     ],
 )
 def test_a_change_is_refused_in_a_folder_and_in_memory_or_in_neither(base, tmp_path, change, cause):
-    tokenizer, setup = transformers.AutoTokenizer.from_pretrained(base), Setup(None, base)
+    tokenizer, setup = transformers.AutoTokenizer.from_pretrained(base), Setup(torch.nn.Module(), base)
     setup.watch(tokenizer)
     change(tokenizer)
     tokenizer.save_pretrained(tmp_path / "saved")
     for check in (
         lambda: check_tokenizer(tmp_path / "saved", base),
         setup.check,
-        lambda: Setup(None, base).check_other(tokenizer),
+        lambda: Setup(torch.nn.Module(), base).check_other(tokenizer),
     ):
         with pytest.raises(Refused, match=cause) if cause else contextlib.nullcontext():
             check()
