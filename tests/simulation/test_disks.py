@@ -148,6 +148,7 @@ def test_an_upload_through_a_drained_node_has_its_quorum_on_nodes_that_stay(is_a
 def drain_beside_a_dead_zone(cluster):
     nodes = [cluster.add_nodes(1, zone=zone)[0] for zone in "xxyyz"]
     create(cluster, layers=1)
+    nodes[:2] = sorted(nodes[:2], key=lambda node: -len(files(node)))  # One of a zone may hold nothing.
     nodes[-1].kill()
     admin, held = Admin(nodes[1].url, cluster.token), set(files(nodes[0]))
     admin.drain(nodes[0].name)
