@@ -12,13 +12,7 @@ Three model-run tests had 15 to 25 minutes each, and found 17 faults in the fixe
 
 Nobody else has aimed at the fixes of seats and silent voters, S3, forms, take-overs, alerts, transfers, the dashboard, carried extras, stale master copies or the deal, or at the fixes of those 17.
 
-The same tests read the changed assertions, and found these narrower:
-
-- `test_it_names_a_damaged_copy` no longer damages a version's blob.
-- The heirs' test no longer closes before its fault is known.
-
 Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
-The witness in `tests/store/test_surviving.py` still has 10 s.
 
 ## Small gaps that have no test
 
@@ -27,7 +21,7 @@ The witness in `tests/store/test_surviving.py` still has 10 s.
 
 ## Leads
 
-- The storm test's [seed 6](bugs/stepping-aside-deals-all-orphans-again.md) is over its limit.
+- The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162.
 - The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
 - The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
 - Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`. Nobody has checked whether that ends a running `train`.

@@ -15,7 +15,7 @@ We first suspected that day's changes to spare copies and to stepping aside. A b
 | Before the fix | 0.52, 0.73, 0.33, 0.34, 0.36, 0.34, 0.34, 0.36 |
 | With it | 0.39, 0.40, 0.34, 0.34, 0.43, 0.35, 0.53, 0.40 |
 
-The test has seeds 0 to 2, and is unchanged. Seed 6 is over its limit, untraced, so a change of bytes can fail it again. Leases that end one after another still deal the orphans again each time.
+The test has seeds 0 to 2, and is unchanged. Seed 6 was over its limit [for another cause](waiting-merge-keeps-its-node-busy.md). Leases that end one after another still deal the orphans again each time.
 
 **Test:** `test_a_node_that_steps_aside_in_an_outage_moves_only_its_own_shards` in `tests/rounds/test_dealing.py`, and the storm test.
 
