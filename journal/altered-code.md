@@ -42,7 +42,7 @@ A model-run test then broke it in four ways:
 
 - A pass that raised counted as no change, so a patch that needs the mask passed, and so did any patch beside a hook that logs gradients. The input now has a mask, a hook's error is passed over, and a patch that fails ends the proof.
 - Noise that asks the `PeftModel` whether it trains lost its proof. The modules around the model now evaluate too.
-- A hook that gathers outputs for a loss kept the probe's. The lists and dicts near a hook are now put back. Its other effects are not.
+- A hook that gathers outputs for a loss kept the probe's. The lists, sets and dicts near a hook are now put back. Its other effects are not.
 - Lookahead was stopped if it wrote its slow weights just after a resume. There a copy is stale only if it moved by under a tenth of its lag.
 
 ## What stays unseen

@@ -75,12 +75,12 @@ class Setup:
         if _tokenizer_in(holder) is not None:
             self._tokenizers.append((holder, _facts(holder)))
 
-    def check(self) -> None:
+    def check(self, by_sample: bool = False) -> None:
         for holder, published in self._tokenizers:
             check_loaded_tokenizer("the Learner's tokenizer", _facts(holder), published, self._folder)
         _check_config(self._model, self._config)
         _check_tokens(self._model, self._tokens)
-        refuse(self._watch.changes({name: each.values() for name, each in self._unsaved.items()}))
+        refuse(self._watch.changes({name: each.values() for name, each in self._unsaved.items()}, by_sample))
 
     def check_other(self, holder: Any) -> None:
         """What a Trainer tokenizes with. It may have loaded that by itself."""

@@ -164,7 +164,7 @@ class Member(Generic[R]):
         True if a cast has rounded a matrix. `by_sample` reads only a few entries of each frozen tensor.
         """
         is_rounded = self.live.check(by_sample)
-        self._setup.check()
+        self._setup.check(by_sample)
         return is_rounded
 
     def load_newest(self) -> Stamp:

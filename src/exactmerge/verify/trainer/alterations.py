@@ -105,9 +105,9 @@ def _tolerant(hook: Any) -> Any:
 
 
 def _stores(thing: Any, depth: int) -> Iterator[Any]:
-    """The lists and dicts that it can reach."""
+    """The lists, sets and dicts that it can reach."""
     inner: list[Any] = []
-    if isinstance(thing, dict | list):
+    if isinstance(thing, dict | list | set):
         yield thing
         inner = list(thing.values()) if isinstance(thing, dict) else []
     elif isinstance(thing, FunctionType):
@@ -129,6 +129,8 @@ def _stores(thing: Any, depth: int) -> Iterator[Any]:
 def _refill(store: Any, was: Any) -> None:
     if isinstance(store, list):
         store[:] = was
+    elif isinstance(store, set):
+        store ^= store ^ was
     else:
         for key in store.keys() - was.keys():
             del store[key]
