@@ -6,11 +6,12 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
+from msgspec.structs import replace
 
 from exactmerge.client import files
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.site import Site
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.pack import digest
@@ -33,7 +34,19 @@ class Recipe(NamedTuple):
 
 class Answered(Document, frozen=True):
     requests: frozenset[ScoreRequest] = frozenset()
-    first: int | None = None  # the version that was the newest when it began to follow
+    first: int = 0  # the oldest version to score unasked
+    model_id: str | None = None
+    restored_at: float | None = None
+
+    def as_of(self, latest: Latest) -> "Answered":
+        """What still holds. Another model has none of the scores, and a restore may have lost any."""
+        if self.model_id != latest.model_id:
+            first = latest.version if self.model_id is None else 0
+        elif self.restored_at != latest.restored_at:
+            first = min(self.first, latest.version if latest.restored_to is None else latest.restored_to)
+        else:
+            return self
+        return Answered(first=first, model_id=latest.model_id, restored_at=latest.restored_at)
 
 
 def _unasked(version: int) -> ScoreRequest:
@@ -46,6 +59,20 @@ def _wanted(latest: Latest, first: int) -> list[ScoreRequest]:
     newest = ScoreRequest(latest.version, latest.manifest, 0.0)
     passed = (_unasked(number) for number in latest.kept if first <= number < latest.version)
     return sorted((*latest.asked, newest, *passed), key=lambda each: each.version, reverse=True)
+
+
+def _until_settled(action: Callable[[], Any]) -> Any:
+    """A score is safe to repeat, so a refusal that follows a lost answer is asked for again, to get a plain one."""
+
+    def attempt() -> Any:
+        try:
+            return action()
+        except ExactMergeError as error:
+            if error.code != "unknown":
+                raise
+            raise Unavailable(str(error), error.code) from error
+
+    return patiently(attempt)
 
 
 class Evaluator:
@@ -62,17 +89,19 @@ class Evaluator:
         self._score(latest.version if version is None else version, latest, lambda action: action())
 
     def follow(self) -> None:
-        """A restart repeats nothing that was sent."""
+        """A restart repeats nothing that the cluster is known to have."""
         troubles.following(self._site, self._follow_one_model)
 
     def _follow_one_model(self) -> None:
-        site, before = self._site, files.read_document(self._answered, Answered) or Answered()
-        done, first = before.requests, before.first
+        site, answered = self._site, files.read_document(self._answered, Answered) or Answered()
+        done = answered.requests
         refused = set[ScoreRequest]()  # A version whose request was withdrawn may yet be published.
         while True:
             latest = patiently(site.latest)
-            first = latest.version if first is None else min(first, latest.version)
-            wanted = _wanted(latest, first)
+            if (holding := answered.as_of(latest)) != answered:
+                answered, done, refused = holding, holding.requests, set()
+                self._keep(answered)
+            wanted = _wanted(latest, answered.first)
             # A held version that is published needs no second score.
             done |= {ScoreRequest(each.version, each.manifest, 0.0) for each in done}
             if ScoreRequest(latest.version, latest.manifest, 0.0) in done:
@@ -86,16 +115,19 @@ class Evaluator:
                     for each in (*wanted, _unasked(latest.version))
                     if each in done or each.version == request.version
                 )
-                self._answered.parent.mkdir(exist_ok=True)
-                files.write_whole(self._answered, [encode(Answered(requests=done, first=first))], durable=False)
+                self._keep(replace(answered, requests=done))
             elif latest.ended:
                 return
             else:
                 self._wait(latest)
 
+    def _keep(self, answered: Answered) -> None:
+        self._site.workspace.scoring.create()
+        files.write_whole(self._answered, [encode(answered)], durable=False)
+
     def _answer(self, request: ScoreRequest, latest: Latest) -> bool:
         try:
-            self._score(request.version, latest, patiently)
+            self._score(request.version, latest, _until_settled)
         except Refused as refusal:  # The version may have gone meanwhile, or diverged.
             if refusal.code not in ("not_found", "conflict", "not_finite"):
                 raise
@@ -105,10 +137,14 @@ class Evaluator:
 
     def _wait(self, latest: Latest) -> None:
         def is_news(now: Latest) -> bool:
-            return now.ended or _wanted(now, now.version) != _wanted(latest, latest.version)
+            was_restored = now.restored_at != latest.restored_at
+            return now.ended or was_restored or _wanted(now, now.version) != _wanted(latest, latest.version)
 
         site = self._site
         log.info("waiting for version %d, or for a request", latest.version + 1)
+        if latest.resend:  # The cluster holds no poll for as long as it misses the site's upload.
+            troubles.watch(site, lambda now: is_news(now) or not now.resend)
+            return
         patiently(lambda: site.run(wait_for_version(site.transport, site.model, latest.version, is_news=is_news)))
 
     def _score(self, version: int | str, latest: Latest, call: Callable[[Callable[[], Any]], Any]) -> None:
