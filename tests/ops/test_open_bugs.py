@@ -1,0 +1,122 @@
+"""What sites and admins can still run into on a real cluster."""
+
+import json
+import resource
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from safetensors.numpy import load_file, save_file
+
+from exactmerge import ExactMergeError, Refused
+from exactmerge.client.admin.backup import back_up
+from exactmerge.client.http.versions import wait_for_version
+from tests.client.federation import WEIGHTS, Federation
+from tests.ops.test_private_forms import push as push_with_curl
+from tests.ops.test_scores import rows
+from tests.ops.tools import connect, request
+
+
+@pytest.fixture
+def federation(start_cluster, tmp_path):
+    """With one node, no lag between nodes can hide a bug."""
+    return Federation(start_cluster(nodes=1), tmp_path, max_rank=16)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="training on the right start can save these files")
+def test_a_fresh_adapter_from_an_earlier_version_is_refused_though_its_start_is_assumed(federation):
+    site = federation.site()
+    stale = federation.train(site.pull(rank=0), fresh_rank=4)
+    federation.advance()
+    site.pull(rank=0)
+    with pytest.raises(Refused):
+        site.push(stale, examples=1, assume_start=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise can give any factors at all")
+def test_an_upload_without_noise_is_refused_though_it_claims_an_epsilon(federation):
+    plain = federation.train(federation.site("a").pull(rank=4))
+    federation.admin.set_policy(federation.model, settings={"epsilon": 3})
+    assert push_with_curl(federation, "a", plain, epsilon=2.5).get("code") == "not_private"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step on other records could give the same factors")
+def test_momentum_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(federation):
+    federation.advance()
+    federation.admin.set_policy(federation.model, min_sites=3)
+    steps = {}
+
+    def push(name, coasts=False):
+        start = federation.site(name).pull(rank=4)
+        factors = load_file((trained := federation.train(start, 1e-4)) / WEIGHTS)
+        for key, values in load_file(start.adapter / WEIGHTS).items():
+            if coasts and "layers.0.self_attn.q_proj" in key:
+                factors[key] = values + 0.9 * steps[name, key]
+            steps[name, key] = factors[key] - values
+        save_file(factors, trained / WEIGHTS)
+        federation.site(name).push(trained, examples=1)
+
+    for name in ("a", "b", "rare"):
+        push(name)
+    federation.close()
+    for name in ("a", "b", "rare"):
+        push(name, coasts=name != "rare")
+    found = federation.admin.model_status(federation.model).obstacles
+    assert [(each.code, each.sites) for each in found] == [("exposed_update", ("rare",))]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="until its token comes, a site is just like a stranger")
+def test_silent_connections_shut_no_caller_out(start_cluster):
+    [node], most_files = start_cluster(nodes=1).nodes, 256
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (most_files, most_files))
+    with ExitStack() as links:
+        *_, caller = (links.enter_context(connect(node.url)) for _ in range(most_files + 1))
+        caller.settimeout(3)
+        caller.sendall(b"GET /live HTTP/1.1\r\nHost: node\r\n\r\n")
+        assert caller.recv(4096).startswith(b"HTTP/1.1 200")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a poll does not say which deadline its site knows")
+def test_a_site_hears_in_time_of_a_deadline_that_is_moved_to_within_a_poll(federation):
+    site = federation.site()
+    site.latest()
+    federation.admin.set_policy(federation.model, round_every_s=4)
+    news = site.run(wait_for_version(site.transport, site.model, 0, is_news=lambda latest: latest.deadline))
+    assert news.now < news.deadline
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a push that is refused as late is recorded")
+def test_a_site_is_named_that_keeps_giving_up_without_a_push(federation):
+    for _ in range(3):
+        federation.site("slow").pull(rank=4)
+        federation.advance()
+    assert federation.admin.model_status(federation.model).late == ("slow",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients before 0.7.0 are known only by that header")
+def test_a_program_with_the_user_agent_of_aiohttp_sees_the_whole_policy(federation):
+    def policy(agent):
+        path, token = f"/v1/models/{federation.model}", federation.cluster.admin_token
+        return request(federation.urls[0], "GET", path, token, headers={"User-Agent": agent}).json["policy"]
+
+    assert policy("Python/3.12 aiohttp/3.12.0") == policy("curl/8.5.0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a turn, it is just like a third score")
+def test_a_repeat_without_a_turn_that_a_proxy_delivers_late_replaces_no_later_score(federation):
+    federation.site("a")
+    path = f"/v1/models/{federation.model}/versions/0/score"
+    first, later = (json.dumps({"metrics": {"f1": value}, "examples": 1}) for value in (1, 2))
+    for body in (first, later, first):
+        request(federation.urls[0], "PUT", path, federation.tokens["a"], body)
+    assert rows(federation) == [("a", 0, {"f1": 2})]
+
+
+@pytest.mark.xfail(strict=True, raises=ExactMergeError, reason="the original is then just like a storage put back")
+def test_a_copy_of_a_backup_takes_turns_with_its_original_without_an_alarm(federation, tmp_path):
+    back_up(federation.admin, mounted := tmp_path / "backup")
+    other_disk = shutil.copytree(mounted, tmp_path / "other disk")
+    back_up(federation.admin, mounted)
+    mounted.rename(tmp_path / "shelf")
+    other_disk.rename(mounted)
+    assert not back_up(federation.admin, mounted).gaps

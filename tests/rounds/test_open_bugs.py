@@ -1,0 +1,72 @@
+"""What the rules still get wrong. See journal/what-a-cluster-cannot-know.md."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.errors import Damaged, ExactMergeError, Unavailable
+from exactmerge.formats import chain
+from exactmerge.formats.api import Action
+from exactmerge.rounds import report, rules
+from exactmerge.rounds.ledger import Change
+from tests.rounds.test_exposure import roll_back, upload
+from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
+from tests.rounds.test_seals import closed_round
+from tests.rounds.test_trail import lines
+from tests.rounds.toy import Toy
+
+__all__ = ["lines"]
+
+
+def with_a_flipped_weight(fact):
+    return Change(fact.key, fact.value.replace(b":100", b":900"), fact.revision)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without a checksum, any weight is a valid one")
+def test_a_flipped_bit_is_noticed_in_a_weight_that_0_5_0_wrote():
+    toy = closed_round()  # Like that release, it seals no fact.
+    toy.keys["entry/m/x"] = with_a_flipped_weight(toy.keys["entry/m/x"])
+    with pytest.raises(Damaged):
+        toy.view()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same steps are the remedy for a poisoned upload")
+def test_an_approver_gets_no_sealed_update_by_repeating_a_round_without_it():
+    toy = Toy(sites="abcd", min_sites=3, seal_uploads=True)
+    upload(toy, "abcd")
+    publish(toy)
+    roll_back(toy, 0)
+    upload(toy, "abcd")
+    exclude(toy, "d")
+    receipts = toy.model().receipts
+    publish(toy)
+    assert not report.published(toy.model(), 3, receipts).exposed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the version would be inexact, or give that update away")
+def test_a_round_closes_by_itself_though_only_one_site_has_trained_an_expert():
+    toy = Toy(sites="abc", min_sites=None, close_at=3)
+    upload(toy, "ab", changes=FIRST)
+    upload(toy, "c", changes=BOTH)
+    assert rules.is_due(toy.model(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="each node's view of the weight is as good as another's")
+def test_a_round_goes_on_by_itself_after_a_node_has_merged_with_a_wrong_weight():
+    toy = closed_round()
+    sound = toy.keys["entry/m/x"]
+    assert toy.commit(toy.recording(0, "right"))
+    toy.keys[sound.key] = with_a_flipped_weight(sound)
+    assert toy.commit(toy.recording(1, "wrong"))
+    toy.keys[sound.key] = sound
+    if merged_again := toy.recording(1, "mended"):
+        assert toy.commit(merged_again)
+    assert toy.commit(toy.publishing())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a real loss and its restore leave the same log")
+def test_the_log_fails_its_check_if_a_forger_marks_a_line_as_lost_and_adds_it_at_the_end(lines):
+    first, moved, third, head = lines[:4]
+    excuse = chain.linked(Action(7.0, chain.RESTORED, "", "forger"), (moved.hash, head.hash), str)
+    forged = [first, chain.lost(0), third, head, moved, excuse]
+    with pytest.raises(ExactMergeError):
+        chain.verify([replace(line, number=number) for number, line in enumerate(forged, 1)], head.hash)
