@@ -21,6 +21,7 @@ from exactmerge.server.store.disk import Span, header_of
 from exactmerge.server.store.hanging import WatchedFile
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.intake import Source
+from exactmerge.server.store.writing import SEEN_HEADER
 
 COPY_IDLE_S = 300.0  # A copy comes only as fast as the site sends, and in large steps.
 
@@ -84,6 +85,14 @@ def _check_has_time(call: Call) -> None:
         raise Unavailable("the node is busy with sites", "busy")
 
 
+def _held(call: Call) -> web.Response:
+    """The sender counts a copy only in a ledger that has all that this node has seen."""
+    store = call.services.store
+    witness = store.mirror.witness
+    seen = encode([witness.position, witness.written]).decode()
+    return web.Response(body=encode(store.holdings.incarnation), headers={SEEN_HEADER: seen})
+
+
 async def _send(call: Call, file: WatchedFile, spans: list[Span]) -> web.StreamResponse:
     response = await call.start(sum(size for _, size in spans))
     async for data in call.services.store.disk.stream(file, spans):
@@ -123,12 +132,12 @@ async def get_slices(call: Call) -> web.StreamResponse:
 
 
 @routes.add("PUT", "/peer/blobs/{blob}", Access.PEER)
-async def put_blob(call: Call) -> int:
+async def put_blob(call: Call) -> web.Response:
     """Hold a copy. Answers, once it is synced, with this node's incarnation."""
     store = call.services.store
     partial = await store.writer.begin(blob_in_path(call), call.length(limits.MODEL_BYTES), call.query(KindQuery).kind)
     await store.writer.take_in(partial, Source(call.body(COPY_IDLE_S, store.meters.for_sites)))
-    return store.holdings.incarnation
+    return _held(call)
 
 
 @routes.add("GET", "/peer/packs", Access.PEER)
@@ -146,13 +155,13 @@ async def get_packs(call: Call) -> web.StreamResponse:
 
 
 @routes.add("PUT", "/peer/packs", Access.PEER)
-async def put_packs(call: Call) -> int:
+async def put_packs(call: Call) -> web.Response:
     """Hold copies of several small uploads. Answers, once all are synced, with this node's incarnation."""
     store, blobs = call.services.store, call.query(BlobsQuery).parsed()
     size = call.length(len(blobs) * SMALL_UPLOAD_BYTES)
     data = await Source(call.body(limits.IDLE_S, store.meters.for_sites)).read(size)
     await store.writer.take_in_uploads(blobs, data, Need.NEW)
-    return store.holdings.incarnation
+    return _held(call)
 
 
 @routes.add("POST", "/peer/blobs/{blob}/examine", Access.PEER)

@@ -18,12 +18,15 @@ from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.seats import Seats
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.folder import Report
 from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
 BEAT_S = 0.5
 OVERDUE_S = 1.0  # since the last renewal, after which the loop beside the node's own takes over
 WEDGED_S = 15.0  # A node whose own loop has begun no beat for this long is as good as dead, and may lose its lease.
+GRACE_S = 0.25  # for the other nodes to say what they have seen, once one has
+_BEHIND = "the ledger is behind what node {} has seen: it was rolled back. Run `exactmerge recover`"
 _WAITING = "this node waits until those of an older release have stopped; upgrade {} too"
 
 log = logging.getLogger(__name__)
@@ -49,6 +52,7 @@ class Membership:
         while True:
             await persist(lambda: mirror.transact(rule), "reading the ledger")
             if mirror.view.cluster and mirror.view.cluster.format == Cluster.NEWEST:
+                await self._heed_witnesses(tell)
                 return tell(None)
             while older := admin.older_nodes(mirror.view, self._name):
                 if older != told:
@@ -66,6 +70,23 @@ class Membership:
                     return
                 tell(RECOVERY_HAS_BEGUN)
             await mirror.milestone.wait(LEASE_S)
+
+    async def _heed_witnesses(self, tell: Callable[[str], None]) -> None:
+        """A node that was away cannot tell by its own witness that the ledger has lost what happened meanwhile."""
+        mirror, others = self._mirror, self._mirror.view.members.keys() - {self._name}
+        reports = await self._store.peers.ask_all("GET", "history", Report, others, is_enough=bool, grace_s=GRACE_S)
+        seen = {node: each.witness for node, each in reports.items() if each.witness.ledger == mirror.view.founding.id}
+
+        def ahead() -> list[str]:
+            return [node for node, witness in seen.items() if not (witness.old or witness.is_settled_by(mirror.view))]
+
+        while not await mirror.changed.until(lambda: not ahead(), BEAT_S):
+            await persist(mirror.sync, "reading the ledger")  # It may be only the view that is behind.
+            if nodes := ahead():
+                log.error("%s", reason := _BEHIND.format(nodes[0]))
+                tell(reason)
+                while ahead():
+                    await mirror.milestone.wait(LEASE_S)
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
@@ -103,7 +124,7 @@ class Membership:
     async def _keep_lease(self, ledger: Ledger) -> None:
         """On another thread, so that load cannot cost the lease. That would move work, and load the others too."""
         while self._is_staying:
-            now, lease = host.now(), self._lease
+            now, lease = host.now(), None if self._mirror.is_refusing else self._lease
             if lease and now - self._renewed_at > OVERDUE_S and now - self._beat_at < WEDGED_S:
                 with suppress(Unavailable):
                     await ledger.renew(lease)
@@ -118,7 +139,8 @@ class Membership:
             if not self._store.holdings.incarnation:
                 await self.join()
             try:
-                await self._beat()
+                if not self._mirror.is_refusing:  # A ledger that was rolled back may still have its lease.
+                    await self._beat()
                 await asyncio.sleep(BEAT_S)
             except Unavailable as error:
                 log.warning("no heartbeat: %s", error)

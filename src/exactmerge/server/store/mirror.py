@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
@@ -56,6 +56,7 @@ class Mirror:
         self.view = View()
         self.problem: str | None = "the node has not read the ledger yet"
         self.detail = ""  # of the problem. It may name models and sites, so it is for the admin and the log.
+        self.is_refusing = False  # from when it finds the ledger behind, until it has read one that is not
         self.confirmed_at = 0.0  # monotonic time at which a write last showed the view to be current
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
@@ -113,6 +114,7 @@ class Mirror:
             problem = str(error or "the ledger's watch fell out of step")
             detail = error.detail if isinstance(error, DamagedFact) else ""
             is_news, self.problem, self.detail = (problem, detail) != (self.problem, self.detail), problem, detail
+            self.is_refusing |= isinstance(error, _Behind)
             if is_news:
                 log.warning("reading the ledger again: %s", self.whole_problem)
             if isinstance(error, _Behind | DamagedFact):
@@ -130,7 +132,7 @@ class Mirror:
         if view.revision < self.view.revision:
             raise _Behind("the ledger's revision went back. If that lasts, run `exactmerge recover`")
         self._note_absent(self.view.live - view.live)
-        self.view, self.problem, self._written = view, None, NOWHERE
+        self.view, self.problem, self.is_refusing, self._written = view, None, False, NOWHERE
         self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
             async for changes in batches:
@@ -220,6 +222,13 @@ class Mirror:
             await self._reach(revision)
         finally:
             self._reaching -= 1
+
+    async def comes_to_include(self, position: Position) -> bool:
+        """Whether this ledger has a write that another node has seen, which may be ahead of the view."""
+        if position.revision > self.view.revision and not self.view.lineage.includes(position):
+            with suppress(Unavailable):
+                await self.reach(position.revision)
+        return self.view.lineage.includes(position)
 
     async def catch_up(self, timeout_s: float) -> None:
         """Wait until the view shows this node's last write, if the watch works."""

@@ -14,6 +14,7 @@ from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds import placement, retention, room
 from exactmerge.rounds.facts import BlobId, BlobKind, Placed
+from exactmerge.rounds.lineage import Position
 from exactmerge.rounds.room import Need, Request, Reserve
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
@@ -28,6 +29,7 @@ from exactmerge.server.store.waiting import spawn
 
 SEND_BYTES = limits.MIB // 2
 COLD_BYTES = 32 * limits.MIB  # A version's blob above this is not worth the page cache.
+SEEN_HEADER = "Exactmerge-Seen"  # of the answer to a copy: the positions in the ledger that its holder has seen
 
 
 class _Shipment(NamedTuple):
@@ -65,6 +67,8 @@ class Writer:
     async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> Reserve:
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
+        if self._mirror.is_refusing:
+            raise Unavailable(f"the node refuses the ledger: {self._mirror.problem}", "not_ready")
         if blob.model_id in self._mirror.view.gone:
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
         return await self.check_room(blob.model_id, size, need, blob.hash)
@@ -131,18 +135,22 @@ class Writer:
             transfer.end_step(then="sync")
             transfer.wait()
 
-        async def send(transfer: Transfer) -> int:
+        async def send(transfer: Transfer) -> tuple[int, list[Position]]:
             options = {"data": body(transfer), "headers": {"Content-Length": str(size)}, "expect100": size > STEP_BYTES}
             async with self._peers.call(transfer.node, "PUT", path, **options) as response:
-                return decode(await response.read(), int, "a peer's answer")
+                seen = decode(response.headers.get(SEEN_HEADER, "[]").encode(), list[Position], "a peer's answer")
+                return decode(await response.read(), int, "a peer's answer"), seen
 
         while len(staying()) < self._mirror.view.quorum:
             try:
-                node, incarnation = await self._peers.first_of(choose, "send", send)
+                node, (incarnation, seen) = await self._peers.first_of(choose, "send", send)
             except Unavailable as error:
                 if kind == "upload":
                     self._health.note_unstored(blob, f"no other node takes a copy: {error}")
                 raise
+            for position in seen:  # The holder may not have noticed yet that the ledger was rolled back.
+                if not await self._mirror.comes_to_include(position):
+                    raise Unavailable(f"this node's view of the ledger is behind what node {node} has seen", "behind")
             holders[node] = incarnation
         return holders
 

@@ -1,0 +1,27 @@
+# A returning node went on with a ledger that the others refused
+
+**Found by:** a model-run test of pairs of faults.
+
+**How it showed:** One node of three was down while version 2 was published and a token was revoked. All members were rolled back
+to before that, and the two other nodes refused the ledger. The third returned, gave out version 1 as the newest, gave a receipt,
+published another version 2 and served the revoked site.
+
+**Cause:** A witness guarded only its own node's writes. The refusing nodes still renewed their leases, which the rolled-back ledger
+also had, and took copies. So they were the storage quorum of a node whose own witness had no objection.
+
+**Fix:** A witness now counts at the other nodes too.
+
+- The answer to a copy names the positions that its holder has seen, and the sender counts the copy only if its own ledger includes them.
+  Every receipt and version needs such a copy, so this holds before the holder has noticed anything, and rests on no timeout.
+- A node that refuses the ledger lets its lease end and takes no copy. That also stops a sender of 0.7.0, which does not read the positions.
+- Before it joins, a node asks the others for their witnesses, and waits until the ledger includes them. The first two alone would
+  leave it serving old versions and revoked tokens, since those need no copy.
+
+A node that reaches no such witness when it starts, or that was cut off and never restarted, still answers reads and takes the admin's
+changes on the rolled-back ledger. It cannot tell that state from one in which the others are down. Two nodes that both missed the
+lost writes can then still be each other's quorum.
+
+**Test:** `tests/recovery/test_returning.py`, one for each part.
+
+**Cost:** A start takes up to 0.25 s more while a node hangs, and 2 s more if all others do. A copy may wait for the sender's watch to
+catch up with the holder's. A node that reads only from a stale member for 3 s loses its lease.

@@ -1,0 +1,102 @@
+"""A node that missed what a rollback of the ledger lost gets no help from those that saw it."""
+
+import os
+import signal
+import sqlite3
+import sys
+import time
+from contextlib import closing, contextmanager
+
+import pytest
+
+from exactmerge import Site, Unavailable
+from exactmerge.server.node.config import load_config
+from tests.drivers.programs import Program
+from tests.ops.tools import request
+from tests.recovery.scenes import copy_database
+
+# Runs a node that uses another file as its ledger, so that the other nodes have nothing to notice.
+ELSEWHERE = """
+import sys
+from pathlib import Path
+from exactmerge.server.ledger.sqlite import SqliteLedger
+file, init = Path(sys.argv.pop(1)), SqliteLedger.__init__
+SqliteLedger.__init__ = lambda self, _, *rest, **named: init(self, file, *rest, **named)
+"""
+# Runs a node whose question at its start reaches nobody.
+UNWARNED = """
+import asyncio
+from exactmerge.cli.main import main
+from exactmerge.server.node.membership import Membership
+Membership._heed_witnesses = lambda *_: asyncio.sleep(0)
+main()
+"""
+
+
+@pytest.fixture
+def missed(one_machine):
+    """The scene, a copy of the ledger from when node 2 was killed, and the receipt of a later upload."""
+    scene = one_machine(nodes=3)
+    scene.site("a")
+    scene.token = scene.admin.add_site(scene.model, "late")
+    os.kill(scene.cluster.nodes[2].pid, signal.SIGKILL)
+    copy, receipt = scene.copy_ledger(), scene.push("a")
+    for number in (0, 1):
+        scene.wait_until_noted(number, lambda model: model.accepted)
+    return scene, copy, receipt
+
+
+@contextmanager
+def running(node):
+    node.start()
+    try:
+        yield
+    finally:
+        node.kill()
+
+
+def patched(scene, *code):
+    config = scene.data(2).parent / "node.toml"
+    return Program([sys.executable, "-c", *code, "node", "--config", config], scene.folder / "node2.log")
+
+
+def prolong_leases(copy, by_s):
+    """As etcd does when it starts."""
+    with closing(sqlite3.connect(copy)) as database, database:
+        database.execute("UPDATE leases SET ttl_s = ?, renewed_s = ?", (by_s, time.monotonic()))
+
+
+def test_it_learns_of_the_rollback_from_the_others_and_serves_nothing(missed):
+    scene, copy, receipt = missed
+    copy_database(copy, scene.ledger)
+    scene.wait_for("rolled back", scene.urls[:2])
+    with running(scene.node(2)):
+        scene.wait_for("rolled back", scene.urls[2:])
+        assert request(scene.urls[2], "GET", "/v1/me", scene.token).status == 503
+    assert scene.recover()["founded_from"].startswith("note:")
+    scene.unlock()
+    assert scene.site("a").latest().receipt == receipt
+
+
+def test_nodes_that_refuse_the_ledger_let_their_leases_in_it_end_and_take_no_copy(missed):
+    scene, copy, _ = missed
+    prolong_leases(copy, 3)
+    copy_database(copy, scene.ledger)
+    scene.wait_for("rolled back", scene.urls[:2])
+    blob, secret = next(scene.data().glob("blobs/*.1.*")), load_config(scene.data().parent / "node.toml").peer_secret
+    answer = request(scene.urls[0], "PUT", f"/peer/blobs/{blob.name}?kind=upload", secret, blob.read_bytes())
+    assert answer.status == 503 and "refuses the ledger" in answer.json["message"]
+    with running(patched(scene, UNWARNED)):
+        scene.wait_for("no storage quorum", scene.urls[2:])
+
+
+def test_a_copy_at_a_node_that_has_not_noticed_the_rollback_earns_no_receipt(missed, monkeypatch):
+    monkeypatch.setattr("exactmerge.client.http.transport.NODES_HEADER", "Unknown")  # The site learns of no other node.
+    scene, copy, _ = missed
+    prolong_leases(copy, 3600)
+    with running(patched(scene, ELSEWHERE + UNWARNED, copy)):
+        scene.wait_for('"ready"', scene.urls[2:])
+        site = Site(scene.urls[2], scene.token, scene.folder / "late", patience_s=15)
+        adapter = scene.train(site.pull(rank=4))
+        with pytest.raises(Unavailable, match=r"behind what node \S+ has seen"):
+            site.push(adapter, examples=1)
