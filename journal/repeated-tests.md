@@ -1,6 +1,6 @@
 # Repeating the tests that had failed now and then
 
-We wanted 50 passes in a row of each. They ran on frozen copies of the code, beside other work that kept 110 to 330 threads runnable on 32 cores.
+We wanted 50 passes in a row of each. They ran on frozen copies of the code, beside other work that kept 85 to 330 threads runnable on 32 cores.
 
 ## Real processes
 
@@ -13,7 +13,7 @@ We wanted 50 passes in a row of each. They ran on frozen copies of the code, bes
 | `test_it_names_a_damaged_copy` | 67 of 67 |
 | `test_a_running_node_whose_files_are_removed_disowns_them_and_gets_them_back`, without its wait | 67 of 67 |
 | `test_a_push_through_a_proxy_leaves_a_node_that_freezes` | 66 of 67, with the last 50 in a row. Its set-up had mangled a port that began with 443 |
-| `test_admins_changes_keep_their_promises_under_every_kind_of_fault` | 24 of 26. Twice [a slow site lost every race](bugs/quick-sites-shut-a-slow-one-out.md), which can happen again |
+| `test_admins_changes_keep_their_promises_under_every_kind_of_fault` | 30 of 32. Twice [a slow site lost every race](bugs/quick-sites-shut-a-slow-one-out.md), which can happen again |
 
 The last takes four minutes, so it did not get its 50 runs. With the change of its workload that we took back, it passed 24 of 24.
 
@@ -27,9 +27,10 @@ A repeat gives the same history, so we added a number to every seed instead.
 |---|---|---|
 | `test_time_in_line_uses_up_no_patience` | 16 | All pass, after [a fix](bugs/queue-uses-up-patience.md) |
 | The storm, with its bounds | 16 | All pass, after [a fix](bugs/waiting-merge-keeps-its-node-busy.md) |
-| `test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` | 2 | All pass |
-| The crowd with an outage | 7 | All pass, in 158.5 to 159.7 s of 161.9 |
-| All other files but `test_flow.py` and `test_seeds.py` | 2, and 4 for half of their tests | `test_a_drain_ends_while_a_zone_is_down` once drained a node that held nothing. It now picks one that does |
+| `test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` | 5 | All pass |
+| The crowd with an outage | 8 | All pass, in 158.5 to 159.9 s of 161.9 |
+| Three of the 17 tests in `test_flow.py` | 3 | All pass. The slow senders' control gives 1.22 where it needs 1.2, but does so on each of 8 seeds |
+| All files but those of the flow, seeds, storms and crowds | 2, and 4 for half of their tests | `test_a_drain_ends_while_a_zone_is_down` once drained a node that held nothing. It now picks one that does |
 
 **The crowd's margin is still narrow.** On earlier code one seed took 160.7 s. We expected sites that stay away while the node idles, but its loop is full throughout:
 25 s for half of the uploads, 40 s of outage, 45 s for the rest beside the polls, and 50 s for downloads. No change of the pauses can gain much.
