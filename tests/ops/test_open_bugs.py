@@ -5,6 +5,7 @@ import resource
 import shutil
 from contextlib import ExitStack
 
+import psutil
 import pytest
 from safetensors.numpy import load_file, save_file
 
@@ -12,6 +13,7 @@ from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
 from exactmerge.client.http.versions import wait_for_version
 from tests.client.federation import WEIGHTS, Federation
+from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
 from tests.ops.test_scores import rows
 from tests.ops.tools import connect, request
@@ -120,3 +122,13 @@ def test_a_copy_of_a_backup_takes_turns_with_its_original_without_an_alarm(feder
     mounted.rename(tmp_path / "shelf")
     other_disk.rename(mounted)
     assert not back_up(federation.admin, mounted).gaps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lifetime also runs while no node can renew it")
+def test_an_active_site_keeps_its_token_through_an_outage_longer_than_the_lifetime(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    programme.site("a").latest()
+    (node := psutil.Process(programme.cluster.nodes[0].pid)).suspend()
+    programme.go_to(40)
+    node.resume()
+    assert programme.me(programme.tokens["a"]).status == 200
