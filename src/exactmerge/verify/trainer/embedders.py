@@ -1,6 +1,5 @@
 """The steps that follow the model in a sentence embedder. No upload carries them, and a form does not show them."""
 
-import gc
 from collections.abc import Iterator
 
 import torch
@@ -11,6 +10,7 @@ from exactmerge.checkpoints.companions import STEP_WEIGHTS
 from exactmerge.formats.proof import Verdict
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer.comparing import is_loaded_from
+from exactmerge.verify.trainer.instances import instances_of
 from exactmerge.verify.trainer.shards import Weight, weights_of
 
 
@@ -30,8 +30,8 @@ def objections(model: torch.nn.Module, start: Start) -> Iterator[Verdict]:
 
 def _beside(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
     """An embedder is a Sequential around the model, which has no reference to it."""
-    for steps in gc.get_objects():
-        if issubclass(type(steps), torch.nn.Sequential) and "_modules" in vars(steps) and model in steps.modules():
+    for steps in instances_of(torch.nn.Sequential):
+        if "_modules" in vars(steps) and model in steps.modules():
             for number, step in steps.named_children():
                 if model not in step.modules():
                     yield from ((f"{number}.{name}", weight) for name, weight in weights_of(step))
@@ -39,7 +39,7 @@ def _beside(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
 
 def _is_stepped(weight: Weight) -> bool:
     """By any optimizer. The steps may have one of their own."""
-    optimizers = (each for each in gc.get_objects() if issubclass(type(each), torch.optim.Optimizer))
+    optimizers = instances_of(torch.optim.Optimizer)
     groups = (group for each in optimizers for group in getattr(each, "param_groups", ()))
     return any(parameter is weight.parameter for group in groups for parameter in group["params"])
 

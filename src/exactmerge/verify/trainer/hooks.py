@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import gc
 import inspect
 import sys
 import weakref
@@ -16,6 +15,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
 from exactmerge.verify import proofs, switch
 from exactmerge.verify.trainer.bypasses import noting_reads
+from exactmerge.verify.trainer.instances import instances_of
 from exactmerge.verify.trainer.sealing import seal
 from exactmerge.verify.trainer.verifier import Verifier, dequantized, verifiers
 
@@ -34,9 +34,8 @@ def install() -> None:
     from transformers import PreTrainedModel
     from transformers.quantizers.base import HfQuantizer
 
-    for each in gc.get_objects():  # A notebook may have made its model already.
-        is_model = issubclass(type(each), torch.nn.Module) and "peft_config" in vars(each)
-        if is_model and not isinstance(each, BaseTuner | PeftModel):
+    for each in instances_of(torch.nn.Module):  # A notebook may have made its model already.
+        if "peft_config" in vars(each) and not isinstance(each, BaseTuner | PeftModel):
             _models.add(each)
     _after(BaseTuner, "inject_adapter", lambda _, model: _models.add(model))
     _after(BaseTuner, "__setstate__", lambda tuner, _: _models.add(tuner.model))

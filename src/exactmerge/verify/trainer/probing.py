@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import functools
-import gc
 import inspect
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -18,6 +17,7 @@ from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.trainer import twin
 from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_published, lift, on_loan
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
+from exactmerge.verify.trainer.instances import instances_of
 
 LENGTH = 16
 CAUSES = "through a hook, a patched function, or a module that was edited or replaced"
@@ -55,11 +55,7 @@ class Probe:
         """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
         model = self._model()
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
-        modules = (
-            each
-            for each in gc.get_objects()
-            if issubclass(type(each), Module) and {"_modules", "training"} <= vars(each).keys()
-        )
+        modules = (each for each in instances_of(Module) if {"_modules", "training"} <= vars(each).keys())
         owners = [each for each in modules if each not in parts and model in each.modules()]
 
         def answers(is_lifted: bool) -> list[Tensor | None]:

@@ -1,6 +1,5 @@
 """The part of a weight that this process holds: all of it, or a shard under FSDP or ZeRO-3."""
 
-import gc
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator
@@ -11,6 +10,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from exactmerge.checkpoints.bypassing import is_rewritten
+from exactmerge.verify.trainer.instances import instances_of
 
 
 class Weight:
@@ -151,8 +151,8 @@ def _flattened() -> dict[torch.nn.Module, dict[str, Weight]]:
     from torch.distributed.fsdp import FullyShardedDataParallel
 
     found: dict[torch.nn.Module, dict[str, Weight]] = defaultdict(dict)
-    for unit in gc.get_objects():
-        if issubclass(type(unit), FullyShardedDataParallel) and (flat := unit._flat_param) is not None:
+    for unit in instances_of(FullyShardedDataParallel):
+        if (flat := unit._flat_param) is not None:
             for number, info in enumerate(flat._param_infos):
                 found[info.module][info.param_name] = _Fsdp1(flat, number)
             for tied in flat._shared_param_infos:
