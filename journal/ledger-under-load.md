@@ -48,6 +48,8 @@ No acknowledged upload was lost, and no answer was wrong.
 - With two whole hosts of five cut off just after a publish, rounds stopped. Those two had both copies of one piece, and `status` said so. The manual promises
   rounds only with a live copy of each blob, so the fault was past the promise. It now cuts off the second laggard's member and leaves its node.
   Safety is promised all the same, so the whole cut came back as `*_beside_hosts_cut_off`. In one run of both, rounds stopped once until it healed, and none of 303 uploads was lost.
+- A prune refused, since two kept ledgers could not be read. They were just those that a rollback had copied without a sync, and they broke at the next power cut. With a sync, a shorter run of those faults passed.
+  The judge of the run that had stopped called its last round's two uploads lost. A node's log showed that round published just afterwards.
 - Four runs slowed at the same second, and three found no round in 90 s. `vmstat` showed that the hypervisor was taking 93% of the processors' time. In the one whose record was read,
   the members had resumed, one export took 48 s, and the round was waiting for uploads. The same seeds were run again once the processors were back, and passed.
 

@@ -58,6 +58,7 @@ class OnEtcd(Trial):
         shutil.rmtree(host.disk.mount / "ledger")
         if how == "old":
             shutil.move(host.folder / "old-ledger", host.disk.mount / "ledger")
+            run("sync", "--file-system", host.disk.mount)  # Or the next power cut empties the ledgers under `kept/`.
 
     def snapshot(self, hosts):
         hosts[0].disk.snapshot()
