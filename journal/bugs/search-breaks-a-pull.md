@@ -6,6 +6,6 @@
 
 **Cause:** The verifier looped over `gc.get_objects()` to find a model's wrappers. That list holds a tuple which another thread is building, and CPython refuses to resize a tuple that has a second reference. 0.7.0 did so in two places, and later fixes added three.
 
-**Fix:** One function searches with iterators that run no bytecode, so no thread gets a turn while the list exists. A comprehension would not do. A free-threaded Python has no such guarantee.
+**Fix:** One function searches with iterators that run no bytecode, so no thread gets a turn while the list exists. A comprehension would not do. Nor did `tee` on 3.11, probably since its buffer comes to hold itself. A free-threaded Python has no such guarantee.
 
 **Test:** `tests/verify/test_instances.py`.

@@ -3,7 +3,7 @@
 import gc
 from collections.abc import Iterator
 from functools import partial
-from itertools import chain, compress, starmap, tee
+from itertools import chain, compress, starmap
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -18,5 +18,7 @@ def _scan(kind: type[T]) -> Iterator[T]:
 
     That list holds the tuples which they are building, and finishing one then raises SystemError.
     """
-    objects, twins = tee(chain.from_iterable(starmap(gc.get_objects, [()])))
-    return compress(objects, map(partial(type.__subclasscheck__, kind), map(type, twins)))
+    objects: list[T] = []
+    fill, clear = map(objects.extend, starmap(gc.get_objects, [()])), starmap(objects.clear, [()])
+    found = compress(objects, map(partial(type.__subclasscheck__, kind), map(type, objects)))
+    return chain(filter(None, fill), found, filter(None, clear))
