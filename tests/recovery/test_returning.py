@@ -100,3 +100,12 @@ def test_a_copy_at_a_node_that_has_not_noticed_the_rollback_earns_no_receipt(mis
         adapter = scene.train(site.pull(rank=4))
         with pytest.raises(Unavailable, match=r"behind what node \S+ has seen"):
             site.push(adapter, examples=1)
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot tell a rollback from an outage of the nodes that know of it")
+def test_it_serves_nothing_even_if_it_reaches_no_other_node_when_it_starts(missed):
+    scene, copy, _ = missed
+    scene.roll_back(copy)
+    with running(scene.node(2)):
+        scene.wait_for("no storage quorum", scene.urls[2:])
+        assert request(scene.urls[2], "GET", "/v1/me", scene.token).status == 503
