@@ -10,18 +10,28 @@ Three model-run tests had 15 to 25 minutes each, and found 17 faults in the fixe
 - **A strict check needs a list of its own callers.** Refusing unknown queries broke the client's `fresh`.
 - **A file is evidence only as it was at the time.** A check of the named base refused every copied workspace.
 
-Nobody else has aimed at the fixes of seats and silent voters, S3, forms, take-overs, alerts, transfers, the dashboard, carried extras, stale master copies or the deal, or at the fixes of those 17.
+Four more such tests, of the next fixes, found 24 faults. Two things stood out:
+
+- **A new guard must hold on every route.** A site checked a replaced ledger only in `/latest`, and a lost seal only in one of three ways to send.
+- **A probe is a user's pass too.** The verifier's extra passes fired the scripts' own hooks, and its search [broke another thread](bugs/search-breaks-a-pull.md).
 
 Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
 
-## Small gaps that have no test
+## Gaps that have no test
 
-- A curl score without `turn` can land late.
-- A killed prune's list stays in `condemned/`.
+- A patch of a sharded model, another trainer's resent upload, a proxy that drops `Range`, and several nginx URLs.
+- When every copy of an accepted upload is lost, `train` sends it again though records have left its file. The manual promises that resend.
+- Lines of the log that are reordered before a real restore are named, and pass.
+- `recover` counts, and does not name, lines of the log that only nodes of 0.7.0 hold. A ledger that 0.7.0 recovered past an erasure lists that upload until it expires.
+- A node that has not started since a recovery can be forgotten with no word on its `left/`.
+- A loop of the user's own that carries work after its data shrank claims the larger number.
 
 ## Leads
 
-- The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162.
-- The sweep of the verifier over 494 classes checked verdicts, and not logits. Nothing ran on CUDA. Hashing the base at each pull has not been timed.
-- The check of the clients' record (212 means, 572 receipts) ran on 0.7.0, with no cuts and no old or empty disks.
-- Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`. Nobody has checked whether that ends a running `train`.
+- The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162. `test_one_of_many_racing_writers_wins[etcd]` timed out once, with 200 runnable threads on 32 cores.
+- Logits agreed for 211 pairs of architecture and options, and another 224 gave no result. Nothing ran on CUDA or DeepSpeed.
+- The limits of the verifier's probe, 2% and 10%, come from random models only.
+- The clients' record had 941 exact means and 3,445 receipts. Seven receipts were lost to a returning node's fork, which is mended. Three more were flagged, probably by a fault of the harness, and are untraced.
+- One run of `tests.independent` with 11 faults called two uploads lost. The likely cause is a copy that the harness had not synced. Only four of those faults were run again.
+- Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`.
+- Not timed: hashing the base at each pull, decoding extras on one core, and asking the other nodes at a start.
