@@ -48,5 +48,5 @@ A model-run test then broke it in four ways:
 ## What stays unseen
 
 Whether two programs agree on all inputs cannot be decided, and a test that is expected to fail shows a hook that waits for a batch of two. Also unseen: a hook that is there only
-during the pass, a patch of torch or of a table of functions, a class that does not take the input, and a sharded model. There one process's extra pass would wait for the others for ever,
+during the pass, a patch of torch or of a table of functions, a class or [a hook](bugs/hooks-in-the-probe.md) that does not take the input, and a sharded model. There one process's extra pass would wait for the others for ever,
 and a hook is often in the first process alone. These keep their proof, as before.

@@ -1,6 +1,7 @@
 """A script's patches, hooks and optimizers are judged by what they do. Each wrong one has a right one beside it."""
 
 import functools
+from collections import defaultdict
 
 import pytest
 import torch
@@ -126,6 +127,36 @@ def test_a_patch_does_not_pass_because_the_probe_fails(fails):
     table.forward = lambda tokens: table.weight[tokens.view_as(TOKENS) if fails == "the patch" else tokens] + 1
     body.norm.register_forward_hook(lambda _, __, output: output.retain_grad())
     assert pull.outcome(model).startswith("unverified: the model")
+
+
+def test_a_hook_may_log_into_a_dict_that_cannot_be_copied():
+    class Meters(defaultdict):
+        def __init__(self):
+            super().__init__(list)
+
+    pull, seen = Pulled(LLAMA), Meters()
+    norm = (model := pull.load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: seen["norm"].append(output.norm().item()))
+    assert (pull.outcome(model), len(seen["norm"])) == ("verified", 2)
+
+
+@pytest.mark.parametrize(
+    "steer",
+    [
+        pytest.param(lambda output: output.retain_grad() or output + 1, id="returned"),
+        pytest.param(lambda output: output.retain_grad() or output.add_(1).retain_grad(), id="in place"),
+        pytest.param(lambda output: (steered := output + 1).retain_grad() or steered, id="its own gradient"),
+        pytest.param(
+            lambda output: output.view(*TOKENS.shape, -1) + 1,
+            id="one shape",
+            marks=pytest.mark.xfail(strict=True, reason="a hook that cannot take the probe's input is passed over"),
+        ),
+    ],
+)
+def test_a_hook_that_steers_does_not_pass_because_it_fails_in_the_probe(steer):
+    pull = Pulled(LLAMA)
+    (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: steer(output))
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
 def test_a_norm_that_is_taken_out_ends_the_proof():

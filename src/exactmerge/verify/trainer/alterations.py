@@ -12,6 +12,7 @@ from typing import Any
 
 import torch
 from torch.nn import Module
+from torch.utils._pytree import tree_map_only
 
 # Their wrappers and hooks cast, move, shard, record and add adapters.
 LIBRARIES = sys.stdlib_module_names | {
@@ -68,7 +69,8 @@ def on_loan(model: Module) -> Iterator[None]:
                     table[key] = _tolerant(hook)
                     stores |= {id(each): each for each in _stores(hook, STORES_DEPTH)}
         for store in stores.values():
-            undo.callback(_refill, store, copy.copy(store))
+            plain = next(kind for kind in (dict, list, set) if isinstance(store, kind))  # A subclass may not copy.
+            undo.callback(_refill, store, plain(store))
         yield
 
 
@@ -94,14 +96,23 @@ def lift(parts: Counterparts) -> None:
 
 
 def _tolerant(hook: Any) -> Any:
-    """One that logs gradients fails without them, and must not hide the others."""
+    """One that logs gradients fails without them, so it is tried again. One that still fails hides no other."""
 
     def tried(*arguments: Any) -> Any:
         with contextlib.suppress(Exception):
             return hook(*arguments)
+        with contextlib.suppress(Exception), torch.enable_grad():
+            return hook(*tree_map_only(torch.Tensor, _with_gradient, arguments))
 
     vars(tried)["__wrapped__"] = hook
     return tried
+
+
+def _with_gradient(tensor: torch.Tensor) -> torch.Tensor:
+    """The same memory, and no leaf, since a hook may change it in place."""
+    if not (tensor.is_floating_point() and all(tensor.stride())):  # An expanded one cannot be written to.
+        return tensor
+    return tensor.data.mul_(tensor.new_ones((), requires_grad=True))
 
 
 def _stores(thing: Any, depth: int) -> Iterator[Any]:
