@@ -17,6 +17,11 @@ also had, and took copies. So they were the storage quorum of a node whose own w
 - Before it joins, a node asks the others for their witnesses, and waits until the ledger includes them. The first two alone would
   leave it serving old versions and revoked tokens, since those need no copy.
 
+A later model-run test found two faults in the third part. It dropped a witness of another ledger, so a node that had missed a recovery
+served a ledger from before it. Now a witness that has retired this ledger counts. And it asked only once, so nodes waited for good for
+one that was put back to the same snapshot 15 s later, while `recover` found nothing to do. Now a waiting node asks again every 3 s,
+and tells `recover` that it is stuck. A silent node's last answer stands.
+
 A node that reaches no such witness when it starts, or that was cut off and never restarted, still answers reads and takes the admin's
 changes on the rolled-back ledger. It cannot tell that state from one in which the others are down. Two nodes that both missed the
 lost writes can then still be each other's quorum.

@@ -1,6 +1,7 @@
 """A node that missed what a rollback of the ledger lost gets no help from those that saw it."""
 
 import os
+import shutil
 import signal
 import sqlite3
 import sys
@@ -9,11 +10,13 @@ from contextlib import closing, contextmanager
 
 import pytest
 
-from exactmerge import Site, Unavailable
+from exactmerge import Refused, Site, Unavailable
+from exactmerge.recovery import sqlite
+from exactmerge.rounds.retention import has_left
 from exactmerge.server.node.config import load_config
 from tests.drivers.programs import Program
-from tests.ops.tools import request
-from tests.recovery.scenes import copy_database
+from tests.ops.tools import request, until
+from tests.recovery.scenes import copy_database, recover
 
 # Runs a node that uses another file as its ledger, so that the other nodes have nothing to notice.
 ELSEWHERE = """
@@ -76,6 +79,58 @@ def test_it_learns_of_the_rollback_from_the_others_and_serves_nothing(missed):
     assert scene.recover()["founded_from"].startswith("note:")
     scene.unlock()
     assert scene.site("a").latest().receipt == receipt
+
+
+def test_it_heeds_a_node_that_has_moved_on_to_a_later_ledger(missed):
+    scene, copy, _ = missed
+    shutil.copytree(scene.data(2), scene.folder / "away")
+    scene.roll_back(copy)
+    scene.recover()
+    scene.roll_back(copy)
+    shutil.rmtree(scene.data(2))
+    shutil.move(scene.folder / "away", scene.data(2))
+    with running(scene.node(0)):
+        scene.wait_for("exactmerge recover", scene.urls[:1])
+        with running(scene.node(2)):
+            scene.wait_for("behind what node node0 has seen", scene.urls[2:])
+            assert request(scene.urls[2], "GET", "/v1/me", scene.token).status == 503
+
+
+def test_it_is_stuck_only_until_the_node_that_warned_it_is_put_back_too(missed):
+    scene, copy, _ = missed
+    scene.roll_back(copy)
+    secret = load_config(scene.data().parent / "node.toml").peer_secret
+    with running(witness := scene.node(0)):
+        scene.wait_for("rolled back", scene.urls[:1])
+        with running(scene.node(2)):
+            scene.wait_for("rolled back", scene.urls[2:])
+            witness.kill()
+            assert request(scene.urls[2], "GET", "/peer/history", secret).json["is_stuck"]
+            for name in ("witness.json", "note.json", "note.log"):
+                (scene.data() / name).unlink(missing_ok=True)
+            witness.start()
+            scene.wait_for('"ready"', scene.urls[2:])
+            assert not request(scene.urls[2], "GET", "/peer/history", secret).json["is_stuck"]
+
+
+def test_a_node_that_a_recovery_missed_can_be_pruned_and_then_forgotten(missed):
+    scene, copy, _ = missed
+    scene.roll_back(copy)
+    for name in ("witness.json", "note.json", "note.log"):
+        (scene.data(1) / name).unlink(missing_ok=True)
+    configs = [scene.data(number).parent / "node.toml" for number in range(3)]
+    recover("--config", *configs[1:], "--copy", copy, "--from", "copy:copy.db")
+    with running(scene.node(1)), running(scene.node(2)):
+        scene.wait_for('"ready"', scene.urls[1:])
+        with running(scene.node(0)):
+            scene.wait_for("lacks writes that this node has seen", scene.urls[:1])
+            with pytest.raises(Refused, match="left/"):
+                scene.admin.forget_node("node0")
+            refusal = recover("--config", *configs, "--prune", code=3)["message"]
+            recover("--config", *configs, "--prune", "--id", refusal.split()[-1])
+            assert not (scene.data() / "left").exists()
+            until(lambda: not has_left(sqlite.read(scene.copy_ledger("now.db")), "node0"), "the prune to be noted")
+        scene.admin.forget_node("node0")
 
 
 def test_nodes_that_refuse_the_ledger_let_their_leases_in_it_end_and_take_no_copy(missed):

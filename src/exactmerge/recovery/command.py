@@ -136,6 +136,7 @@ class _Recovery:
             survey = Survey()
             reports = await self._each(self.nodes.urls, lambda node: node.report(), survey.unreachable_nodes)
             survey.witnesses = {name: report.witness for name, report in reports.items()}
+            survey.missed_by = {name: report.missed_by for name, report in reports.items()}
             survey.has_stuck_node = any(report.is_stuck for report in reports.values())
             survey.unreadable = [f"node {name}: {why}" for name, each in reports.items() for why in each.unreadable]
             await self.home.survey(survey)
@@ -216,7 +217,8 @@ class _Recovery:
             )
         failed = dict(survey.unreachable_nodes)  # What they hold may not have been listed.
         # A node that has not taken the ledger up may yet need to bring back some of what it has left.
-        moved = [name for name, seen in survey.witnesses.items() if seen.ledger == survey.in_use.view.founding.id]
+        ledger = survey.in_use.view.founding.id
+        moved = [name for name, seen in survey.witnesses.items() if ledger in (seen.ledger, survey.missed_by[name])]
         await self._each(set(moved) - failed.keys(), lambda node: node.prune(), failed)
         await self.home.prune()
         if missed := sorted({*failed, *survey.unreachable_members, *survey.witnesses.keys() - moved}):

@@ -106,6 +106,7 @@ class Survey:
     blobs: set[str] = field(default_factory=set)  # on the nodes that answered
     volumes: dict[BlobId, list[Action]] = field(default_factory=dict)  # of the log, where candidates differ
     in_use: Candidate | None = None  # the ledger, if it commits writes on the seats that the settings give
+    missed_by: dict[str, str] = field(default_factory=dict)  # of each node's report
     has_stuck_node: bool = False
 
     def add(self, candidate: Candidate) -> None:

@@ -54,6 +54,12 @@ class Witness(Document, frozen=True, kw_only=True):
         is_outdated = view.saved.get(self.node, 0) > self.position.revision and self._is_past_checking(view)
         return self.is_in(view) or is_outdated or (self.ledger in view.founding.replaces and not self.was_missed(view))
 
+    def is_ahead_of(self, view: View) -> bool:
+        """Whether it has seen writes that this ledger lacks, or has retired it for another."""
+        if self.ledger != view.founding.id:
+            return view.founding.id in self.retired
+        return not (self.old or self.is_settled_by(view))
+
     def was_missed(self, view: View) -> bool:
         """Whether a recovery has replaced its ledger without knowing of all that it saw."""
         known, ends = view.founding.known, (self.position, self.written)

@@ -74,19 +74,24 @@ class Membership:
     async def _heed_witnesses(self, tell: Callable[[str], None]) -> None:
         """A node that was away cannot tell by its own witness that the ledger has lost what happened meanwhile."""
         mirror, others = self._mirror, self._mirror.view.members.keys() - {self._name}
-        reports = await self._store.peers.ask_all("GET", "history", Report, others, is_enough=bool, grace_s=GRACE_S)
-        seen = {node: each.witness for node, each in reports.items() if each.witness.ledger == mirror.view.founding.id}
+        peers, memory = self._store.peers, self._store.memory
+        reports = await peers.ask_all("GET", "history", Report, others, is_enough=bool, grace_s=GRACE_S)
 
         def ahead() -> list[str]:
-            return [node for node, witness in seen.items() if not (witness.old or witness.is_settled_by(mirror.view))]
+            return [node for node, report in reports.items() if report.witness.is_ahead_of(mirror.view)]
 
         while not await mirror.changed.until(lambda: not ahead(), BEAT_S):
             await persist(mirror.sync, "reading the ledger")  # It may be only the view that is behind.
             if nodes := ahead():
                 log.error("%s", reason := _BEHIND.format(nodes[0]))
                 tell(reason)
-                while ahead():
-                    await mirror.milestone.wait(LEASE_S)
+                memory.is_warned = True
+                try:
+                    while ahead():  # They may be put back too. A silent one's last word stands.
+                        await mirror.milestone.wait(LEASE_S)
+                        reports |= await peers.ask_all("GET", "history", Report, ahead())
+                finally:
+                    memory.is_warned = False
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""

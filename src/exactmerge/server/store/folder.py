@@ -44,6 +44,7 @@ class Report(Struct, frozen=True):
     notes: dict[str, Witness]  # where each of its notes stands
     is_stuck: bool = False  # It runs, and cannot use the ledger.
     unreadable: list[str] = []  # its other notes, in words
+    missed_by: str = ""  # the id of a ledger that it stays out of, though it has passed on all that this needs
 
 
 def _lines(value: object) -> bytes:

@@ -19,6 +19,7 @@ from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.mirror import RUSH_TABLES, Mirror
+from exactmerge.server.store.waiting import persist
 
 LOOK_S = 0.25
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
@@ -47,6 +48,8 @@ class Memory:
         self.folder = Folder(disk.files, disk.folder)
         self.unsaved: set[str] = set()  # the files that the disk would not take
         self.saved = NOWHERE  # of the witness on the disk
+        self.is_warned = False  # while the node waits because another has seen more than the ledger has
+        self._missed_by = ""
         self._at_start: Witness | None = mirror.witness  # until the folder is ready for the mirror's ledger
         self._saving = {WITNESS: asyncio.Lock(), NOTE: asyncio.Lock()}
 
@@ -77,11 +80,19 @@ class Memory:
         if before.was_missed(view):
             log.error("%s", MISSED)
             tell(MISSED)
+            self._missed_by = founding.id
+            await persist(self._note_pruning, "waiting for a prune")
             await asyncio.Event().wait()
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
             await self._end_tokens(old.view())
             await disk.wait_for(partial(self.folder.retire_old_note, old, blobs))
         self._at_start = None
+
+    async def _note_pruning(self) -> None:
+        """For a node that stays out, and so runs no upkeep."""
+        while await self._disk.wait_for(self.folder.left):
+            await self._mirror.milestone.wait(LOOK_S)
+        await self._mirror.transact(partial(retention.note_left, node=self._holdings.node, has_any=False))
 
     async def _end_tokens(self, left: View) -> None:
         """The recovery may not have reached this node."""
@@ -154,7 +165,8 @@ class Memory:
         report = await self._disk.wait_for(partial(self.folder.report, self._witness))
         if self._at_start is None:
             report.notes[CURRENT] = Witness.of(self._mirror.view)
-        return replace(report, witness=self._witness, is_stuck=self._mirror.problem is not None)
+        is_stuck = self.is_warned or self._mirror.problem is not None
+        return replace(report, witness=self._witness, is_stuck=is_stuck, missed_by=self._missed_by)
 
     async def note(self, which: str) -> Note | None:
         if which == CURRENT and self._at_start is None:
