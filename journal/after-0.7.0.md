@@ -35,3 +35,5 @@ Nobody has checked the new set-up of the story `version_made_anew_after_a_restor
 - One run of `tests.independent` with 11 faults called two uploads lost. The likely cause is a copy that the harness had not synced. Only four of those faults were run again.
 - Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`.
 - Not timed: hashing the base at each pull, decoding extras on one core, and asking the other nodes at a start.
+- A node that missed a recovery, and restarts between the prune and `nodes forget`, needs another prune, by reading.
+- A restart of 12 nodes with 30,000 sites took 37 s of CPU and 300 MB at a node, against 21 s and 176 MB in 0.7.0. Each may decode its notes for every starting peer.
