@@ -37,3 +37,4 @@ Nobody has checked the new set-up of the story `version_made_anew_after_a_restor
 - Not timed: hashing the base at each pull, decoding extras on one core, and asking the other nodes at a start.
 - A node that missed a recovery, and restarts between the prune and `nodes forget`, needs another prune, by reading.
 - A restart of 12 nodes with 30,000 sites took 37 s of CPU and 300 MB at a node, against 21 s and 176 MB in 0.7.0. Each may decode its notes for every starting peer.
+- A download at 6 KB/s through a window of 16 KiB was reset after about 60 s, as it is by 0.7.0. The manual says that a slow transfer is not cut. That is untraced, and has no test.

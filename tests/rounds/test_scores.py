@@ -13,6 +13,7 @@ from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
 from exactmerge.server.gateway.scores import ranker
+from exactmerge.server.gateway.scores.desk import Desk
 from tests.rounds.test_restoring import restore_in_place
 from tests.rounds.toy import Toy
 
@@ -358,7 +359,16 @@ def test_any_node_ranks_the_scores_that_the_first_in_turn_has_not(monkeypatch):
 
 def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
     view = (toy := Toy()).view()
-    subject, generation = Subject(0, "manifest", True, ("f1",)), view.generation(view.model("m"))
-    lines = [Line(site, 0, 1, (value,), 1) for site, value in ((1, 0.8), (1, 0.2), (11, 0.2))]
-    filings = [filing.file_alone(view, "m", generation, subject, line, view.revision) for line in lines]
-    assert [bool(toy.commit(each)) for each in filings] == [True, False, True]
+
+    async def transact(decide, *_, **__):
+        assert (transaction := decide(toy.view())) is None or toy.commit(transaction)
+
+    async def send(*scores):
+        desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
+        lines = (Line(site, 0, 1, (value,), 1) for site, value in scores)
+        filings = (desk.file(view.model("m"), subject, line, view.revision) for line in lines)
+        return [type(each).__name__ for each in await asyncio.gather(*filings, return_exceptions=True)]
+
+    assert asyncio.run(send((1, 0.8))) == ["NoneType"]
+    assert asyncio.run(send((1, 0.2), (2, 0.2), (3, 0.2))) == ["Unavailable", "NoneType", "NoneType"]
+    assert len(toy.view().rows) == len(view.rows) + 2  # The others still share a row.

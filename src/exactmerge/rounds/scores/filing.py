@@ -1,7 +1,9 @@
 """Which scores are taken, and the write that adds a batch of them to the model's book."""
 
+from collections.abc import Mapping
+
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.documents import encode
+from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
 from exactmerge.rounds import books, charges, participation, refusals, settings
@@ -87,15 +89,14 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     return None if row.key in view.raw or not left else Transaction(guards, (row,))
 
 
-def file_alone(
-    view: View, name: str, generation: Generation, subject: Subject, line: Line, checked_at: int
-) -> Transaction | None:
-    """For a score that nothing orders. It fails if the site has filed another such since that revision."""
-    if (shared := file(view, name, generation, subject, [line])) is None:
-        return None
-    batch, own = Batch(subject, [line]), f"{first_key(subject.version)}{line.site}-"
-    row = books.row(name, BOOK, own + digest(encode(batch))[:16], batch)
-    return Transaction((*shared.guards, NotWritten(books.row(name, BOOK, own, batch).key, checked_at)), (row,))
+def overtaken(view: View, name: str, version: int, checked: Mapping[int, int]) -> tuple[set[int], NotWritten]:
+    """The sites that have scored that version since the revision given for each, and a guard that no more have."""
+    prefix, since = books.Title(name, BOOK).rows + first_key(version), min(checked.values())
+    newer = (
+        (at, row) for key, row in view.rows.items() if key.startswith(prefix) and (at := view.revision_of(key)) > since
+    )
+    lines = ((at, line) for at, row in newer for line in decode(row, Batch, "a batch of scores").lines)
+    return {line.site for at, line in lines if at > checked.get(line.site, at)}, NotWritten(prefix, view.revision)
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

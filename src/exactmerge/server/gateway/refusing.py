@@ -25,6 +25,6 @@ async def _record(call: Call, site: str, error: Refused) -> Refused:
     )
     log.info("refused an upload of site %r: %s", site, error)
     count = refusals.of(call.model, site).count
-    if error.code in ("round_closed", "set_aside") or not (call.form or error.code == "refused_before"):
+    if error.code in ("round_closed", "set_aside", "not_found") or not (call.form or error.code == "refused_before"):
         return error
     return Refused(f"{error}. If the cause is mended, push it with again={count} in the URL", error.code)

@@ -3,10 +3,12 @@
 import asyncio
 from contextlib import suppress
 
+from exactmerge.errors import Unavailable
 from exactmerge.rounds.facts import Generation
+from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Line, Subject
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.view import Model, View
 from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.waiting import spawn
 
@@ -15,30 +17,44 @@ CROWD_SITES = 100  # A model with fewer has each score written at once.
 BATCH_LINES = 256
 
 _Key = tuple[str, Generation, Subject]
+_Entry = tuple[Line, int | None]
 
 
 class Desk:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror = mirror
-        self._gathering: dict[_Key, tuple[list[Line], asyncio.Event, asyncio.Task[None]]] = {}
+        self._gathering: dict[_Key, tuple[list[_Entry], asyncio.Event, asyncio.Task[set[int]]]] = {}
 
-    async def file(self, model: Model, subject: Subject, line: Line) -> None:
-        """Returns once the ledger has the score."""
+    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int | None) -> None:
+        """Returns once the ledger has the score. With a revision, only if the site has filed no other since."""
         key = model.name, self._mirror.view.generation(model), subject
         if key not in self._gathering:
             wait_s = GATHER_S if len(model.sites) >= CROWD_SITES else 0.0
-            lines, full = list[Line](), asyncio.Event()
+            lines, full = list[_Entry](), asyncio.Event()
             self._gathering[key] = lines, full, spawn(self._write(key, lines, full, wait_s))
         lines, full, written = self._gathering[key]
-        lines.append(line)
+        lines.append((line, checked_at))
         if len(lines) == BATCH_LINES:
             del self._gathering[key]
             full.set()
-        await asyncio.shield(written)
+        if line.site in await asyncio.shield(written):
+            raise Unavailable("another score from this site has come meanwhile; send this one again to replace it")
 
-    async def _write(self, key: _Key, lines: list[Line], full: asyncio.Event, wait_s: float) -> None:
+    async def _write(self, key: _Key, lines: list[_Entry], full: asyncio.Event, wait_s: float) -> set[int]:
         with suppress(TimeoutError):
             await asyncio.wait_for(full.wait(), wait_s)
         if not full.is_set():
             del self._gathering[key]
-        await self._mirror.transact(lambda view: filing.file(view, *key, lines), "score", wait=False)
+        checked, late = {line.site: at for line, at in reversed(lines) if at is not None}, set[int]()
+
+        def decide(view: View) -> Transaction | None:
+            nonlocal late
+            guards = []
+            if checked:
+                late, guard = filing.overtaken(view, key[0], key[2].version, checked)
+                guards.append(guard)
+            filed = filing.file(view, *key, [line for line, _ in lines if line.site not in late])
+            return filed and Transaction((*filed.guards, *guards), filed.writes)
+
+        await self._mirror.transact(decide, "score")
+        return late

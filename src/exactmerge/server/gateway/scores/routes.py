@@ -112,15 +112,9 @@ async def file_score(call: Call) -> None:
     subject = Subject(number, manifest, number <= model.version, metrics)
     values = tuple(score.metrics[name] for name in metrics)
     line = Line(enrolment.number, round(score.measured_at or host.wall(), 4), score.examples, values, turn)
-    if score.measured_at is None:
-        revision, view = await _check_not_overtaken(call, subject, line), call.services.view
-        alone = filing.file_alone(view, model.name, view.generation(call.model), subject, line, revision)
-        if alone and not await call.services.mirror.commit(alone):
-            raise Unavailable("the site's scores have changed meanwhile; send this one again")
-        return
-    if call.query(ScoreQuery).turn is None:
-        await _check_not_overtaken(call, subject, line)
-    await call.services.desk.file(model, subject, line)
+    is_ordered = score.measured_at is not None and (call.query(ScoreQuery).turn or call.score_turn)
+    checked_at = None if is_ordered else await _check_not_overtaken(call, subject, line)
+    await call.services.desk.file(model, subject, line, checked_at if score.measured_at is None else None)
 
 
 async def _page(call: Call, first: int) -> ScorePage:
