@@ -23,6 +23,7 @@ Nobody has checked the new set-up of the story `version_made_anew_after_a_restor
 - When every copy of an accepted upload is lost, `train` sends it again though records have left its file. The manual promises that resend.
 - Lines of the log that are reordered before a real restore are named, and pass.
 - `recover` counts, and does not name, lines of the log that only nodes of 0.7.0 hold. A ledger that 0.7.0 recovered past an erasure lists that upload until it expires.
+- A prune reports success, though a node that missed the recovery keeps its `blobs/`, with erased uploads.
 - A node that has not started since a recovery can be forgotten with no word on its `left/`.
 - A loop of the user's own that carries work after its data shrank claims the larger number.
 

@@ -349,6 +349,16 @@ def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_clust
     assert rows(federation) == [("a", 0, {"f1": 2})]
 
 
+def test_sites_that_score_at_once_do_not_overtake_each_other(federation):
+    tokens = list(federation.admin.add_sites(federation.model, [f"site-{number}" for number in range(99)]).values())
+    for url in federation.urls:
+        until(lambda url=url: request(url, "GET", "/v1/me", tokens[-1]).status == 200, "the tokens")
+    path, body = f"/v1/models/{federation.model}/versions/0/score", json.dumps({"metrics": {"f1": 1}, "examples": 1})
+    with ThreadPoolExecutor(99) as pool:
+        sent = pool.map(lambda url, token: request(url, "PUT", path, token, body), federation.urls * 33, tokens)
+        assert [answer.status for answer in sent] == [204] * 99
+
+
 def test_who_got_worse_does_not_depend_on_the_columns_shown(federation):
     federation.advance(4)
     for version, loss in ((1, 1), (2, 2)):

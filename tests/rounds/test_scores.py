@@ -372,3 +372,4 @@ def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
     assert asyncio.run(send((1, 0.8))) == ["NoneType"]
     assert asyncio.run(send((1, 0.2), (2, 0.2), (3, 0.2))) == ["Unavailable", "NoneType", "NoneType"]
     assert len(toy.view().rows) == len(view.rows) + 2  # The others still share a row.
+    assert asyncio.run(send((4, 0.8), (4, 0.2))) == ["NoneType", "Unavailable"]

@@ -159,6 +159,21 @@ def test_a_hook_that_steers_does_not_pass_because_it_fails_in_the_probe(steer):
     assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe does not put back a hook's attributes")
+def test_a_logger_keeps_the_output_of_the_scripts_own_pass():
+    class Logger:
+        def keep(self, _, __, output):
+            output.retain_grad()
+            self.output = output
+
+    pull, logger = Pulled(LLAMA), Logger()
+    (model := pull.load()).get_base_model().model.norm.register_forward_hook(logger.keep)
+    model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    own = logger.output
+    torch.optim.SGD([each for each in model.parameters() if each.requires_grad], 0.1).step()
+    assert logger.output is own
+
+
 def test_a_norm_that_is_taken_out_ends_the_proof():
     pull = Pulled(LLAMA)
     (model := pull.load()).get_base_model().model.norm = torch.nn.Identity()

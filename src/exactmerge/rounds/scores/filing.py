@@ -89,14 +89,14 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     return None if row.key in view.raw or not left else Transaction(guards, (row,))
 
 
-def overtaken(view: View, name: str, version: int, checked: Mapping[int, int]) -> tuple[set[int], NotWritten]:
-    """The sites that have scored that version since the revision given for each, and a guard that no more have."""
+def overtaken(view: View, name: str, version: int, checked: Mapping[int, int]) -> set[int]:
+    """The sites that have scored that version since the revision given for each."""
     prefix, since = books.Title(name, BOOK).rows + first_key(version), min(checked.values())
     newer = (
         (at, row) for key, row in view.rows.items() if key.startswith(prefix) and (at := view.revision_of(key)) > since
     )
     lines = ((at, line) for at, row in newer for line in decode(row, Batch, "a batch of scores").lines)
-    return {line.site for at, line in lines if at > checked.get(line.site, at)}, NotWritten(prefix, view.revision)
+    return {line.site for at, line in lines if at > checked.get(line.site, at)}
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

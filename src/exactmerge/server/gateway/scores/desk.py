@@ -15,6 +15,7 @@ from exactmerge.server.store.waiting import spawn
 GATHER_S = 2.0  # No site's training waits for a score, so this costs a round nothing.
 CROWD_SITES = 100  # A model with fewer has each score written at once.
 BATCH_LINES = 256
+OVERTAKEN = "another score from this site has come meanwhile; send this one again to replace it"
 
 _Key = tuple[str, Generation, Subject]
 _Entry = tuple[Line, int | None]
@@ -33,12 +34,14 @@ class Desk:
             lines, full = list[_Entry](), asyncio.Event()
             self._gathering[key] = lines, full, spawn(self._write(key, lines, full, wait_s))
         lines, full, written = self._gathering[key]
+        if checked_at is not None and any(other.site == line.site for other, _ in lines):
+            raise Unavailable(OVERTAKEN)
         lines.append((line, checked_at))
         if len(lines) == BATCH_LINES:
             del self._gathering[key]
             full.set()
         if line.site in await asyncio.shield(written):
-            raise Unavailable("another score from this site has come meanwhile; send this one again to replace it")
+            raise Unavailable(OVERTAKEN)
 
     async def _write(self, key: _Key, lines: list[_Entry], full: asyncio.Event, wait_s: float) -> set[int]:
         with suppress(TimeoutError):
@@ -49,12 +52,8 @@ class Desk:
 
         def decide(view: View) -> Transaction | None:
             nonlocal late
-            guards = []
-            if checked:
-                late, guard = filing.overtaken(view, key[0], key[2].version, checked)
-                guards.append(guard)
-            filed = filing.file(view, *key, [line for line, _ in lines if line.site not in late])
-            return filed and Transaction((*filed.guards, *guards), filed.writes)
+            late = filing.overtaken(view, key[0], key[2].version, checked) if checked else late
+            return filing.file(view, *key, [line for line, _ in lines if line.site not in late])
 
         await self._mirror.transact(decide, "score")
         return late
