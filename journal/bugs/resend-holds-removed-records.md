@@ -10,7 +10,7 @@
 `train` asks the file that it was given, which may have another name or order. Other commands cannot read records, so they send only if the old file has at most grown, and otherwise leave it to `train`.
 A hash of the file alone would have cost a private site a round of its budget whenever an export sorts differently.
 
-An upload whose receipt still stands is sent again as before. It counts, and its round waits for it. A `Learner` and plain PEFT show no records, so theirs cannot be judged.
+An upload whose receipt still stands was [left out at first](lost-copies-resent-with-removed-records.md). A `Learner` and plain PEFT show no records, so theirs cannot be judged.
 
 **Test:** `test_an_upload_that_a_restore_lost_is_not_sent_again_with_removed_records` and the next in `tests/train/test_claims.py`.
 

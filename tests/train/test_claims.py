@@ -4,7 +4,9 @@ import contextlib
 import json
 import math
 import random
+import shutil
 import signal
+from pathlib import Path
 from unittest import mock
 
 import pytest
@@ -12,7 +14,9 @@ import pytest
 from exactmerge import Site, Unavailable
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.body import Body
-from exactmerge.train import Round, carrier
+from exactmerge.deploy.local import down, up
+from exactmerge.train import Round, carrier, steps
+from exactmerge.train.source import Source, Withdrawn
 from tests.ops.tools import until
 from tests.train.marked import COUNT, Marked
 from tests.train.test_command import command
@@ -212,3 +216,61 @@ def test_train_awaits_a_lost_seal_and_trains_nothing_again(federation, command, 
     monkeypatch.setattr("exactmerge.train.schedule.Schedule._sit_out", wait := mock.Mock(side_effect=seal))
     assert command("--until", 1)[:2] == (0, []) and wait.called
     assert admin.model_status(federation.model).accepted
+
+
+def lose_every_copy(cluster, site):
+    name = site.latest().receipt.upload
+    down(cluster.dir)
+    next(Path(cluster.dir).rglob(f"blobs/*.{name}")).unlink()
+    up(cluster.dir)
+    until(lambda: site.latest().resend, "the call to send it again")
+
+
+def test_an_upload_without_a_copy_is_sent_again_only_while_its_records_are_there(start_cluster, tmp_path, command):
+    federation = Marked(cluster := start_cluster(nodes=1), tmp_path)
+    site, onlooker = (Site(federation.url, federation.token("site"), tmp_path / name) for name in ("site", "onlooker"))
+    command("--until", 1, of=federation)
+    lose_every_copy(cluster, onlooker)
+    federation.write(range(1, COUNT))
+    site.latest()
+    said = command("--until", 1, of=federation)[2]
+    assert onlooker.latest().resend and "round drop" in said
+    federation.write(range(COUNT)[::-1])
+    command("--until", 1, of=federation)
+    assert not onlooker.latest().resend
+
+
+def test_an_upload_is_not_judged_by_the_records_of_the_one_that_replaced_it(federation, command, lost):
+    [first] = lost.workspace.outbox.names(1)
+    federation.write(range(1, COUNT))
+    federation.admin.set_policy(federation.model, close_at=2)
+    command("--until", 1)
+    assert lost.workspace.outbox.names(1) == [lost.latest().receipt.upload] != [first]
+
+
+def test_no_command_goes_by_the_old_file_once_train_has_found_fewer_records_in_another(lost, tmp_path):
+    (tmp_path / "fewer.txt").write_text("patient1 coughs")
+    with mock.patch.object(lost.workspace.outbox, "has_records", Source(tmp_path / "fewer.txt").has):
+        model_id = next(lost.workspace.outbox.folder.iterdir()).stem.rpartition("-")[0]
+        with pytest.raises(Withdrawn):
+            lost.workspace.outbox.check_records(model_id, 1, "site")
+    assert lost.latest().receipt is None
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Learner's calls are the same if all are there")
+
+
+@pytest.mark.parametrize("empties_the_outbox", [True, pytest.param(False, marks=UNTOLD)])
+def test_a_learners_lost_upload_is_not_sent_again_with_removed_records(federation, tmp_path, empties_the_outbox):
+    learner = federation.learner("site", rank=2)
+    back_up(admin := federation.admin, tmp_path / "backup")
+    for round in learner.rounds(1):
+        pieces = steps.tokenize((tmp_path / "notes.txt").read_text().splitlines(), learner.tokenizer, 8)
+        steps.train(round.model, [pieces], 1, 1e-3)
+        round.push(COUNT)
+    admin.delete_model(federation.model, admin.model_status(federation.model).id)
+    restore(admin, tmp_path / "backup", [federation.model])
+    federation.write(range(1, COUNT))
+    if empties_the_outbox:
+        shutil.rmtree(tmp_path / "site/.exactmerge/uploads")
+    assert learner.site.latest().receipt is None

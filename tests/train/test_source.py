@@ -53,3 +53,10 @@ def test_an_edit_of_a_chats_tools_is_an_edit_of_the_record(tmp_path):
     path.write_text(chat % "a chart")
     with pytest.raises(Withdrawn):
         check()
+
+
+def test_a_later_run_that_reads_another_field_has_other_records(tmp_path):
+    (path := tmp_path / "notes.jsonl").write_text('{"raw": "patient 7 coughs", "redacted": "someone coughs"}\n')
+    (notes := Source(path, "raw")).take(notes.changed())
+    assert Source(path, "raw").has(notes.basis())
+    assert not Source(path, "redacted").has(notes.basis())

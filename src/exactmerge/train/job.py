@@ -15,6 +15,7 @@ import torch
 
 from exactmerge.client import files
 from exactmerge.client.settings import Settings
+from exactmerge.client.site.basis import Withdrawn
 from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import reserve_s
@@ -38,7 +39,7 @@ from exactmerge.train.options import Options, Report, check_privacy, follow
 from exactmerge.train.patience import patiently
 from exactmerge.train.records import Record
 from exactmerge.train.round import Round
-from exactmerge.train.source import Source, Withdrawn
+from exactmerge.train.source import Source
 from exactmerge.train.stopping import Stop, Terminated
 from exactmerge.train.tally import Tally
 from exactmerge.train.tokens import Piece

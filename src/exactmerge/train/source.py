@@ -7,17 +7,12 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
-from exactmerge.client.site.basis import Basis
-from exactmerge.errors import Refused
+from exactmerge.client.site.basis import Basis, Withdrawn
 from exactmerge.train.records import FILE_BYTES, Record, read_records
 
 log = logging.getLogger(__name__)
 
 HASH_BYTES = 8
-
-
-class Withdrawn(Refused):
-    """Work holds steps on a record that is no longer in the file."""
 
 
 class Source:
@@ -47,7 +42,7 @@ class Source:
         return records is not None
 
     def lacks_any(self, records: list[Record]) -> bool:
-        return records is not self.records and not _has_all(self.records, _hashes(records))
+        return records is not self.records and not _has_all(self._hashes, _hashes(records))
 
     def basis(self) -> Basis:
         """Of work on the present `records`."""
@@ -55,10 +50,10 @@ class Source:
 
     def has(self, basis: Basis) -> bool:
         """Whether the file has all of those records now. Any thread may ask."""
-        if basis.begins(self.path):
+        if _has_all(self._hashes, basis.records) and basis.begins(self.path):  # The same file may be read otherwise.
             return True
         now = self.records if self._is_pipe else read_records(self.path, self._field, self._ignore)
-        return _has_all(now, basis.records)
+        return _has_all(_hashes(now), basis.records)
 
     def guard(self) -> Callable[[], None]:
         """Raises Withdrawn once the file lacks any of the present `records`."""
@@ -81,8 +76,12 @@ class Source:
             return None
 
 
-def _has_all(records: list[Record], hashes: bytes) -> bool:
-    return set(map(_hash, records)).issuperset(hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES))
+def _has_all(held: bytes, wanted: bytes) -> bool:
+    return held.startswith(wanted) or _each(held) >= _each(wanted)
+
+
+def _each(hashes: bytes) -> set[bytes]:
+    return {hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES)}
 
 
 def _hashes(records: list[Record]) -> bytes:

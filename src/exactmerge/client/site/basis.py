@@ -5,8 +5,17 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.documents import Document
 from exactmerge.limits import MIB
+
+
+class Withdrawn(Refused):
+    """Work holds steps on a record that is no longer in the file."""
+
+
+class Unjudged(ExactMergeError):
+    """This call cannot tell whether an upload's records are all there, though a later one may."""
 
 
 class Basis(Document, frozen=True):

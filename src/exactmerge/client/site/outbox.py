@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactmerge.client.files import DRAFT, read_whole, sync, write_whole
-from exactmerge.client.site.basis import Basis
+from exactmerge.client.site.basis import Basis, Unjudged, Withdrawn
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import Buffer, Header, digest
@@ -76,9 +76,29 @@ class Outbox:
         return data[: header.total_size]
 
     def keep_basis(self, model_id: str, round: int, site: str, basis: Basis) -> None:
+        """It replaces that of the site's earlier uploads to this round, so those go if they lack a record."""
+        if (old := self._basis(model_id, round, site)) and old != basis and not self.has_records(old):
+            for name in [name for name, cover in self._covers(round) if cover.site == site]:
+                (self.folder / f"{model_id}-{round}.{name}").unlink(missing_ok=True)
+            sync(self.folder)
         write_whole(self._basis_path(model_id, round, site), [encode(basis)], mode=0o600)
 
-    def basis(self, model_id: str, round: int, site: str) -> Basis | None:
+    def check_records(self, model_id: str, round: int, site: str) -> None:
+        """Raises unless the site's upload to this round may be sent again."""
+        if not (basis := self._basis(model_id, round, site)):
+            return
+        try:
+            has_all = self.has_records(basis)
+        except Refused as error:
+            raise Unjudged(f"its records cannot be checked, since {error}") from None
+        if has_all is None:
+            raise Unjudged("its file has changed. `exactmerge train` sends it again, unless records were removed")
+        if not has_all:
+            if basis.is_in_its_file():  # `train` has another file by now, and other commands would go by the old one.
+                write_whole(self._basis_path(model_id, round, site), [encode(replace(basis, digest=None))], mode=0o600)
+            raise Withdrawn("records that it was trained on have been removed")
+
+    def _basis(self, model_id: str, round: int, site: str) -> Basis | None:
         """None if the upload is not one of `train`."""
         path = self._basis_path(model_id, round, site)
         try:

@@ -11,12 +11,14 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import in_doubt
-from exactmerge.client.http.uploading import Lost, find_receipt, send_upload
+from exactmerge.client.http.uploading import Lost, find_receipt, guarded_by, send_upload
 from exactmerge.client.http.versions import get_latest
+from exactmerge.client.site.basis import Unjudged, Withdrawn
 from exactmerge.client.site.fates import RECODED
 from exactmerge.client.site.history import SEAL_LOST, Accepted
 from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.notes import objection_to_plain
+from exactmerge.client.site.outbox import Outbox
 from exactmerge.client.site.pushes import Pushed
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
@@ -68,6 +70,20 @@ def send_pack(
                 adapter=adapter,
             )
         )
+
+
+def send_again(
+    client: Client, outbox: Outbox, model: str, latest: Latest, receipt: Receipt, metrics: Metrics | None = None
+) -> Receipt:
+    """An accepted upload, of which the cluster has lost every copy, or the receipt too."""
+    round, name = receipt.round, receipt.upload
+
+    def check() -> None:
+        outbox.check_records(latest.model_id, round, receipt.site)
+
+    kept = outbox.read(round, name)
+    with guarded_by(check):
+        return send_pack(client, model, round, name, [kept], latest.receipt == receipt, metrics)
 
 
 @dataclass(frozen=True)
@@ -286,18 +302,17 @@ class Sender:
 
     def _resend(self, round: int) -> Receipt:
         """The site's accepted upload, which the cluster has lost."""
-        receipt = self._client.run(get_latest(self._client.transport, self._model)).receipt
-        if receipt is None or receipt.round != round:
+        latest = self._client.run(get_latest(self._client.transport, self._model))
+        if (receipt := latest.receipt) is None or receipt.round != round:
             raise Unavailable(f"this site's upload for round {round} changed during the push; try again", Lost.code)
         try:
-            kept = self._workspace.outbox.read(round, receipt.upload)
-        except Damaged as error:
+            return send_again(self._client, self._workspace.outbox, self._model, latest, receipt)
+        except (Damaged, Unjudged, Withdrawn) as error:
             raise Unavailable(
                 f"this adapter is accepted into round {round}, but the cluster can reach no copy of that upload, and "
                 f"{error}. Run `exactmerge wait` in the folder that first pushed it, or ask the admin to drop it",
                 Lost.code,
             ) from None
-        return send_pack(self._client, self._model, round, receipt.upload, [kept], tried_before=True)
 
     def _published(self, number: int, manifest: str) -> Unfolded:
         return Unfolded.load(self._client, self._workspace.pieces, self._model, number, manifest)

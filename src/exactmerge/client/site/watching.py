@@ -12,11 +12,11 @@ from msgspec.structs import replace
 
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
-from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
+from exactmerge.client.site.basis import Unjudged, Withdrawn
 from exactmerge.client.site.history import SEAL_LOST, Accepted, History
 from exactmerge.client.site.notes import Teller
-from exactmerge.client.site.sending import send_pack
+from exactmerge.client.site.sending import send_again
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
@@ -35,12 +35,8 @@ class Heard:
     """What a site has been told already."""
 
     teller: Teller = field(default_factory=Teller)
-    unsendable: str | None = None  # an upload that the cluster asks for, and that could not be sent
+    unsendable: tuple[str, type] | None = None  # an upload that the cluster asks for, and why it could not be sent
     of_lost_seal: bool = False
-
-
-class _NotYet(ExactMergeError):
-    """Why a lost upload is kept back, though a later call may send it."""
 
 
 def has_turn(latest: Latest) -> bool:
@@ -106,7 +102,7 @@ class Watcher:
                 self._heard.of_lost_seal = True
                 return latest
             if latest.resend and latest.receipt:
-                self._resend(latest.receipt)
+                self._resend(latest, latest.receipt)
             if accepted and accepted.is_forgotten_in(latest):
                 return self.latest() if self._push_again(accepted, latest, manifest.origin) else latest
             if accepted and latest.set_aside:  # A restore must not bring it back.
@@ -117,27 +113,14 @@ class Watcher:
         """Whether the upload counts once more. After an outage, the next call tries again."""
         round, name = accepted.receipt.round, accepted.receipt.upload
         lost = f"the cluster no longer has the upload that it accepted from this site for round {round}"
-
-        def check_records() -> None:
-            outbox = self._workspace.outbox
-            basis = outbox.basis(latest.model_id, round, self._site)
-            if (has_all := outbox.has_records(basis) if basis else True) is None:
-                raise _NotYet("Run `exactmerge train`, which sends it again unless records were removed")
-            if not has_all:
-                raise Refused("records that it was trained on have been removed")
-
         try:
             if round < latest.receipts_from:
                 raise Refused("a site of this name was erased", "set_aside")
             if latest.version >= round:
                 raise Refused("the cluster was restored, and has published that round without it", "round_closed")
-            kept = self._workspace.outbox.read(round, name)
-            with guarded_by(check_records):
-                send_pack(self._client, self._model, round, name, [kept], tried_before=False, metrics=accepted.metrics)
-        except _NotYet as advice:
-            if name != self._heard.unsendable:
-                log.warning("%s. %s", lost, advice)
-            self._heard.unsendable = name
+            send_again(self._client, self._workspace.outbox, self._model, latest, accepted.receipt, accepted.metrics)
+        except Unjudged as error:
+            self._tell_unsendable(f"{lost}, and it is kept back: {error}", name, error)
             return False
         except (Refused, Damaged) as error:
             log.warning("%s, and it will not count: %s", lost, error)
@@ -174,21 +157,23 @@ class Watcher:
 
         self._workspace.remember(seeing, origin)
 
-    def _resend(self, receipt: Receipt) -> None:
-        is_news = receipt.upload != self._heard.unsendable
+    def _resend(self, latest: Latest, receipt: Receipt) -> None:
+        lost = f"the cluster has lost this site's upload for round {receipt.round}"
         try:
-            kept = self._workspace.outbox.read(receipt.round, receipt.upload)
-            log.warning("the cluster has lost this site's upload for round %d; sending it again", receipt.round)
-            send_pack(self._client, self._model, receipt.round, receipt.upload, [kept], tried_before=True)
+            send_again(self._client, self._workspace.outbox, self._model, latest, receipt)
+        except (Unjudged, Withdrawn) as error:
+            advice = "The round waits for it until an admin runs `round drop`"
+            self._tell_unsendable(f"{lost}, and it is kept back: {error}. {advice}", receipt.upload, error)
         except ExactMergeError as error:
-            self._heard.unsendable = receipt.upload
-            if is_news:
-                log.warning(
-                    "the cluster has lost this site's upload for round %d, and sending it again failed: %s. "
-                    "Push the same adapter again, or ask an admin to drop it",
-                    receipt.round,
-                    error,
-                )
+            advice = "Push the same adapter again, or ask an admin to drop it"
+            self._tell_unsendable(f"{lost}, and sending it again failed: {error}. {advice}", receipt.upload, error)
+        else:
+            log.warning("%s. It has been sent again", lost)
+
+    def _tell_unsendable(self, message: str, upload: str, cause: Exception) -> None:
+        if self._heard.unsendable != (upload, type(cause)):
+            log.warning("%s", message)
+        self._heard.unsendable = upload, type(cause)
 
     def wait(
         self, after: int | None, timeout: float | str | None, is_wanted: Callable[[Latest], bool] | None = None
