@@ -8,6 +8,6 @@
 
 **Fix:** The bound is back where it is no guess: a trainer that tells its progress gives all its examples. A loop of its own gives only those that it got through, so there the larger claim stands.
 
-**Test:** `test_a_carried_round_claims_no_more_than_a_data_set_that_has_shrunk` and `test_an_upload_claims_no_example_twice` in `tests/train/test_overlap.py`.
+**Test:** That of [the fix which replaced this one](late-work-outlasts-its-records.md).
 
 **Cost:** None.

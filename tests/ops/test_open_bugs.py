@@ -11,7 +11,6 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
-from exactmerge.client.http.versions import wait_for_version
 from tests.client.federation import WEIGHTS, Federation
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
@@ -42,7 +41,7 @@ def test_an_upload_without_noise_is_refused_though_it_claims_an_epsilon(federati
     assert push_with_curl(federation, "a", plain, epsilon=2.5).get("code") == "not_private"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step on other records could give the same factors")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved files show no gradients, as a Learner sees them")
 def test_momentum_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(federation):
     federation.advance()
     federation.admin.set_policy(federation.model, min_sites=3)
@@ -76,15 +75,6 @@ def test_silent_connections_shut_no_caller_out(start_cluster):
         caller.settimeout(3)
         caller.sendall(b"GET /live HTTP/1.1\r\nHost: node\r\n\r\n")
         assert caller.recv(4096).startswith(b"HTTP/1.1 200")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a poll does not say which deadline its site knows")
-def test_a_site_hears_in_time_of_a_deadline_that_is_moved_to_within_a_poll(federation):
-    site = federation.site()
-    site.latest()
-    federation.admin.set_policy(federation.model, round_every_s=4)
-    news = site.run(wait_for_version(site.transport, site.model, 0, is_news=lambda latest: latest.deadline))
-    assert news.now < news.deadline
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a push that is refused as late is recorded")

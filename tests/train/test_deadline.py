@@ -12,6 +12,7 @@ from exactmerge.bench.pacing import pacing
 from exactmerge.client.site.timing import Pushes, TimedPush, upload_bytes
 from exactmerge.train import Learner
 from exactmerge.train.deadline import Uplink
+from tests.ops.tools import until
 from tests.train.federation import TOKENS, Federation, train
 
 
@@ -92,3 +93,15 @@ def test_a_trainer_whose_time_is_up_does_not_evaluate_and_the_push_is_timed_from
         ends = []
         round.push(len(data))
     assert note.call_args.args[1] > ends[0] - (stopped_at + pushed_at) / 2
+
+
+def test_a_moved_deadline_does_not_wait_for_the_end_of_a_poll(federation, monkeypatch):
+    monkeypatch.setattr("exactmerge.client.http.versions.POLL_S", 50)
+    monkeypatch.setattr("exactmerge.train.deadline.ASK_EVERY_S", 50)
+    round = next(turns := federation.learner("site").rounds())
+    for round_s in (7200, 3600):  # The first is set before any poll.
+        left_s = round.seconds_left
+        federation.admin.set_policy(federation.model, round_every_s=round_s)
+        assert left_s > round_s and not round.time_is_up()
+        until(lambda round_s=round_s: round.seconds_left < round_s, "the new deadline", 30)
+    turns.close()

@@ -134,16 +134,26 @@ def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_ther
     assert third.push(3).examples == 3  # It never asked for its version, so the push takes that.
 
 
-def test_a_carried_round_claims_no_more_than_a_data_set_that_has_shrunk(federation):
+@pytest.mark.parametrize(("has_trainer", "late_share"), [(False, 1.0), (True, 1.0), (True, 0.02)])
+def test_late_work_is_not_sent_once_the_data_set_has_shrunk(federation, has_trainer, late_share):
     learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
     step(first := next(turns := learner.rounds(2, overlap=True)))
     push_for(other)
     federation.close()
+    first.share = late_share
     first.push(100)
-    second, data = next(turns), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 40
+    data, receipts = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 4, []
     arguments = TrainingArguments(federation.folder, use_cpu=True, save_strategy="no")
-    Trainer(second.model, arguments, train_dataset=data, callbacks=[second.callback()]).train()
-    assert second.push(len(data)).examples == 40
+    for round in turns:
+        if receipts:
+            other.load_newest()
+            assert gap(round.model, other.model) == 0
+        if has_trainer:
+            Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()]).train()
+        else:
+            step(round, 1)
+        receipts.append(round.push(len(data)))
+    assert [each and (each.round, each.examples) for each in receipts] == [None, (2, 4)]
 
 
 def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_left(federation):
@@ -153,7 +163,8 @@ def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_lef
     federation.close()
     first.push(100)
     step(second := next(turns), 1)
-    assert second.push(1).examples == 100
+    take_version(second)
+    assert not second.seconds_left and second.push(1).examples == 100
 
 
 def test_a_push_with_an_epsilon_sends_no_loss(federation):
@@ -185,7 +196,6 @@ def test_an_optimizers_moments_follow_the_components_through_a_switch(federation
 
 def test_an_upload_claims_no_example_twice():
     assert Claim(30).plus(Claim(20)).examples == Claim(20).plus(Claim(30)).examples == 30
-    assert Claim(100).plus(Claim(5), most=40).examples == 40
     assert Claim(taken={"a": 0.5, "b": 0.1}).plus(Claim(taken={"a": 0.2})).taken == {"a": 0.5, "b": 0.1}
 
 

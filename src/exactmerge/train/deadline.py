@@ -84,7 +84,12 @@ class Deadline:
                 with contextlib.suppress(ExactMergeError):  # The push will say what is wrong.
                     site, version = self._site, self._version
                     latest = await wait_for_version(
-                        site.transport, site.model, version, timeout_s=ASK_EVERY_S, is_news=self._is_news
+                        site.transport,
+                        site.model,
+                        version,
+                        timeout_s=ASK_EVERY_S,
+                        is_news=self._is_news,
+                        known_deadline=self._told or 0,
                     )
                     self._heed(latest, time.monotonic())
                 await asyncio.sleep(PAUSE_S)

@@ -43,7 +43,11 @@ def _note(optimizer: torch.optim.Optimizer, *_: Any) -> None:
         _noted.add(optimizer)
         _optimizers.add(optimizer)
         for parameter in (each for group in optimizer.param_groups for each in group["params"]):
-            _is_stepped_in_place[parameter] = type(optimizer).step.__module__.startswith(IN_PLACE)
+            _is_stepped_in_place[parameter] = is_known(optimizer)
+
+
+def is_known(optimizer: torch.optim.Optimizer) -> bool:
+    return type(optimizer).step.__module__.startswith(IN_PLACE)
 
 
 def can_follow(parameters: Collection[torch.Tensor]) -> bool:

@@ -18,7 +18,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
-from exactmerge.train import frozen, moments
+from exactmerge.train import frozen, moments, unreached
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
 from exactmerge.train.deadline import Deadline
@@ -88,7 +88,9 @@ class Round:
         self._await_answer: Callable[[], None] = lambda: None
         self._step_ends: deque[float] = deque([time.monotonic()], maxlen=9)
         self._stopped_at: float | None = None  # What a trainer does from then on takes from the push's time too.
+        self._may_stop_early = False  # whether the loop has been given a reason to
         self._over = False
+        unreached.hold_still(learner.live)
 
     @property
     def receipt(self) -> Receipt | None:
@@ -133,9 +135,11 @@ class Round:
     @property
     def seconds_left(self) -> float:
         """Until training must stop, for the push to arrive in time. Infinite while the round has no deadline."""
+        left_s = max(0.0, self._deadline.stop_at - time.monotonic()) if self._deadline else math.inf
         if self.is_put_off or (self._carried and self._carried.claim.is_enough(self._done)):
-            return 0.0
-        return max(0.0, self._deadline.stop_at - time.monotonic()) if self._deadline else math.inf
+            left_s = 0.0
+        self._may_stop_early |= left_s < math.inf
+        return left_s
 
     def time_is_up(self) -> bool:
         """Ask after each step. True if another would make the push late, or the round has ended.
@@ -153,7 +157,9 @@ class Round:
             with learner.clock.counting(idle=True):
                 learner.carrier.save(self._done, self.order, learner.check)
         self._follow()
+        had_reason = self._may_stop_early
         is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+        self._may_stop_early = had_reason or is_up
         self._stopped_at = self._step_ends[-1] if is_up else None
         return is_up
 
@@ -219,7 +225,13 @@ class Round:
         rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
-        self.claim = self._claim(examples, stopped_at is not None)
+        own, late = self._own_claim(examples, stopped_at is not None), self._carried.claim if self._carried else Claim()
+        if learner.group.each("push", lambda: late.has_lost_records_by(own))[0]:
+            log.warning("this site has fewer examples now, so round %d begins again without its late work", self.number)
+            self._carry_nothing()
+            self.is_put_off = True
+            return None
+        self.claim = self._weighed(late.plus(own))
         values = learner.live.values(self._stamp) if learner.group.leads else {}
         lap = learner.group.each("push", learner.clock.lap)[0]
         self.idle_share = lap.idle_share
@@ -269,6 +281,7 @@ class Round:
         self._losses.remove()
         self._losses = LossMeter(self.model, live.trained(), self._losses.private)
         self._untrained = frozen.fingerprint(live.trained())
+        unreached.hold_still(live)
 
     def left_the_model(self) -> bool:
         """Whether the adapter is still as it was pushed."""
@@ -322,13 +335,15 @@ class Round:
                 self.take_work(arrival.fate)
             self.is_put_off = False
 
-    def _claim(self, examples: int, was_stopped: bool) -> Claim:
+    def _own_claim(self, examples: int, was_stopped: bool) -> Claim:
         # After a restart, a Trainer takes the same records again or counts its steps from before.
         weight = 1 if self.weigh else max(1, round(examples * max(self.share, self.resumed)))
         done = UNTOLD_PROGRESS if self.progress is None else self._done
-        claim = Claim(weight, done if was_stopped else 1.0, 1, {self.order: done} if self.order else {})
-        most = None if self.progress is None else examples  # A loop of its own gives only those that it got through.
-        claim = self._carried.claim.plus(claim, most) if self._carried else claim
+        # A loop of its own gives only the examples that it got through, and `train` checks each record itself.
+        out_of = 0 if self.weigh or (self.progress is None and self._may_stop_early) else examples
+        return Claim(weight, done if was_stopped else 1.0, 1, {self.order: done} if self.order else {}, out_of)
+
+    def _weighed(self, claim: Claim) -> Claim:
         return replace(claim, examples=max(claim.examples, self.weigh(claim.taken))) if self.weigh else claim
 
     def _check(self, call: str) -> list[bool]:

@@ -26,15 +26,16 @@ class Claim(Struct, frozen=True):
     rounds: float = 0.0  # how many times a round's planned steps it holds
     pushes: int = 0
     taken: dict[str, float] = {}
+    out_of: int = 0  # all the examples that the site had, where that is known
 
-    def plus(self, later: "Claim", most: int | None = None) -> "Claim":
-        """An upload claims no example twice, and the two may have been trained on the same ones.
+    def has_lost_records_by(self, later: "Claim") -> bool:
+        return 0 < later.out_of < max(self.examples, self.out_of)
 
-        `most` is all that the site has by now, where that is known.
-        """
+    def plus(self, later: "Claim") -> "Claim":
+        """An upload claims no example twice, and the two may have been trained on the same ones."""
         taken = self.taken | {order: max(share, self.taken.get(order, 0.0)) for order, share in later.taken.items()}
-        examples = max(min(self.examples, most or self.examples), later.examples)
-        return Claim(examples, self.rounds + later.rounds, self.pushes + later.pushes, taken)
+        examples, out_of = max(self.examples, later.examples), later.out_of or self.out_of
+        return Claim(examples, self.rounds + later.rounds, self.pushes + later.pushes, taken, out_of)
 
     def is_enough(self, progress: float) -> bool:
         """Whether work that has missed its rounds should go now, with this share of a round's steps on top of it.

@@ -120,14 +120,18 @@ async def wait_for_version(
     seen: int | None = None,
     timeout_s: float | None = None,
     is_news: Callable[[Latest], bool] | None = None,
+    known_deadline: float | None = None,
 ) -> Latest:
-    """Returns once there is a version above `after`, a request for a resend or other news, or the time is up."""
+    """Returns once there is a version above `after`, a request for a resend or other news, or the time is up.
+
+    A node holds no poll if the round's deadline is not the `known_deadline`, so `is_news` must then say yes.
+    """
     clock = asyncio.get_running_loop().time
     deadline = clock() + (math.inf if timeout_s is None else timeout_s)
     poll_s = POLL_S
     while True:
         wait_s = max(0.0, min(poll_s, deadline - clock()))
-        path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}")
+        path = route("models", model, "latest", seen=seen, after=after, wait=f"{wait_s:.3f}", deadline=known_deadline)
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=wait_s, probes=False))
         if latest.version > after or latest.resend or (is_news and is_news(latest)) or clock() >= deadline:
             return latest

@@ -40,6 +40,7 @@ class LatestQuery(Struct):
     seen: Number = 0  # the highest version that the caller knows of
     after: Number | None = None  # wait for a version above this one...
     wait: Wait = 0.0  # ...for at most so many seconds
+    deadline: float | None = None  # that the caller knows of, or 0 for none. Any other ends the wait.
 
 
 class FreshQuery(Struct):
@@ -74,6 +75,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
     def has_news() -> bool:
         model = call.model
         if model.has_ended != had_ended or (model.asked is not requests and asking.open_requests(model, call.site)):
+            return True
+        if asked.deadline not in (None, model.deadline or 0):
             return True
         return asked.after is None or model.version > asked.after or resend() or services.stopping
 

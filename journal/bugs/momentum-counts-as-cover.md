@@ -1,0 +1,24 @@
+# An optimizer's momentum hid that one site alone had trained an expert
+
+**Found by:** a model-run review of [the fix for weight decay](decay-counts-as-cover.md).
+
+**How it showed:** Three `Learner`s kept their optimizers. In round 2 only one had a gradient for an expert, and the round passed `min_sites` of 3.
+Adam with an L2 penalty did the same. It moves an expert even when it is new, and others can work that movement out from the start.
+
+**Cause:** The cluster sees factors and no gradients, and a step on other records could give the same factors. But a `Learner` does see them.
+
+**Fix:** Until a matrix's first gradient in a round, each step on it is undone. The upload then has it unchanged, and the cluster's rule applies as it is.
+
+| Option | Outcome |
+|---|---|
+| Name the matrices without a gradient in the upload | Not built. It changes a format, and the mean would keep a movement that no record of the round asked for. |
+| Zero their momentum at the round's first step | Not built. It misses the L2 penalty, and moments in eight bits. |
+| Put them back at the push | Not built. Each save and each switch of version would have to do the same. |
+| **Put them back after each step** | Chosen. The step's gradient has been averaged over the processes, and has Opacus's noise in it. |
+
+An optimizer from outside torch, transformers and bitsandbytes is left alone, since it may add noise for privacy within its step. So is DeepSpeed's, which steps copies.
+A script under `exactmerge run` is only watched, and never changed. For these the bug stays open: `test_momentum_alone_is_no_cover_for_the_one_site_that_trains_a_matrix`.
+
+**Test:** `tests/train/test_unreached.py`.
+
+**Cost:** Each round's first step reads all gradients once. While a layer has an expert without one, each step also copies that layer's factors. Such an expert no longer decays. This was not timed.

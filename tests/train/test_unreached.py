@@ -1,0 +1,68 @@
+"""An optimizer can move a matrix that no record has reached. That is no cover for the site that does train it."""
+
+import functools
+
+import pytest
+import torch
+
+from tests.train.federation import TOKENS
+from tests.train.test_experts import federate
+
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
+NAMES = ("a", "b", "rare")
+OPTIMIZERS = {
+    "AdamW": torch.optim.AdamW,
+    "Nesterov": functools.partial(torch.optim.SGD, momentum=0.9, nesterov=True, foreach=True),
+    "Adam with L2": functools.partial(torch.optim.Adam, weight_decay=0.01),
+}
+
+
+def give_gradients(learner, but_the_first_expert):
+    for b, a, experts in learner.live.factors().values():
+        b.grad, a.grad = torch.randn_like(b), torch.randn_like(a)
+        if but_the_first_expert and experts > 1:
+            b.grad[:, ::experts], a.grad[: learner.rank] = 0, 0
+
+
+@pytest.mark.parametrize("kind", OPTIMIZERS)
+def test_a_kept_optimizer_is_no_cover_for_the_one_site_that_trains_an_expert(cluster, tmp_path, kind):
+    federation = federate(cluster, tmp_path, min_sites=3)
+    learners, optimizers = {name: federation.learner(name, rank=2) for name in NAMES}, {}
+    for number in (1, 2):
+        for name, learner in learners.items():
+            round = next(learner.rounds())
+            optimizer = optimizers.setdefault(name, OPTIMIZERS[kind](learner.live.trained(), 1e-3))
+            for _ in range(2):
+                give_gradients(learner, number == 2 and name != "rare")
+                optimizer.step()
+            assert not round.push(1).unverified
+        if number == 1:
+            federation.close()
+    found = federation.admin.model_status(federation.model).obstacles
+    assert [(each.code, each.sites) for each in found] == [("exposed_update", ("rare",))]
+
+
+def test_a_matrix_keeps_its_momentum_from_its_first_gradient_on(federation):
+    round = next((learner := federation.learner("site", rank=2)).rounds())
+    optimizer, moved = torch.optim.AdamW(parameters := learner.live.trained(), 1e-3), []
+    for gradient in (0, 1, 0):
+        before = parameters[1].clone()
+        for parameter in parameters:
+            parameter.grad = torch.full_like(parameter, gradient)
+        optimizer.step()
+        moved.append(not before.equal(parameters[1]))
+    assert moved == [False, True, True] and not round.push(1).unverified
+
+
+class Noisy(torch.optim.SGD):
+    def step(self, closure=None):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.grad = torch.zeros_like(parameter)
+            parameter.data += 1e-3 * torch.randn_like(parameter)
+
+
+@pytest.mark.parametrize("kind", [torch.optim.AdamW, Noisy])
+def test_neither_a_closures_step_nor_an_unknown_optimizers_noise_is_undone(federation, kind):
+    round = next((learner := federation.learner("site", rank=2)).rounds())
+    kind(learner.live.trained(), 1e-3).step(lambda: round.model(input_ids=TOKENS, labels=TOKENS).loss.backward())
+    assert all(b.any() for b, _, _ in learner.live.factors().values())
