@@ -8,6 +8,7 @@ import transformers
 from exactmerge.errors import Refused
 from exactmerge.train import metrics, steps
 from exactmerge.train.records import Conversation
+from tests.train.architectures import tiny
 
 TEMPLATE = (
     "{% for m in messages %}{{ '. ' if m.role == 'assistant' }}{{ m.content }} <end> {% endfor %}"
@@ -106,3 +107,16 @@ def test_a_long_question_takes_no_room_from_the_others_answers(taught, monkeypat
     word = records[0].messages[0]["content"]
     found = metrics.predictions(model, tokenizer, [*records, chat(f"{word} " * 60, word)])
     assert [said for said, _ in found[:4]] == [wanted for _, wanted in found[:4]]
+
+
+@pytest.mark.parametrize("family", ["Rwkv", "Bart", "Llama"])
+def test_no_answer_depends_on_the_other_questions(tiny_model, family):
+    tokenizer = transformers.AutoTokenizer.from_pretrained(tiny_model())
+    model = tiny(f"{family}ForCausalLM", vocab_size=len(tokenizer))
+    for matrix in (each for each in model.parameters() if each.ndim > 1):
+        matrix.data.normal_(0, 0.3)
+    words = sorted(word for word in tokenizer.get_vocab() if word.isalpha())
+    records = [chat(" ".join(words[n : 3 * n + 1]), words[n]) for n in range(4)]
+    assert metrics.predictions(model, tokenizer, records) == metrics.predictions(
+        model, tokenizer, records, batch_size=1
+    )

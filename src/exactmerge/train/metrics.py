@@ -83,15 +83,22 @@ def _question(record: Record, tokenizer: Any) -> _Question:
 
 def _batches(model: Any, questions: Sequence[_Question], size: int) -> Iterator[list[int]]:
     """A question is never padded so far that its answer would have less room than alone."""
-    batch = list[int]()
+    batch, may_pad = list[int](), _passes_over_padding(model)
     for at in sorted(range(len(questions)), key=lambda at: len(questions[at].tokens)):
         needed = len(questions[at].tokens) + max((questions[other].limit for other in batch), default=0)
-        if batch and (len(batch) == size or steps.longest(model, needed) < needed):
+        fits = may_pad or all(len(questions[other].tokens) == len(questions[at].tokens) for other in batch)
+        if batch and (len(batch) == size or not fits or steps.longest(model, needed) < needed):
             yield batch
             batch = []
         batch.append(at)
     if batch:
         yield batch
+
+
+def _passes_over_padding(model: Any) -> bool:
+    """A recurrent state may take the padding in, and a class that numbers its own positions may count it."""
+    body = model.get_base_model() if hasattr(model, "get_base_model") else model
+    return "position_ids" in inspect.signature(body.forward).parameters and not getattr(body, "_is_stateful", False)
 
 
 def _answers(model: Any, tokenizer: Any, questions: Sequence[_Question]) -> Iterator[str]:
