@@ -39,8 +39,7 @@ Nothing ties the snapshots together, since a prune may delete any. So whoever ca
 boto3 was chosen since operators know its settings, and it has every way to get credentials. It repeats a failed request, but not a body that is cut while
 it is read, so `get` has a loop of its own. A listing of the top also gives the prefixes below it, or a bucket full of other folders would pass for an empty place.
 
-One gap is left. A delete that timed out, and was repeated, could still take effect after its prune has ended and a backup has copied the same blob again.
-`snapshot verify` would find that, and the next backup would mend it.
+A delete that timed out, and was repeated, could at first [take a blob from a later backup](bugs/late-delete-in-s3.md).
 
 ## Trying to break it
 
@@ -55,7 +54,7 @@ A trial against MinIO on loopback found five faults.
 | Credentials in the URL | The error repeated them | They are refused, and not shown |
 
 S3 has no error for a damaged object, so the first mend is an inference. A link that cuts one object ten times but passes listings looks the same.
-That costs a blob's copy, or a refusal that goes away on the next try. A restore would go on without such a blob of the log, with a warning.
+We thought that this costs only a blob's copy, or a refusal. It also [hid a prune's list](bugs/cutting-link-taken-for-damage.md).
 Two first runs with different keys still both go on. They share no object, and each can be read with its own key.
 
 These held: a failure at each write of a backup (18) and of a prune (19), and at each call of a restore (27); two backups, two prunes and a check side by side

@@ -169,6 +169,8 @@ def test_a_cut_put_or_get_is_repeated_and_never_leaves_a_part(store, relay, monk
     with pytest.raises(ConnectionError):
         store.put("blobs/a", bytes(size))
     cut(relay, "down", *range(MIB // 2, 20 * MIB, MIB // 2))
+    assert store.get("blobs/a") == data
+    relay.rule = lambda _, sent: None if re.match(rb"GET \S+/blobs/a", sent) else sent
     with pytest.raises(Damaged, match="though the store answers"):
         store.get("blobs/a")
     cut(relay, "down")
@@ -270,3 +272,28 @@ def test_a_bad_record_of_tls_in_a_body_is_a_cut(store, monkeypatch):
     read = StreamingBody.read
     monkeypatch.setattr(StreamingBody, "read", bad_once)
     assert store.get("a") == b"data"
+
+
+def test_an_object_that_is_replaced_between_two_parts_of_a_read_is_not_mixed(store, relay):
+    def replace_it(params, **_):
+        if "Range" in params:
+            store.put("a", later)
+
+    store.put("a", secrets.token_bytes(MIB))
+    store._client.meta.events.register("provide-client-params.s3.GetObject", replace_it)
+    later, cuts = secrets.token_bytes(MIB), cut(relay, "down", MIB // 2)
+    assert store.get("a") == later and not cuts
+
+
+def test_a_backup_that_cannot_get_the_list_of_a_prune_does_not_succeed_beside_it(federation, url, store, relay):
+    first = back_up(federation.admin, url).snapshot
+    store.put("condemned/paused", "\n".join(store.list("blobs/")).encode())
+    relay.rule = lambda _, data: None if re.match(rb"GET \S+/condemned/paused", data) else data
+    assert verify(url).snapshot == first
+    with pytest.raises(Unavailable, match="condemned/paused"):
+        back_up(federation.admin, url)
+    relay.rule, doomed = (lambda _, data: data), store.list("blobs/")
+    last = back_up(federation.admin, url).snapshot
+    for name in doomed:
+        store.delete(f"blobs/{name}")
+    assert verify(url, last)

@@ -1,6 +1,5 @@
-"""What a kill or a full disk still costs a prune and the log."""
+"""What a kill still costs a prune and the log."""
 
-import errno
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -26,17 +25,6 @@ def test_the_next_prune_deletes_the_list_of_one_that_was_killed():
         Archive(Killed(objects := dict(UNNEEDED))).sweep()
     Archive(store := Memory(objects)).sweep()
     assert not store.list(CONDEMNED)
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="it must list what it will delete, for a backup beside it")
-def test_a_prune_frees_a_disk_that_is_full_to_the_last_block():
-    class Full(Memory):
-        def put(self, name, data):
-            if sum(map(len, self.objects.values())) + len(data) > 4096:
-                raise OSError(errno.ENOSPC, "No space left on device")
-            super().put(name, data)
-
-    assert Archive(Full(dict(UNNEEDED))).sweep() == 4096
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the count is saved once a minute, and at a stop")

@@ -226,3 +226,42 @@ def test_a_sweep_needs_only_one_free_block():
 
     objects = {f"blobs/a.0.{number:064}": bytes(4096) for number in range(100)}
     assert archive.Archive(Full(objects)).sweep() == 100 * 4096 and not objects
+
+
+class WhollyFull(Memory):
+    """Other programs take all room at once, except what a blob leaves. A new folder needs room too."""
+
+    def __init__(self, objects):
+        super().__init__(objects)
+        self._blobs = len(self.list(archive.BLOBS))
+
+    def put(self, name, data):
+        if (data or "/" in name) and len(self.list(archive.BLOBS)) >= self._blobs:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        super().put(name, data)
+
+
+def test_a_prune_frees_a_disk_that_is_full_to_the_last_block(start_cluster, tmp_path, monkeypatch):
+    admin, store = Federation(start_cluster(nodes=1), tmp_path, width=16).admin, Memory({})
+    monkeypatch.setattr(archive, "Folder", lambda _: store)
+    taken = back_up(admin, tmp_path)
+    store = WhollyFull(store.objects)
+    assert prune(tmp_path, drop=[taken.snapshot]).freed_bytes == taken.bytes
+    assert set(store.objects) == {archive.LABEL, archive.DROPPED + taken.snapshot}
+
+
+@pytest.mark.parametrize("call", ["put", "delete"])
+def test_it_takes_nothing_from_a_backup_that_gets_room_meanwhile(start_cluster, tmp_path, monkeypatch, call):
+    admin, objects, taken = Federation(start_cluster(nodes=1), tmp_path, width=16).admin, {}, []
+    monkeypatch.setattr(archive, "Folder", lambda _: Memory(objects))
+    archive.Archive(Memory(objects)).drop(back_up(admin, tmp_path).snapshot)
+    real = getattr(store := WhollyFull(objects), call)
+
+    def pause(name, *data):
+        if not taken and (name.endswith(archive.MARK) or name.startswith(archive.BLOBS)):
+            taken.append(back_up(admin, tmp_path))
+        return real(name, *data)
+
+    monkeypatch.setattr(store, call, pause)
+    archive.Archive(store).sweep()
+    assert verify(tmp_path).blobs == taken[0].blobs

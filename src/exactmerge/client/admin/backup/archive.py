@@ -8,6 +8,7 @@ unfinished          the blobs that the latest run is copying, so that a prune do
 dropped/ID          that snapshot was deleted on purpose
 series/N-RANDOM     the backup's name since it was found to be put back for the Nth time
 condemned/RANDOM    the objects that one sweep may delete
+RANDOM.OBJECT.mark  one such object, named without a block of disk
 erasing/RANDOM[.X]  a run that is writing snapshots anew, and what others have deleted meanwhile
 
 A sweep writes its list, then reads the snapshots, and spares what they need. A run writes its snapshot, then reads the
@@ -31,7 +32,7 @@ from msgspec.structs import replace
 from exactmerge.client import files
 from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.store import Folder, Store
+from exactmerge.client.admin.backup.store import MARK, Folder, Store, Unfetched
 from exactmerge.errors import Damaged, ExactMergeError, Refused, quote
 from exactmerge.formats import pack
 from exactmerge.formats.documents import Document, decode, encode
@@ -106,8 +107,17 @@ def _lines(store: Store, name: str) -> list[str]:
     """A list matters only while its run lasts, and one that has had the time to rot was left by a killed run."""
     try:
         return bytes(store.get(name) or b"").decode(errors="replace").split()
+    except Unfetched as error:
+        if name == UNFINISHED:
+            return []
+        raise Unfetched(f"{error}. It lists what a prune may delete. If no prune is running, delete it") from None
     except Damaged:
         return []
+
+
+def _condemned_in(store: Store) -> set[str]:
+    alone = {name.partition(".")[2].removesuffix(MARK) for name in store.list("") if name.endswith(MARK)}
+    return alone.union(*(_lines(store, CONDEMNED + sweep) for sweep in store.list(CONDEMNED)))
 
 
 def _put_lines(store: Store, name: str, lines: Iterable[object]) -> None:
@@ -129,11 +139,21 @@ class Blobs:
     def __init__(self, store: Store) -> None:
         self._store = store
         # In this order: a sweep whose list is gone has deleted all that it will.
-        self._condemned = {name for sweep in store.list(CONDEMNED) for name in _lines(store, CONDEMNED + sweep)}
+        self._listed: set[str] | Unfetched
+        try:
+            self._listed = _condemned_in(store)
+        except Unfetched as error:  # A restore or a check can do without.
+            self._listed = error
         self._damaged = set(store.list(DAMAGED))
         self._objects: dict[BlobId | None, dict[str, int]] = {}
         for name, size in store.list(BLOBS).items():
             self._objects.setdefault(_blob_in(name), {})[name] = size
+
+    @property
+    def _condemned(self) -> set[str]:
+        if isinstance(self._listed, Unfetched):
+            raise self._listed
+        return self._listed
 
     def has(self, blob: BlobId, size: int) -> bool:
         """As far as that is known without reading it."""
@@ -374,11 +394,24 @@ class Archive:
         for name in self._store.list(SNAPSHOTS):
             if name.endswith(files.DRAFT) or name.removesuffix(".json") in written_back:
                 self._store.delete(SNAPSHOTS + name)
-        unneeded = self._unneeded()
-        with _unless_full():
-            return self._sweep(unneeded)
-        # A short list fits into the room that a dropped snapshot has left.
-        return self._sweep(dict(Counter(unneeded).most_common(NAMES_A_BLOCK))) + self._sweep(self._unneeded())
+        freed = 0
+        while True:
+            unneeded = self._unneeded()
+            with _unless_full():
+                return freed + self._sweep(unneeded)
+            freed += self._make_room(Counter(unneeded))
+
+    def _make_room(self, unneeded: Counter[str]) -> int:
+        with _unless_full():  # Earlier releases read only lists, and a short one fits where a snapshot was dropped.
+            return self._sweep(dict(unneeded.most_common(NAMES_A_BLOCK)))
+        [(name, size)] = unneeded.most_common(1)
+        self._store.put(own := f"{secrets.token_hex(8)}.{name}{MARK}", b"")
+        is_doomed = name in self._unneeded()
+        if is_doomed:
+            self._store.delete(BLOBS + name)  # Only a folder is ever full, and its deletes are never in doubt.
+            self._store.delete(DAMAGED + name)
+        self._store.delete(own)
+        return size * is_doomed
 
     def _sweep(self, condemned: Mapping[str, int]) -> int:
         if not condemned:

@@ -10,11 +10,13 @@ from botocore import exceptions
 from botocore.config import Config
 from urllib3.exceptions import SSLError
 
-from exactmerge.errors import Damaged, ExactMergeError, Unavailable
+from exactmerge.client.admin.backup.store import Unfetched
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
 
 TRIES = 5
+CHUNK_BYTES = 64 << 10  # A cut loses the one that it falls in.
 CLIENT = Config(
     retries={"mode": "standard", "total_max_attempts": TRIES},
     connect_timeout=20,
@@ -79,18 +81,33 @@ class Bucket:
             except ConnectionError as error:
                 cause = str(error)
             self.list("")
-        raise Damaged(f"{self}/{name} cannot be read, though the store answers other requests: {cause}")
+        raise Unfetched(f"{self}/{name} cannot be read, though the store answers other requests: {cause}")
 
     @_as_os_errors()
     def _read(self, name: str) -> Buffer | None:
-        for tries_left in reversed(range(TRIES)):
+        """It goes on where a body was cut, for as long as that gets it further."""
+        data, tag, furthest, tries_left = bytearray(), None, 0, TRIES
+        while True:
+            rest = {"Range": f"bytes={len(data)}-", "IfMatch": tag} if data else {}
             try:
-                body = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name)["Body"]
+                answer = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name, **rest)
             except self._client.exceptions.NoSuchKey:
-                break
-            with contextlib.closing(body), contextlib.suppress(*CUT_BODY if tries_left else ()):
-                return bytes(body.read())
-        return None
+                return None
+            except exceptions.ClientError as error:
+                if not (data and error.response["ResponseMetadata"]["HTTPStatusCode"] in (412, 416)):
+                    raise
+                data.clear()  # The object was replaced.
+                continue
+            tag = answer["ETag"]
+            try:
+                with contextlib.closing(answer["Body"]) as body:
+                    while chunk := body.read(CHUNK_BYTES):
+                        data += chunk
+                return data
+            except CUT_BODY:
+                tries_left, furthest = TRIES if len(data) > furthest else tries_left - 1, max(furthest, len(data))
+                if not tries_left:
+                    raise
 
     @_as_os_errors()
     def list(self, area: str) -> dict[str, int]:

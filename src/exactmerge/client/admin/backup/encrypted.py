@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from exactmerge.client.admin.backup.store import Store
+from exactmerge.client.admin.backup.store import MARK, Store
 from exactmerge.client.files import DRAFT
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Buffer
@@ -92,7 +92,7 @@ class Encrypted:
 
     def put(self, name: str, data: Buffer) -> None:
         sealed = _through(Cobblestone256Encryptor(self._content_key, name.encode()), data)
-        self._store.put(self._stored_name(name), sealed)
+        self._store.put(self._stored_name(name), b"" if name.endswith(MARK) else sealed)
 
     def get(self, name: str) -> Buffer | None:
         if (sealed := self._store.get(stored := self._stored_name(name))) is None:

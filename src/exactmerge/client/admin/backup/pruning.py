@@ -84,4 +84,7 @@ def prune(
         archive.claim()
         for name in dropped:
             archive.drop(name)
-        return Pruned(sorted(dropped), [each.id for each in left if each.id not in dropped], archive.sweep())
+        freed_bytes = archive.sweep()
+        for name in set(dropped) - archive.dropped():  # A full disk had no room for its mark.
+            archive.drop(name)
+        return Pruned(sorted(dropped), [each.id for each in left if each.id not in dropped], freed_bytes)

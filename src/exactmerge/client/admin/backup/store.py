@@ -13,6 +13,11 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats.pack import Buffer
 
 PUTS = 3  # A prune may take the draft of a running put for a leftover.
+MARK = ".mark"  # ends the name of an object that is never read, and must take no block of a disk
+
+
+class Unfetched(Damaged):
+    """The fault may be the link's or a busy store's, and the object whole."""
 
 
 class Store(Protocol):
