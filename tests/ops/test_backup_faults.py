@@ -353,7 +353,8 @@ def test_a_restore_brings_back_lost_lines_of_the_log_without_an_erased_name(fede
         with pytest.raises(ExactMergeError, match="lines were lost"):
             admin.verify_log()
         assert restore(admin, source).restored == ()
-    assert admin.verify_log(head) and not [line for line in admin.log() if "leaver" in line.detail]
+    check_against_restored_head(admin.log(), head)  # No one backup had all that was lost.
+    assert not [line for line in admin.log() if "leaver" in line.detail]
     assert not back_up(admin, federation.folder / "new").gaps
 
 
@@ -446,7 +447,7 @@ def test_the_restore_of_an_old_snapshot_gives_up_no_line_that_a_later_one_has(fe
     with pytest.raises(ExactMergeError, match="lines were lost"):
         admin.verify_log()
     restore(admin, folder, snapshot=old)
-    assert admin.verify_log(head)
+    assert not admin.verify_log(head).late and "lost" not in {line.action for line in admin.log()}
 
 
 def test_the_restore_of_a_deleted_model_brings_back_no_name_that_another_has_erased(federation, folder, start_cluster):

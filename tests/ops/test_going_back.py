@@ -5,11 +5,11 @@ from pathlib import Path
 import pytest
 
 from exactmerge import Refused
-from exactmerge.client.admin.backup import back_up
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
-from tests.ops.test_backup import replace_with_backup
+from tests.ops.test_backup import admin_of, replace_with_backup
 from tests.ops.tools import until
 
 
@@ -86,3 +86,25 @@ def test_a_site_that_is_erased_while_its_model_is_deleted_stays_out_after_a_rest
     said = command(cluster, "restore", "--from", tmp_path / "backup")
     assert [site.revoked for site in admin.sites(model)] == [True, False]
     assert admin.close_round(model, wait=True).sites == 1 and "site erase" in said
+
+
+@pytest.mark.parametrize("deleted_on", ["old", "new", "neither"])
+def test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model(start_cluster, tmp_path, deleted_on):
+    federation, folder = Federation(start_cluster(nodes=1), tmp_path, width=16), tmp_path / "backup"
+    old, new, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
+    model_id, other = old.model_status(model).id, old.create_model("other", federation.base).name
+    for site in map(federation.site, ("leaver", "stayer")):
+        site.push(federation.train(site.pull(rank=2)), examples=1)
+    old.add_site(other, "stayer")
+    back_up(auditor(old), folder)
+    if deleted_on == "old":
+        old.delete_model(model, model_id)
+        back_up(old, folder)
+    restore(new, folder, [other, model] if deleted_on == "new" else [other])
+    if deleted_on == "new":
+        new.delete_model(model, model_id)
+    new.erase_site(model, "leaver"), new.erase_site(other, "stayer")
+    restore(new, folder, [model])
+    new.confirm_sites(model)
+    assert [site.revoked for site in new.sites(model)] == [True, False]
+    assert new.close_round(model, wait=True).sites == 1

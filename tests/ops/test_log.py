@@ -11,10 +11,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import Admin, ExactMergeError
-from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, restoring_log, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.flow.rationing import BURST, EVERY_S
 from exactmerge.formats import chain
+from exactmerge.formats.api import Action
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.rounds import books
 from exactmerge.server.gateway.clerk import UNLOGGED
@@ -164,3 +165,23 @@ def test_an_import_of_sites_is_not_logged_as_a_backup(cluster, federation, comma
     for _ in range(2):
         command(cluster, "site", "import", federation.model, sites, "--out", federation.folder / "tokens.csv")
     assert "backup" not in {line.action for line in federation.admin.log()[start:]}
+
+
+def test_a_restore_adds_no_line_again_that_another_has_added_and_that_has_left_the_ledger(
+    start_cluster, tmp_path, monkeypatch
+):
+    old, new = (Admin(each.url, each.admin_token) for each in (start_cluster(nodes=1), start_cluster(nodes=1)))
+    send = restoring_log._send
+    send(old, [Action(number, "pin", f"old: version {number}") for number in range(3 * books.LOOSE_ROWS)])
+    back_up(old, folder := tmp_path / "backup")
+
+    def overtaken(*args, **query):
+        monkeypatch.setattr(restoring_log, "_send", send)
+        restore(new, folder)
+        until(lambda: new.status().ledger_keys < books.LOOSE_ROWS + 30, "the lines to leave the ledger")
+        send(*args, **query)
+
+    monkeypatch.setattr(restoring_log, "_send", overtaken)
+    restore(new, folder)
+    hashes = [line.hash for line in new.log()]
+    assert len(hashes) == len(set(hashes)) > 3 * books.LOOSE_ROWS and new.verify_log(new.verify_log().head)

@@ -1,20 +1,14 @@
 """What the rules still get wrong. See journal/what-a-cluster-cannot-know.md."""
 
 import pytest
-from msgspec.structs import replace
 
-from exactmerge.errors import Damaged, ExactMergeError, Unavailable
-from exactmerge.formats import chain
-from exactmerge.formats.api import Action
+from exactmerge.errors import Damaged, Unavailable
 from exactmerge.rounds import report, rules
 from exactmerge.rounds.ledger import Change
 from tests.rounds.test_exposure import roll_back, upload
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.test_seals import closed_round
-from tests.rounds.test_trail import lines
 from tests.rounds.toy import Toy
-
-__all__ = ["lines"]
 
 
 def with_a_flipped_weight(fact):
@@ -61,12 +55,3 @@ def test_a_round_goes_on_by_itself_after_a_node_has_merged_with_a_wrong_weight()
     if merged_again := toy.recording(1, "mended"):
         assert toy.commit(merged_again)
     assert toy.commit(toy.publishing())
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a real loss and its restore leave the same log")
-def test_the_log_fails_its_check_if_a_forger_marks_a_line_as_lost_and_adds_it_at_the_end(lines):
-    first, moved, third, head = lines[:4]
-    excuse = chain.linked(Action(7.0, chain.RESTORED, "", "forger"), (moved.hash, head.hash), str)
-    forged = [first, chain.lost(0), third, head, moved, excuse]
-    with pytest.raises(ExactMergeError):
-        chain.verify([replace(line, number=number) for number, line in enumerate(forged, 1)], head.hash)

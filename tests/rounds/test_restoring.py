@@ -60,7 +60,7 @@ def check_against_restored_head(lines, head):
     """That code comes only once every other check has passed, and the head that it gives then holds."""
     with pytest.raises(ExactMergeError, match=f"--head {lines[-1].hash}") as doubt:
         chain.verify(lines, head)
-    assert doubt.value.code == "restored_log" and chain.verify(lines, lines[-1].hash)
+    assert doubt.value.code == "restored_log" and chain.verify(lines, str(doubt.value).split()[-1])
 
 
 def with_uploads(sites="x", **policy):

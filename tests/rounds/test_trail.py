@@ -1,6 +1,7 @@
 """The log's chain: what breaks it, and what must not."""
 
 from contextlib import nullcontext
+from itertools import permutations
 
 import pytest
 from msgspec.structs import replace
@@ -11,9 +12,10 @@ from exactmerge.errors import quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, backup, trail
+from exactmerge.rounds import admin, backup, erasure, trail
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.migration import OldWitness
+from exactmerge.server.gateway import clerk
 from tests.rounds.toy import Toy
 
 NAMES = ["a", "St Mary's", 'x "a" y', "x 'a' \"y\"", "back\\", ",", "عيادة", "\U000e0080" * 40, "[erased 00]"]
@@ -116,16 +118,43 @@ def test_a_line_of_a_restore_does_not_hide_a_change_of_order(lines, tmp_path, ca
     last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (lines[1].hash, lines[3].hash), str)
     forged = [replace(line, number=n) for n, line in enumerate([lines[0], lines[2], lines[1], lines[3], last], 1)]
     (file := tmp_path / "log.jsonl").write_bytes(b"".join(encode(line) + b"\n" for line in forged))
-    assert [run(["log", "--file", str(file), "--head", head.hash]) for head in (lines[3], last)] == [1, 0]
+    heads = (lines[3].hash, last.hash, chain.verify(forged).head)
+    assert [run(["log", "--file", str(file), "--head", head]) for head in heads] == [1, 1, 0]
     assert "do not vouch for the order of 1 lines, from line 3" in capsys.readouterr().out
     assert (chain.verify(forged).late, chain.verify(lines).late) == ((3,), ())
 
 
-@pytest.mark.parametrize(
-    ("order", "is_mended"), [("0-231", True), ("0213-", False), ("0-213", False), ("-0231", False)]
-)
-def test_a_lost_line_excuses_only_the_line_that_belongs_in_its_place(lines, order, is_mended):
+def numbered(lines):
+    return [replace(line, number=number) for number, line in enumerate(lines, 1)]
+
+
+@pytest.mark.parametrize("order", ["0-231", "0213-", "0-213", "-0231", "0-123"])
+def test_a_line_that_is_marked_as_lost_excuses_no_move(lines, order):
     last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (lines[1].hash, lines[3].hash), str)
     log = [*(chain.lost(0) if each == "-" else lines[int(each)] for each in order), last]
-    with nullcontext() if is_mended else pytest.raises(ExactMergeError, match="does not vouch"):
-        chain.verify([replace(line, number=number) for number, line in enumerate(log, 1)], lines[3].hash)
+    with pytest.raises(ExactMergeError, match="does not vouch"):
+        chain.verify(numbered(log), lines[3].hash)
+
+
+@pytest.mark.parametrize("repeats", [0, 1])
+def test_a_head_from_after_a_restore_passes_its_own_order_and_no_other(lines, repeats):
+    own = chain.linked(Action(6.5, "add_admin", "cy", "root"), (), str)
+    last = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (own.hash, lines[3].hash), str)
+    true = (own, *lines, *lines[3:] * repeats)
+    head = chain.verify(numbered([*true, last])).head
+    for order in permutations(true):
+        with nullcontext() if order == true else pytest.raises(ExactMergeError):
+            chain.verify(numbered([*order, last]), head)
+
+
+def test_a_line_that_has_waited_on_a_node_brings_no_erased_name_back():
+    toy = chained_toy()
+    waiting = [Action(1.0 + number, "refused", f"m: GET for {quote(site)}", "ann") for number, site in enumerate("xy")]
+    assert toy.act(erasure.begin(toy.view(), "m", "x", 3.0))
+    assert toy.act(clerk._unless_logged(toy.view(), waiting)) and not clerk._unless_logged(toy.view(), waiting)
+    assert toy.act(clerk._unless_repeated(toy.view(), Action(4.0, "read_uploads", "m: round 1, of 'x', 'y'")))
+    assert [line.detail for line in lines_of(toy)[-3:]] == [
+        "m: GET for [erased site]",
+        "m: GET for 'y'",
+        "m: round 1, of [erased site], 'y'",
+    ]

@@ -8,7 +8,8 @@ A line follows the one before it. The line after a restore also follows the last
 
 import hashlib
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import pairwise
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,8 +28,8 @@ QUOTED = re.compile(r"""(?<![^ (])(['"])(?:[^'"]{199}\.\.\.|(?:\\.|(?!\1)[^\\])*
 
 class Verified(Struct, frozen=True):
     lines: int
-    head: str  # the last line's hash, which vouches for all that it follows
-    late: tuple[int, ...] = ()  # lines that stand after one that follows them, as when a restore has filled a gap
+    head: str  # vouches for all these lines and their order. It begins with the last one's hash.
+    late: tuple[int, ...] = ()  # lines that stand after one that follows them, as after a repeated restore
 
 
 def _sha256(*fields: object) -> str:
@@ -88,7 +89,7 @@ def _follow(start: str, previous: Mapping[str, tuple[str, ...]], followed: set[s
 
 
 def _beside(head: str, order: Sequence[str], previous: Mapping[str, tuple[str, ...]]) -> tuple[int, ...]:
-    """The places of the lines before this one that it does not follow, even by way of others, or that are repeats."""
+    """The places before this line of gaps, of repeats, and of lines that it does not follow, even by way of others."""
     followed, others = set[str](), []
     _follow(head, previous, followed)
     for place, each in enumerate(order[: order.index(head)], 1):
@@ -108,19 +109,10 @@ def _late(places: Mapping[str, int], previous: Mapping[str, tuple[str, ...]]) ->
     return tuple(late)
 
 
-def _fill_gaps(
-    late: Mapping[str, int], gaps: Mapping[str, int], restores: Set[int], previous: Mapping[str, tuple[str, ...]]
-) -> bool:
-    """Whether the late lines stand where a restore puts them, and belong in the gaps before these lines."""
-    left = set(late)
-    for after, length in gaps.items():
-        found = [after]
-        for each in found:  # It grows.
-            found += left.intersection(previous[each])
-            left.difference_update(previous[each])
-        if len(found) > length + 1:
-            return False
-    return not left and {place + 1 for place in late.values()} <= {*late.values(), *restores}
+def _head_of(order: Sequence[str], previous: Mapping[str, tuple[str, ...]]) -> str:
+    """Hashes fix the order of one plain chain. Of any other log, the head has a digest of the order too."""
+    is_plain = all(previous.get(each) == (before,) for before, each in pairwise(order))
+    return "".join(order[-1:]) + ("" if is_plain else f"_{_sha256(*order)[:DIGEST_DIGITS]}")
 
 
 def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
@@ -128,11 +120,11 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
     seen, tips, found = dict[str, tuple[str, ...]](), dict[str, int](), Verified(0, "")
     order, places = list[str](), dict[str, int]()
     first_lost = last_lost = last_restored = last_false_join = 0
-    gaps, restores = dict[str, int](), set[int]()
     owed = dict[str, int]()  # hashes that a line follows and no line has had yet, which a restore may bring
     for place, line in enumerate(lines, 1):
         if line == lost(place):
             first_lost, last_lost = first_lost or place, place
+            order.append("")
             continue
         if hash_of(line) != line.hash:
             raise _broken(f"line {place} does not match its hash")
@@ -142,10 +134,7 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         seen[line.hash] = line.previous
         order.append(line.hash)
         places.setdefault(line.hash, place)
-        if place > found.lines + 1:
-            gaps[line.hash] = place - found.lines - 1
         if line.action == RESTORED:
-            restores.add(place)
             owed, last_restored = {each: at for each, at in owed.items() if each not in seen}, place
         elif len(line.previous) > 1:
             last_false_join = place
@@ -159,17 +148,19 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"a line is missing or out of place before line {min(owed.values())}")
     if len(tips) > 1:
         raise _broken(f"no line follows line {min(tips.values())}")
-    found = replace(found, late=_late(places, seen))
+    found = Verified(found.lines, _head_of(order, seen), _late(places, seen))
     if head is None:
         return found
-    if head not in seen:
-        raise _broken(f"it has no line with the hash {head}, so it was cut or rewritten since")
-    if (others := _beside(head, order, seen)) and last_false_join > order.index(head) + 1:
-        raise _broken(f"line {others[0]} was put in before the line with the hash {head}")
-    hashes = {place: each for each, place in places.items()}
-    is_mended = _fill_gaps({hashes[place]: place for place in found.late}, gaps, restores, seen)
-    moved = found.late if last_restored > places[head] and not is_mended else ()
-    if doubtful := sorted({*others, *moved}):
+    last, _, stated_order = head.partition("_")
+    if last not in seen:
+        raise _broken(f"it has no line with the hash {last}, so it was cut or rewritten since")
+    vouched = places[last] if head == _head_of(order[: places[last]], seen) else 0
+    if stated_order and not vouched and last_restored <= places[last]:
+        raise _broken(f"lines before line {places[last]} were moved or put in since that head")
+    if (others := () if vouched else _beside(last, order, seen)) and last_false_join > places[last]:
+        raise _broken(f"line {others[0]} was put in before the line with the hash {last}")
+    moved = range(1, places[last] + 1) if stated_order and not vouched else ()
+    if doubtful := sorted({*others, *moved, *(place for place in found.late if place > vouched)}):
         raise ExactMergeError(
             f"all hashes hold, but your head does not vouch for {len(doubtful):,} lines or their order, from line "
             f"{doubtful[0]} to {doubtful[-1]}. Line {last_restored} says that a backup was restored. If none was, "

@@ -5,7 +5,7 @@ no site can use it. The write that ends the restore moves the model to its old r
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from typing import ClassVar, Literal
 
@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
-from exactmerge.formats.chain import RESTORED, identity
+from exactmerge.formats.chain import LOST, RESTORED, identity
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
@@ -448,17 +448,40 @@ class Finishing:
         return admin.logged(transaction, now, "restore", detail)
 
 
-def lacking_lines(lines: Iterable[Action], log: Iterable[Action]) -> Iterator[Action]:
+def marks_of(log: Iterable[Action]) -> set[object]:
+    return {mark for line in log for mark in (line.hash, identity(line))}
+
+
+def lacking_lines(lines: Iterable[Action], known: Container[object]) -> Iterator[Action]:
     """Each once. Lines that differ only in a name have one identity, so a hash decides where there is one."""
-    known: set[object] = {mark for line in log for mark in (line.hash, identity(line))}
+    given = set[object]()
     for line in lines:
-        if (line.hash or identity(line)) not in known:
-            known.add(line.hash)
+        if (line.hash or identity(line)) not in known and not (line.hash and line.hash in given):
+            given.add(line.hash)
             yield line
 
 
-def add_lines(view: View, lines: Sequence[Action], now: float) -> Transaction | None:
-    """Those of a backup's that the ledger lacks. A last line ties them in, and shows who brought them."""
-    if not (lacking := [trail.Actor(ROOT).sign(line) for line in lacking_lines(lines, view.log.values())]):
+def in_gaps(lines: Iterable[Action], log: Sequence[Action]) -> list[Action]:
+    """Those that the log has lost. A number alone could be another ledger's, so a later line must follow each."""
+    gaps = {line.number for line in log if line.action == LOST}
+    owed = {each for line in log for each in line.previous}
+    found, hashes = list[Action](), {line.hash for line in log}
+    for line in sorted((line for line in lines if line.number in gaps), key=lambda line: -line.number):
+        if line.hash in owed and line.hash not in hashes:
+            found.append(line)
+            hashes.add(line.hash)
+            owed.update(line.previous)
+    return found
+
+
+def add_lines(view: View, lines: Sequence[Action], now: float, after: int | None = None) -> Transaction | None:
+    """Those of a backup's that the ledger lacks. A last line ties them in, and shows who brought them.
+
+    The caller has looked for them up to the line `after`. Of the later ones, only those in the ledger can be seen here.
+    """
+    if after is not None and view.trail.lines - len(view.log) > after:
+        raise Refused(f"the log has grown far past line {after}; read on, and send what it still lacks", "stale")
+    known = marks_of(view.log.values())
+    if not (lacking := [trail.Actor(ROOT).sign(line) for line in lacking_lines(lines, known)]):
         return None
     return trail.adding([*lacking, Action(now, RESTORED, f"the {len(lacking)} lines before this are from a backup")])

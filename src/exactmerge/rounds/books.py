@@ -5,13 +5,14 @@ rounds of their own, one for each that is made. Either way, no write can name a 
 See journal/books.md.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats import chain
+from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
@@ -86,6 +87,14 @@ def stand_ins(view: View, title: Title, volume: Volume) -> list[Row]:
         return []
     numbers = range(int(volume.first), int(volume.last) + 1)
     return [(f"{number:012}", msgspec.Raw(encode(chain.lost(number)))) for number in numbers]
+
+
+def filled(rows: list[Row], lines: Mapping[int, Action]) -> list[Row]:
+    """With these lines in the place of all stand-ins, or of none: to fill only some would give the others up."""
+    gaps = {key for key, value in rows if decode(bytes(value), Action, "a line of the log") == chain.lost(int(key))}
+    if not all(int(key) in lines for key in gaps):
+        return rows
+    return [(key, msgspec.Raw(encode(lines[int(key)])) if key in gaps else value) for key, value in rows]
 
 
 def place(view: View, title: Title) -> tuple[str, int]:

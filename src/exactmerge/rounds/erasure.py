@@ -3,6 +3,8 @@
 A revoked site with a made-up name stays in its place. So the default `min_sites` does not fall, and receipts add up.
 """
 
+import ast
+import re
 from collections.abc import Collection, Mapping
 
 import msgspec
@@ -83,6 +85,24 @@ def was_erased(view: View, name: str, site: str) -> bool:
     """0.7.0 left only the model's own mark."""
     model_id = view.models[name].round.model_id if name in view.models else ""
     return name_mark(name, site).key in view.raw or tokens.ended(model_id, tokens.erased(site)).key in view.raw
+
+
+def without_erased(view: View, line: Action) -> Action:
+    """For a line that was worded from an earlier view, and is not yet chained. An erasure has not seen it."""
+
+    def has_left(name: str, site: str) -> bool:
+        now = view.models[name].sites.get(site) if name in view.models else None
+        return was_erased(view, name, site) and (now is None or now.erased)
+
+    def hide(found: re.Match[str]) -> str:
+        try:
+            site = ast.literal_eval(found[0])
+        except SyntaxError:  # `quote` has cut it.
+            return found[0]
+        is_gone = any(has_left(name, site) for name in chain.models_naming(line, site))
+        return f"{chain.ERASED}site]" if is_gone else found[0]
+
+    return replace(line, detail=chain.QUOTED.sub(hide, line.detail))
 
 
 def receipts_from(view: View, model: Model, site: str) -> int:

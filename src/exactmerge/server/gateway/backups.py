@@ -17,7 +17,7 @@ from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server import host
 from exactmerge.server.gateway import watching
-from exactmerge.server.gateway.call import BYTES, Access, Call, Routes
+from exactmerge.server.gateway.call import BYTES, Access, Call, Number, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
 from exactmerge.server.store import binding, intake
@@ -139,13 +139,25 @@ async def finish_restore(call: Call) -> None:
     await mirror.transact(lambda view: finishing.end(view, host.wall()))
 
 
-@routes.add("POST", "/v1/restore/log", Access.OWNER, body=list[Action])
+class LinesQuery(Struct):
+    after: Number | None = None  # the caller has found none of these lines up to this one
+    gaps: bool = False  # they go where the log has lost the lines of their numbers
+
+
+@routes.add("POST", "/v1/restore/log", Access.OWNER, query=LinesQuery, body=list[Action])
 async def restore_log(call: Call) -> None:
     """Add a backup's lines to the admin log. An empty list ends them, and gives up any file of the log that is lost."""
-    if not (log := await _facts(call, list[Action])):
+    asked, log = call.query(LinesQuery), await _facts(call, list[Action])
+    if asked.gaps:
+        note = Action(host.wall(), "fill_log", f"{len(log)} lost lines are offered from a backup")
+        await call.services.mirror.transact(lambda _: trail.adding([note]))
+        await binding.fill_lost_lines(call.services.store, {line.number: line for line in log})
+    elif log:
+        for lines in backup.batches_of_lines(log):
+            adding = partial(backup.add_lines, lines=lines, now=host.wall(), after=asked.after)
+            await call.services.mirror.transact(adding)
+    else:
         await binding.give_up_lost_lines(call.services.store)
-    for lines in backup.batches_of_lines(log):
-        await call.services.mirror.transact(partial(backup.add_lines, lines=lines, now=host.wall()))
 
 
 @routes.add("POST", "/v1/restore/admins", Access.OWNER, body=list[AdminStatus])

@@ -11,7 +11,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.rationing import Rations
 from exactmerge.formats.api import Action
 from exactmerge.formats.chain import identity
-from exactmerge.rounds import trail
+from exactmerge.rounds import erasure, trail
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.trail import Actor
@@ -32,14 +32,14 @@ def _unless_logged(view: View, lines: list[Action]) -> Transaction | None:
     """A write whose outcome was not known may have landed."""
     times = {line.time for line in lines}
     known = {identity(line) for line in view.log.values() if line.time in times}
-    return trail.adding(line for line in lines if identity(line) not in known)
+    return trail.adding(erasure.without_erased(view, line) for line in lines if identity(line) not in known)
 
 
 def _unless_repeated(view: View, line: Action) -> Transaction | None:
     """A read goes through many nodes, and lines are written one at a time."""
     said = attrgetter("action", "detail", "actor", "address", "forwarded_for")
     recent = (said(other) for other in view.log.values() if abs(other.time - line.time) < SAME_READ_S)
-    return None if said(line) in recent else trail.adding([line])
+    return None if said(line) in recent else trail.adding([erasure.without_erased(view, line)])
 
 
 class Clerk:

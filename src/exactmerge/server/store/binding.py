@@ -1,11 +1,12 @@
 """Reads books, and moves their rows from the ledger into volumes. See rounds/books.py."""
 
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from exactmerge.errors import Unavailable
+from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import books, placement, rules
 from exactmerge.rounds.books import Row, Title
@@ -88,6 +89,14 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
         found = await _read(store, title, index, volume)
         if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
             await _write(store, title, index, volume, changed, ())
+
+
+async def fill_lost_lines(store: Store, lines: Mapping[int, Action]) -> None:
+    for index, volume in enumerate(books.volumes(store.mirror.view, books.LOG)):
+        if any(number in lines for number in range(int(volume.first), int(volume.last) + 1)):
+            found = await _read(store, books.LOG, index, volume)
+            if (whole := books.filled(found, lines)) != found:
+                await _write(store, books.LOG, index, volume, whole, ())
 
 
 async def give_up_lost_lines(store: Store) -> None:

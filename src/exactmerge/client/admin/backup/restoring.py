@@ -3,13 +3,15 @@
 import asyncio
 import logging
 from collections.abc import Sequence
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
+from exactmerge.client.admin.backup.erasures import amended_lines, with_later_erasures
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.restoring_log import WORK_S, put_back_log
+from exactmerge.client.admin.backup.restoring_log import WORK_S, lines_of, put_back_log
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.admin.backup.taking import facts_of, lost_snapshot, put_back_text
@@ -198,6 +200,13 @@ def restore(
         if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
             raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
         lacking = [model for model in chosen if not _is_there(cluster, model)]
+        last = [each.backup for each in (taken, *snapshots.tips(found.snapshots))]
+        amended = amended_lines(chain(admin.log_lines(), lines_of(blobs, last, [])) if lacking else ())
+        homes = {model.id: each.backup for each, model in picks}
+        lacking = [
+            with_later_erasures(model, lines_of(blobs, [homes.get(model.id, taken.backup)], []), amended)
+            for model in lacking
+        ]
         moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]

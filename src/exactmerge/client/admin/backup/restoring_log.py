@@ -1,7 +1,7 @@
 """Putting a backup's lines into a cluster's log."""
 
 import logging
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import islice
 
 from msgspec.structs import replace
@@ -10,11 +10,11 @@ from exactmerge.client.admin.backup.archive import Blobs
 from exactmerge.client.admin.backup.finding import lines_in
 from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.transport import route
-from exactmerge.errors import quote
+from exactmerge.errors import Refused, quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.rounds import salvage, tokens
-from exactmerge.rounds.backup import Backup, batches_of_lines, lacking_lines
+from exactmerge.rounds.backup import Backup, batches_of_lines, in_gaps, lacking_lines, marks_of
 from exactmerge.rounds.facts import LOG_ID, BlobId
 from exactmerge.rounds.snapshots import Snapshot
 
@@ -23,7 +23,7 @@ WORK_S = 600.0  # for which a node may be silent while it copies a blob or write
 log = logging.getLogger(__name__)
 
 
-def _lines(blobs: Blobs, sources: Sequence[Backup], unread: list[str]) -> Iterator[Action]:
+def lines_of(blobs: Blobs, sources: Sequence[Backup], unread: list[str]) -> Iterator[Action]:
     """A volume that several of them share is read once."""
     read = set[object]()
     for source in sources:
@@ -60,6 +60,26 @@ def _without_erased(line: Action, erased: Collection[tuple[str, str]]) -> Action
     return line
 
 
+def _send(admin: Oversight, lines: list[Action], **query: object) -> None:
+    admin.run(admin.transport.ask("POST", route("restore", "log", **query), object, lines, WORK_S))
+
+
+def _append(admin: Oversight, lines: Iterable[Action], own: Sequence[Action]) -> None:
+    """Another restore may be adding the same lines, or a paused node an earlier attempt at them."""
+    known, read = marks_of(own), len(own)
+    for batch in batches_of_lines(lacking_lines(lines, frozenset(known))):
+        while lacking := list(lacking_lines(batch, known)):
+            try:
+                _send(admin, lacking, after=read)
+                break
+            except Refused as refusal:
+                if refusal.code != "stale":
+                    raise
+            news = list(admin.log_lines(read))
+            known |= marks_of(news)
+            read += len(news)
+
+
 def put_back_log(
     admin: Oversight, blobs: Blobs, taken: Backup, every: Sequence[Snapshot], cluster: Backup
 ) -> list[str]:
@@ -71,20 +91,21 @@ def put_back_log(
     has_lost = any(line.action == chain.LOST for line in own)
     fillers = salvage.before([taken] * bool(taken.gaps) + [cluster] * has_lost, every)
     sources = [taken, *(_without_damaged(each, blobs) for each in fillers)]
-    later = _lines(blobs, salvage.last_after(taken, every), [])
+    later = lines_of(blobs, salvage.last_after(taken, every), [])
     amended, erased = (
         {line.hash: line for line in later if chain.ERASED in line.detail},
         _erased_since(sources, cluster),
     )
-    lacking = (amended.get(line.hash, line) for line in lacking_lines(_lines(blobs, sources, unread), own))
 
-    def send(lines: list[Action]) -> None:
-        admin.run(admin.transport.ask("POST", route("restore", "log"), object, lines, WORK_S))
+    def cleaned(lines: Iterable[Action]) -> Iterator[Action]:
+        return (_without_erased(amended.get(line.hash, line), erased) for line in lines)
 
-    for lines in batches_of_lines(_without_erased(line, erased) for line in lacking):
-        send(lines)
+    if has_lost and (found := in_gaps(lines_of(blobs, sources, []), own)):
+        _send(admin, list(cleaned(found)), gaps="true")
+        own = list(admin.log_lines())
+    _append(admin, cleaned(lines_of(blobs, sources, unread)), own)
     for blob in unread:
         log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
     if has_lost and not unread:
-        send([])
+        _send(admin, [])
     return unread

@@ -1,0 +1,21 @@
+# Two forgeries of the log's order passed its check
+
+**Found by:** model-run tests of backups and of the admin's roles.
+
+**How it showed:** With a head from after a real restore, the lines before it could be put in any order. And with any head, a line could be marked as lost and added again at the end. The check exited with 0.
+
+**Cause:** A restore joins two chains, and their hashes do not say where each line stands. A real restore also put lost lines at the end, just as the forger did.
+
+**Fix:** The head of a log that is not one plain chain has a digest of its order. A restore puts lost lines back in their places, so no move needs an excuse, and the check has none.
+
+| Option | Verdict |
+|---|---|
+| Fail the real restore of lost lines too | Safe, but a rightly mended log would not pass with its head |
+| Put lost lines back by their numbers | Once rejected, since a number means nothing in another ledger. It does if a later line also follows that line's hash. Taken |
+| Write the order into the line `restore_log` | It would not cover logs that were already restored |
+
+A file is filled whole or not at all, since writing a part would give the rest up.
+
+**Test:** `test_a_head_from_after_a_restore_passes_its_own_order_and_no_other` and `test_a_line_that_is_marked_as_lost_excuses_no_move` in `tests/rounds/test_trail.py`, and `test_the_restore_of_an_old_snapshot_gives_up_no_line_that_a_later_one_has` in `tests/ops/test_backup_faults.py`.
+
+**Cost:** Such a head is 33 characters longer. If no one backup has all of a lost file, its lines still go to the end, and the check fails once as `restored_log`. A bare hash from an earlier release does not fix how two chains are interleaved.
