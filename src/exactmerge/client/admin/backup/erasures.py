@@ -32,8 +32,10 @@ def with_later_erasures(
     model: SavedModel, log: Iterable[Action], amended: Mapping[str, Sequence[Action]]
 ) -> SavedModel:
     """`log` is of the model's snapshot. The last line on a site decides, since an earlier may be of a namesake."""
+    if not amended:
+        return model
     sites, is_erased = {quote(site): site for site in model.sites}, dict[str, bool]()
-    for line in log if amended else ():
+    for line in log:
         for text in _texts(line) & sites.keys():
             if models_with_site(line, sites[text]) == {model.name}:
                 is_erased[sites[text]] = any(text not in _texts(later) for later in amended.get(line.hash, ()))
