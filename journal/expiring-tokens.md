@@ -24,15 +24,15 @@ The last row is the price. Noticing a thief is the same event as locking out a s
 
 A renewal is two times and an HMAC over them and the token's hash, under a key of the model's. The token stays the site's identity, so revocation,
 ended tokens, staged bodies and the accept's guard are unchanged, and a revocation ends every renewal. A request costs one more HMAC, 7 µs with its parsing, if the model has a
-lifetime, and no ledger write or round trip. Whoever has both a backup and an expired token can forge a renewal.
+lifetime, and no ledger write or round trip. At first, whoever had both a backup and an expired token could forge a renewal.
 
-We kept that. Signing renewals, with only the public key in a backup, would end it. But each restore would then need a new key, and a second restore of the same
+We kept that for a release. Signing renewals, with only the public key in a backup, would end it. But each restore would then need a new key, and a second restore of the same
 snapshot would lock out every site that had renewed since the first. The forgery takes two separate leaks, a revocation ends it, and a backup can be encrypted.
 
 A later review proposed to leave the key out of snapshots, and to let a restore keep each token's last known end. But a seal is symmetric: whatever lets a restored
 cluster check a renewal also lets its reader make one. Without the key, the restored cluster can only take the bare token, so every restore would revive the copy in the
 e-mail, for anyone and with no second leak. And a snapshot that is older than a lifetime would shut every site out. A signature does not fit the 128 bits that
-0.7.0's sites keep. So the forgery stays, and `test_a_backup_lets_nobody_renew_an_expired_token` is expected to fail.
+0.7.0's sites keep. Both arguments missed that only a restored cluster has to trust the backup's key. So a seal now has [two halves](bugs/backup-renews-expired-token.md).
 
 - A token is renewed when an eighth to a quarter of its life has passed, by its hash. Of 6,229 sites that were enrolled together with 32 days, a quarter renew on each of four days.
 - The ledger notes a renewal only when a site shows it. Noting it when it is sent would list a client that ignores renewals as safe.

@@ -11,6 +11,8 @@ from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring
 from exactmerge.client.admin.backup.archive import Archive
+from exactmerge.client.admin.leaving import snapshots_in_log
+from exactmerge.formats.api import Action
 from exactmerge.rounds import books, erasure
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
@@ -288,3 +290,8 @@ def test_its_files_that_the_ledger_does_not_list_go_though_the_round_never_ends(
     admin.set_policy(model, hold=False)
     assert federation.site("b").wait(after=1, timeout=120) == 2
     assert audit(auditor(admin), model, 2).verdict == "passed" and "Traceback" not in logs_of(cluster)
+
+
+def test_an_enrolment_that_a_restore_has_put_at_the_logs_end_hides_no_snapshot():
+    said = [("backup", "snapshot 20260101-000000"), ("add_sites", "m: 'a'"), ("restore_log", "")]
+    assert snapshots_in_log((Action(0.0, *each) for each in said), "m", "a") == ["20260101-000000"]

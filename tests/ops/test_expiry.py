@@ -1,5 +1,6 @@
 """Sites' tokens that expire and renew themselves, on a node whose clock the test moves."""
 
+import hmac
 import json
 import os
 import shutil
@@ -11,6 +12,8 @@ import pytest
 
 from exactmerge import Admin, Refused, Site
 from exactmerge.cli.main import run
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import token_hash
@@ -61,6 +64,21 @@ class Programme(Federation):
 
     def me(self, token):
         return request(self.cluster.url, "GET", "/v1/me", token)
+
+    def _key_in_backup(self):
+        return json.loads(facts_of(Admin(self.cluster.url, self.cluster.admin_token)).models[0].expiry["terms"])["key"]
+
+    def forged(self, token, day):
+        key, now = self._key_in_backup(), int(self.began) + day * DAY
+        return f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}"
+
+    def await_own_seal(self, due_token):
+        def has_it():
+            _, got = split_renewal(self.me(due_token).headers[RENEWAL_HEADER])
+            return got != Renewal.sealed(key, token_hash(due_token), *got[:2])
+
+        key = self._key_in_backup()
+        until(has_it, "the cluster's own key")
 
     def command(self, *words, token=None):
         return run([*map(str, words), "--url", self.cluster.url, "--token", token or self.cluster.admin_token])
@@ -201,16 +219,61 @@ def test_one_wrong_clock_of_three_dates_expires_and_revives_no_token(start_clust
     assert [site.expired for site in admin.sites(model)] == [True, False, False]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restore needs the key that checks renewals, and that also seals them"
-)
 def test_a_backup_lets_nobody_renew_an_expired_token(start_cluster, tmp_path):
     programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
-    token = programme.admin.add_site(programme.model, "a")
-    [model] = request(programme.cluster.url, "GET", "/v1/backup", programme.cluster.admin_token).json["models"]
+    site, token = programme.site("active"), programme.admin.add_site(programme.model, "closed")
+    programme.go_to(20)
+    programme.await_own_seal(token)
+    for day in (20, 40, 60):
+        programme.go_to(day)
+        site.latest()
+    assert [programme.me(programme.forged(each, 60)).status for each in (token, programme.tokens["active"])] == [
+        401
+    ] * 2
+
+
+JUST_RESTORED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the lost cluster may have sealed the same"
+)
+
+
+@pytest.mark.parametrize("day", [pytest.param(41, marks=JUST_RESTORED), 71])
+def test_nor_on_a_cluster_that_was_restored_from_it(start_cluster, tmp_path, day):
+    programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    token = programme.admin.add_site(programme.model, "closed")
+    back_up(programme.admin, tmp_path / "backup")
     programme.go_to(40)
-    key, now = json.loads(model["expiry"]["terms"])["key"], int(programme.began) + 40 * DAY
-    assert programme.me(f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}").status == 401
+    programme.cluster = cluster = programme.new_cluster()
+    restore(admin := Admin(cluster.url, cluster.admin_token), tmp_path / "backup")
+    admin.confirm_sites(programme.model)
+    programme.go_to(day)
+    assert programme.me(programme.forged(token, day)).status == 401
+
+
+def test_a_renewal_moves_with_its_model_to_a_cluster_that_has_long_had_its_own_key(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path, token_lifetime="30d")
+    old, site = programme.cluster, programme.site("a")
+    new = Federation(programme.new_cluster(), tmp_path / "new", width=16, token_lifetime="5d")
+    programme.cluster, resident = new.cluster, new.admin.add_site(new.model, "b")
+    programme.go_to(4)
+    programme.await_own_seal(resident)
+    for day in (20, 40):
+        programme.go_to(day)
+        site.latest()
+    back_up(Admin(old.url, old.admin_token), tmp_path / "backup")
+    restore(new.admin, tmp_path / "backup")
+    new.admin.confirm_sites(programme.model)
+    for day in (69, 98):
+        programme.go_to(day)
+        assert Site(new.cluster.url, programme.tokens["a"], tmp_path / "a").latest().version == 0
+
+
+def test_a_renewal_of_an_earlier_release_keeps_its_end():
+    hashed, terms = token_hash("t"), Put("expiry/m/terms", encode(expiry.Terms("k")))
+    facts = [Put("policy/m", encode(Policy(token_lifetime_s=DAY))), terms, Put("site/m/a", encode(Enrolment(hashed)))]
+    view = as_view([], [*facts, *expiry.heed_other_seals(as_view([], facts), 50).writes])
+    old = Renewal(40, 140, hmac.digest(b"k", f"{hashed}~40~140".encode(), "sha256").hex()[:32])
+    assert expiry.end_of(view, view.models["m"], "a", old) == 140
 
 
 def test_a_token_is_renewed_while_one_node_is_down_and_the_two_other_clocks_differ(start_cluster, tmp_path):

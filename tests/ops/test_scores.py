@@ -386,3 +386,12 @@ def test_versions_are_ranked_and_expire_though_a_file_of_scores_is_lost(start_cl
     federation.advance(2)
     site.report(2, {"loss": 1}, 1)
     until(lambda: ((latest := site.latest()).best, latest.kept) == (2, [0, 2]), "the ranking")
+
+
+def test_the_best_version_that_is_exported_goes_by_every_acknowledged_score(federation):
+    admin, model, site = federation.admin, federation.model, federation.site()
+    admin.set_policy(model, best="loss")
+    federation.advance(2)
+    for turn, version in enumerate([1, 2] * 5):
+        site.report(version, {"loss": 20 - turn} | {f"other{each}": 0 for each in range(15)}, 1)
+        assert admin.export(model, federation.folder / f"best{turn}", version="best").version == version

@@ -2,6 +2,7 @@
 
 `expiry/MODEL/terms` has the key that seals renewals. A seal is all that makes one valid, so renewing ends no token and
 waits for no write. `expiry/MODEL/DIGEST` is only for the admin's list: the end of the last renewal seen with a token.
+A backup has that key, so half of a seal is by the key in `sealing`, which stays in the ledger.
 
 A change of the lifetime is one write, so every stored end is read through the changes since. The key of a seen end has
 the number of those before it, as `DIGEST.NUMBER`. `expiry/MODEL/changes` has the changes with the ends they met, and
@@ -23,7 +24,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy, SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName
-from exactmerge.formats.renewals import Renewal
+from exactmerge.formats.renewals import CLUSTERS_HALF, Renewal
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
@@ -32,12 +33,21 @@ from exactmerge.rounds.view import Model, View
 # Of a lifetime. A token is renewed at an age between these that follows from its hash, so the sites spread out.
 EARLIEST, LATEST = 1 / 8, 1 / 4
 UNHEARD_S = 120.0  # A renewal that is dated so long after a change may be from a node that had not heard of it.
+SEALING = "sealing"
 
 
 class Terms(Struct, frozen=True):
     key: str
     grace_until: float = 0.0  # No token expires before, so those that were in use without a lifetime can be renewed.
     graces: int = 0  # how often one was given
+
+
+class Sealing(Struct, frozen=True):
+    """A renewal without this key's half is from before `since`: of an earlier release, or of a restored model."""
+
+    key: str
+    since: float
+    until: float  # by when all of those end
 
 
 class Lifetime(Struct, frozen=True, array_like=True):
@@ -86,6 +96,23 @@ def _seen_key(name: str, token_hash: str, lifetimes: int) -> str:
 def terms_of(view: View, name: str) -> Terms | None:
     fact = view.raw.get(_terms_key(name))
     return msgspec.json.decode(fact.value, type=Terms) if fact and fact.value else None
+
+
+def _sealing(view: View) -> Sealing | None:
+    fact = view.raw.get(SEALING)
+    return msgspec.json.decode(fact.value, type=Sealing) if fact and fact.value else None
+
+
+def lacks_own_key(view: View) -> bool:
+    return SEALING not in view.raw and any(model.policy.token_lifetime_s for model in view.models.values())
+
+
+def heed_other_seals(view: View, now: float) -> Transaction:
+    """Lets the renewals that were sealed elsewhere up to now run their time. The first call makes the key."""
+    old = _sealing(view) or Sealing(secrets.token_hex(32), now, now)
+    longest = max((model.policy.token_lifetime_s or 0 for model in view.models.values()), default=0)
+    new = replace(old, since=max(old.since, now), until=max(old.until, now + longest))
+    return Transaction((view.unchanged(SEALING),), (Put(SEALING, encode(new)),))
 
 
 @lru_cache(maxsize=64)
@@ -198,8 +225,11 @@ def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) 
     key = _key(terms, enrolment)
     renewed_until = 0.0
     if renewal and renewal.is_sealed(key, enrolment.token_hash):
-        since = (each for each in lifetimes_met(view, model, site) if each.at > renewal.issued_at - UNHEARD_S)
-        renewed_until = _after(renewal.expires_at, since)
+        issued_at, expires_at = map(float, renewal[:2])
+        if (own := _sealing(view)) and not renewal.is_sealed(own.key, enrolment.token_hash, CLUSTERS_HALF):
+            issued_at, expires_at = min(issued_at, own.since), min(expires_at, own.until)
+        since = (each for each in lifetimes_met(view, model, site) if each.at > issued_at - UNHEARD_S)
+        renewed_until = _after(expires_at, since)
     came_later = enrolment.moved is not None and enrolment.moved.graces == terms.graces
     own_end = _after(enrolment.expires_at, _changes(view, model.name).since(enrolment))
     return max(own_end, 0.0 if came_later else terms.grace_until, renewed_until)
@@ -245,7 +275,8 @@ def renewal_due(
     age = EARLIEST + (LATEST - EARLIEST) * int(hashed[:8], 16) / 16**8
     if end - now > (1 - age) * lifetime_s:
         return None
-    return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(dated or now), int(now + lifetime_s))
+    own_key = own.key if (own := _sealing(view)) else ""
+    return Renewal.sealed(_key(terms, model.sites[site]), hashed, int(dated or now), int(now + lifetime_s), own_key)
 
 
 def note_seen(view: View, seen: Mapping[SiteName, Renewal]) -> Transaction | None:

@@ -33,6 +33,7 @@ sealed/MODELID                  its uploads were sealed when it was last deleted
 source/MODELID                  the position of the snapshot that it was last restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 expiry/MODEL/ITEM               the key that seals renewals, each token's last, and changed lifetimes; see expiry.py
+sealing                         the cluster's own key for renewals, which no backup has
 locked/MODELID                  no site's token works until the admin confirms them
 row/MODEL/BOOK/KEY              a record that has yet to move into a volume; see books.py
 volume/MODEL/BOOK/INDEX         Volume; the log's have an empty MODEL

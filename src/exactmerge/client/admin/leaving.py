@@ -3,27 +3,28 @@
 import shlex
 from collections.abc import Container, Iterable, Iterator, Sequence
 
-from exactmerge.errors import quote
 from exactmerge.formats.api import Action, ClusterStatus
+from exactmerge.formats.chain import LOST, RESTORED
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.people import SiteHistory
 
 MOST_NAMED = 20
+ENROLLING = ("add_sites", "take_over_sites")
 WITHOUT_HISTORY = (
     "What it taught the model, in every export. Unless that model is deleted, also its rounds under a made-up name."
 )
 
 
 def snapshots_in_log(lines: Iterable[Action], model: str, site: str) -> list[str]:
-    """How the ids begin of those since the site's first enrolment, or of all if that is not on record."""
-    found, is_enrolled = dict[str, None](), False
+    """How the ids begin of those since the site's first enrolment, or of all if the log's order cannot show that."""
+    found, earlier, is_in_order = list[str](), None, True
     for line in lines:
+        is_in_order &= line.action not in (LOST, RESTORED)
         if line.action == "backup":
-            found[line.detail.removeprefix("snapshot ")] = None
-        elif not is_enrolled and line.action == "add_sites" and line.detail.startswith(f"{model}: "):
-            is_enrolled = quote(site) in line.detail
-            found = {} if is_enrolled else found
-    return list(found)
+            found.append(line.detail.removeprefix("snapshot "))
+        elif earlier is None and line.action in ENROLLING and model in models_with_site(line, site):
+            earlier = len(found)
+    return list(dict.fromkeys(found[earlier:] if is_in_order else found))
 
 
 def _some(items: Sequence[object]) -> str:
@@ -64,7 +65,8 @@ def elsewhere(snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> 
     yield (
         "All of it in any other backup, and in one that is running now. Repeat this afterwards for its id."
         if were_read
-        else "All of it in backups from before 0.7.0, which were not logged."
+        else "All of it in snapshots that this log lacks: from before 0.7.0, or from after the state that a "
+        "restore or a recovery went back to. Repeat this with --backup to find them."
     )
     yield "Until the round under way ends: its figures, without its name, in files that the round has replaced."
     if down := [node.name for node in cluster.nodes if node.state == "down"]:

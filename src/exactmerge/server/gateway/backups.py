@@ -16,7 +16,7 @@ from exactmerge.rounds import backup, people, trail
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server import host
-from exactmerge.server.gateway import watching
+from exactmerge.server.gateway import renewing, watching
 from exactmerge.server.gateway.call import BYTES, Access, Call, Number, Routes
 from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
 from exactmerge.server.gateway.internal import KindQuery, blob_in_path
@@ -136,6 +136,8 @@ async def finish_restore(call: Call) -> None:
     for facts in finishing.batches:
         if finishing.add(mirror.view, facts):
             await mirror.transact(partial(finishing.add, facts=facts))
+    if saved.policy.token_lifetime_s:
+        await renewing.heed_other_seals(call.services)
     await mirror.transact(lambda view: finishing.end(view, host.wall()))
 
 

@@ -53,8 +53,15 @@ def renew(call: Call) -> float | None:
     return end
 
 
+async def heed_other_seals(services: Services) -> None:
+    now = (await services.clock.read()).latest
+    await services.mirror.transact(lambda view: expiry.heed_other_seals(view, now))
+
+
 async def note_seen(services: Services) -> None:
     """What a failure or a restart loses is seen again at the site's next poll."""
+    if expiry.lacks_own_key(services.view) and services.store.holdings.incarnation:  # By then no older node runs.
+        await heed_other_seals(services)
     seen = services.renewals_seen
     if batch := {named: seen.pop(named) for named in list(islice(seen, NOTED_AT_ONCE))}:
         await services.mirror.transact(lambda view: expiry.note_seen(view, batch))

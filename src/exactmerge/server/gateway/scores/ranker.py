@@ -15,6 +15,27 @@ STAND_IN = 10  # times as long for each place in turn. The first may be cut off 
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
 
+async def _rank(services: Services, name: str) -> tuple[int, bool]:
+    """Returns how many values it has read, and False if another ranking or a new version came between."""
+    model, before, is_overtaken = services.view.model(name), services.view.revision_of(f"ranking/{name}"), False
+    newest = model.version
+    sheets = await read_sheets(services, model, model.versions, skips_lost=True)
+
+    def decide(view: View) -> Transaction | None:
+        nonlocal is_overtaken  # That node may have read later scores.
+        is_overtaken = view.revision_of(f"ranking/{name}") != before or view.model(name).version != newest
+        return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
+
+    await services.mirror.transact(decide, "rank")
+    return sum(len(column) for sheet in sheets for column in sheet.columns.values()), not is_overtaken
+
+
+async def rank_now(services: Services, name: str) -> None:
+    """For an admin who acts on the best version. The rankers rest between turns, the longer the more sites score."""
+    while services.view.model(name).policy.best and not (await _rank(services, name))[1]:
+        pass
+
+
 class Ranker:
     def __init__(self, services: Services, name: str) -> None:
         self._services, self._name = services, name
@@ -37,18 +58,7 @@ class Ranker:
             (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
         )
         if (state, model.ranking) != self._ranked:  # Another node's ranking may be of earlier scores.
-            before, is_overtaken = view.revision_of(f"ranking/{name}"), False
-            sheets = await read_sheets(services, model, model.versions, skips_lost=True)
-
-            def decide(view: View) -> Transaction | None:
-                nonlocal is_overtaken
-                is_overtaken = (
-                    view.revision_of(f"ranking/{name}") != before
-                )  # by a node that may have read later scores
-                return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
-
-            await services.mirror.transact(decide, "rank")
-            self._ranked = None if is_overtaken else (state, services.view.model(name).ranking)
-            values = sum(len(column) for sheet in sheets for column in sheet.columns.values())
+            values, is_done = await _rank(services, name)
+            self._ranked = (state, services.view.model(name).ranking) if is_done else None
         place = placement.rank_of(view, f"ranking/{name}", services.store.node)
         await asyncio.sleep((LOOK_S + values / RANKED_VALUES_PER_S) * (1 + STAND_IN * place))

@@ -10,6 +10,7 @@ from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.scores import (
+    BEST,
     CSV_HEADINGS,
     GoalText,
     NewRequest,
@@ -28,6 +29,7 @@ from exactmerge.rounds.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, change
+from exactmerge.server.gateway.scores.ranker import rank_now
 from exactmerge.server.gateway.scores.reading import read_sheets
 
 REQUESTS = "requests/"
@@ -53,6 +55,7 @@ class ReportQuery(Struct):
     recent: Number = 8  # Without `versions`: so many of the newest, version 0, the best, and any that were asked for
     against: Number | None = None  # the version that each site is compared with; by default its first
     sites: Number | None = None  # the most that are listed
+    ranked: bool = False  # `best` must go by every score so far. Otherwise it can be some seconds behind.
 
 
 def _versions_at_once(model: Model) -> int:
@@ -153,6 +156,8 @@ async def scores_as_csv(call: Call) -> web.StreamResponse:
 @routes.add("GET", MODEL + "/scores/report", Access.ADMINS, query=ReportQuery, answer=ScoreReport)
 async def score_report(call: Call) -> ScoreReport:
     """One metric by site and version, with the sites that got worse first, and each version's means."""
+    if call.query(ReportQuery).ranked:
+        await rank_now(call.services, call.model.name)
     asked, model = call.query(ReportQuery), call.model
     most, newest = _versions_at_once(model), model.version + bool(model.held)
     if asked.versions:
@@ -178,6 +183,8 @@ async def request_scores(call: Call) -> tuple[ScoreRequest, ...]:
     """Ask sites to score these versions. Named sites may then fetch a held one. Lists the open requests."""
     name, asked = call.model.name, await call.json(NewRequest)
     sites = asked.sites and list(map(check_site_name, asked.sites))
+    if BEST in asked.versions:
+        await rank_now(call.services, name)
     await change(call, REQUESTS, lambda view: asking.request(view, name, asked.versions, sites, host.wall()), asked)
     return asking.open_requests(call.model, None)
 
