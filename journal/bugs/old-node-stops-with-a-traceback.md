@@ -4,7 +4,7 @@
 
 **How it showed:** A node of 0.7.0 woke after the upgrade, met format 7, and stopped as it should. A copy that was under way logged a `KeyError` in `is_serving`.
 
-**Cause:** Probably its view was applied only in part, with a node that was live and had no presence. That code is released. Nobody has checked whether today's has the same fault.
+**Cause:** Probably its view was applied only in part, with a node that was live and had no presence. That code is released. Later code [had the same fault](half-applied-view.md).
 
 **Fix:** The test passes over that one line of 0.7.0. Any other traceback, of either release, still fails it.
 

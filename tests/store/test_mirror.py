@@ -6,8 +6,9 @@ from contextlib import asynccontextmanager, closing
 
 import pytest
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
+from exactmerge.rounds.placement import serving
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
@@ -192,3 +193,13 @@ async def test_a_damaged_fact_is_never_taken_in_and_only_the_admin_is_told_its_k
     assert "deleted/secret" in mirror.whole_problem and not mirror.view.deletions
     running.cancel()
     await asyncio.wait([running])
+
+
+@pytest.mark.parametrize(("key", "value"), [("cluster", b'{"format":999,"id":"c","copies":1}'), ("deleted/m2", b"[]")])
+def test_a_view_takes_in_nothing_of_changes_that_it_cannot_all_read(key, value):
+    facts = [Change("node/a", b'{"url":"u","zone":"z"}', 1), Change("alive/a", b'{"incarnation":1}', 2)]
+    view, before = (View.of(Snapshot(2, facts)) for _ in range(2))
+    changes = [Change("alive/a", None, 3), Change("deleted/m1", b"1", 4), Change("stretch/s", b"1", 4)]
+    with pytest.raises(ExactMergeError):
+        view.apply([*changes, Change(key, value, 4)])
+    assert serving(view) == ["a"] and view == before

@@ -353,7 +353,7 @@ class View:
     def of(cls, snapshot: Snapshot) -> "View":
         view = cls()
         # The cluster's key goes first, since it says whether this release can read the others.
-        view.apply(sorted(snapshot.entries, key=lambda change: (change.key != "cluster", change.revision, change.key)))
+        view._apply_all(sorted(snapshot.entries, key=lambda fact: (fact.key != "cluster", fact.revision, fact.key)))
         view.revision = snapshot.revision
         return view
 
@@ -416,7 +416,17 @@ class View:
         return self.unchanged(f"deleted/{model_id}")
 
     def apply(self, changes: Iterable[Change]) -> set[str]:
-        """Move on by whole revisions. Returns the tables that changed. If a seal is broken, nothing changes."""
+        """Move on by whole revisions. Returns the tables that changed. If a fact cannot be read, none changes."""
+        changes, revision = list(changes), self.revision
+        earlier = {change.key: self.raw.get(change.key) for change in changes}
+        try:
+            return self._apply_all(changes)
+        except (DamagedFact, Refused):
+            facts = [fact for fact in (self.raw | earlier).values() if fact]
+            vars(self).update(vars(View.of(Snapshot(revision, facts))))
+            raise
+
+    def _apply_all(self, changes: Iterable[Change]) -> set[str]:
         tables = set()
         for change in list(map(opened, changes)):
             table, _, rest = change.key.partition("/")
