@@ -3,7 +3,7 @@
 Each has a test that is expected to fail. In all of them a site is the last witness. It refuses an older version, another version of the same number, and
 [a ledger that it has seen replaced](bugs/site-uploads-to-a-replaced-ledger.md). It sends an upload again if the cluster has forgotten its receipt, and says so if that round is over.
 
-We did not let a site's word stop a node or retire a ledger. Any one site could then stop the rounds of all.
+A site's own word stops no node, or any one site could stop the rounds of all. But it [carries a node's signed word](hearing-witnesses.md), and that page has one more case.
 
 ## Most hosts of an earlier ledger return, with their settings
 
@@ -24,15 +24,6 @@ The note in memory says how far the log went when the supervisor last looked. A 
 We tried trusting only a note that was written after etcd had stopped. Then every kill counts as a reboot, and
 `test_a_majority_restarts_without_a_member_that_is_gone_for_good` got no write in 60 s: two crashed members of three waited for the third. That breaks a promise in a common case, so we took it back.
 The loss needs a killed supervisor, a file system that is rolled back under a running machine to that very moment, and a silent second holder.
-
-## A node is killed just after a write
-
-A node saves its witness and note up to 0.25 s after it has answered. A rollback passes if it undoes only such writes, and every node that saw them was killed within that time.
-A longer rollback is refused, and `recover` never takes a killed node's word that nothing was lost.
-
-We did not try a sync of the witness before each answer. It would put a second disk's sync into every write, and make each answer wait for a disk that may be hung.
-It would notice the loss and not undo it, and it would miss the likeliest cause: a power cut on a disk that lies about `fsync` takes the witness's last write too.
-The ledger has by then lost more than it promises to survive.
 
 ## A witness of 0.5.0 or earlier
 

@@ -12,7 +12,7 @@ The drain itself is still allowed, since a failing disk may need one.
 The first try was a field of the node's own key. That key's revision is its incarnation, so a prune made every node join again at once.
 The second wrote the key too late for a node that stays out because the recovery missed its writes, as a model-run test showed.
 Another found that the prune then skipped that node, so it could not be forgotten. It now reports when it has passed on its blobs and revocations,
-is pruned from then on, and deletes its key (`tests/recovery/test_returning.py`). If it restarts before it is forgotten, it needs another prune.
+is pruned from then on, and deletes its key (`tests/recovery/test_returning.py`). It [then joins](prune-spares-a-missed-nodes-blobs.md).
 
 **Test:** `test_a_node_is_not_forgotten_with_the_undo_of_a_recovery_until_that_is_pruned` in `tests/recovery/test_leftovers.py`.
 

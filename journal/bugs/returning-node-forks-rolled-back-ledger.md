@@ -22,9 +22,7 @@ served a ledger from before it. Now a witness that has retired this ledger count
 one that was put back to the same snapshot 15 s later, while `recover` found nothing to do. Now a waiting node asks again every 3 s,
 and tells `recover` that it is stuck. A silent node's last answer stands.
 
-A node that reaches no such witness when it starts, or that was cut off and never restarted, still answers reads and takes the admin's
-changes on the rolled-back ledger. It cannot tell that state from one in which the others are down. Two nodes that both missed the
-lost writes can then still be each other's quorum.
+That left out a node that reached no such witness at its start, or that never restarted. [A later fix](unaware-nodes-serve-rolled-back-ledger.md) replaced the third part.
 
 **Test:** `tests/recovery/test_returning.py`, one for each part.
 

@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -45,6 +45,15 @@ def recover(*arguments, code=0, killed_at=None):
         output = command.communicate()[0]
     assert command.returncode == (9 if killed_at else code), output
     return json.loads(output or "{}")
+
+
+@contextmanager
+def running(node):
+    node.start()
+    try:
+        yield
+    finally:
+        node.kill()
 
 
 def noted(data):
@@ -141,10 +150,11 @@ class OneMachine(Scene):
     def choose_copy(self, copy):
         return self.recover("--copy", copy, "--from", f"copy:{copy.name}")
 
-    def node(self, number):
-        """Not yet started, and apart from `up`."""
+    def node(self, number, *code):
+        """Not yet started, and apart from `up`. Any code, with its arguments, stands in for the command."""
+        program = [sys.executable, "-c", *code] if code else EXACTMERGE
         config = Path(self.cluster.nodes[number].dir, "node.toml")
-        return Program([*EXACTMERGE, "node", "--config", config], self.folder / f"node{number}.log")
+        return Program([*program, "node", "--config", config], self.folder / f"node{number}.log")
 
 
 def copy_database(source, target):

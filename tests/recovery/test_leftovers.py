@@ -11,7 +11,7 @@ from exactmerge.rounds.status import hindrances
 from tests.ledger.members import files_in
 from tests.ops.conftest import command  # noqa: F401
 from tests.ops.tools import logs_of, until
-from tests.recovery.scenes import noted
+from tests.recovery.scenes import noted, recover, running
 from tests.rounds.toy import Toy
 
 NAME = "clinic-that-leaves"
@@ -40,6 +40,20 @@ def test_a_node_is_not_forgotten_with_the_undo_of_a_recovery_until_that_is_prune
     scene.recover("--prune", "--id", scene.recover("--prune", code=3)["message"].split()[-1])
     until(lambda: "left/node0" not in noted(scene.data()).raw, "the node to say so")
     scene.admin.forget_node("node0")
+
+
+def test_nor_is_one_that_has_not_started_since_the_recovery(one_machine):
+    scene = one_machine(nodes=3)
+    copy = scene.copy_ledger()
+    scene.advance()
+    scene.roll_back(copy)
+    configs = [scene.data(number).parent / "node.toml" for number in range(3)]
+    recover("--config", *configs, "--copy", copy, "--from", "copy:copy.db")
+    with running(scene.node(0)), running(scene.node(1)):
+        scene.wait_for('"ready"', scene.urls[:2])
+        with pytest.raises(Refused, match="recover --prune"):
+            scene.admin.forget_node("node2")
+        scene.admin.forget_node("node2", disk_lost=True)
 
 
 def test_they_count_as_used_and_go_with_their_model(one_machine):

@@ -43,6 +43,14 @@ SqliteLedger.watch, node.cancel_spawned = lagging, ending
 main()
 """
 
+# Runs a node that serves though no other answers, as it would beside one that has missed as much.
+NEVER_ALONE = """
+from exactmerge.cli.main import main
+from exactmerge.server.store.mirror import Mirror
+Mirror.is_alone = property(lambda _: False, lambda *_: None)
+main()
+"""
+
 
 def test_a_ledger_older_than_the_kept_versions_is_refused_and_recovered_with_no_loss(one_machine):
     scene = one_machine(nodes=3)
@@ -137,7 +145,7 @@ def test_a_file_that_is_rolled_back_under_running_nodes_is_refused_though_anothe
         scene.wait_until_noted(number, lambda model: model.accepted)
         os.kill(node.pid, signal.SIGSTOP)
     copy_database(copy, scene.ledger)
-    (unaware := scene.node(2)).start()
+    (unaware := scene.node(2, NEVER_ALONE)).start()
     try:
         scene.wait_for("no storage quorum", scene.urls[2:])
         for _ in range(revision + 50):  # Each is a write.
@@ -344,6 +352,24 @@ def test_a_snapshot_is_a_candidate_that_is_never_chosen_by_itself(one_machine):
     scene.recover("--backup", backup, "--from", name)
     restore(scene.admin, backup, snapshot=name.removeprefix("snapshot:"))
     assert scene.state()[:4] == before[:4]
+
+
+def test_sites_are_told_to_wait_between_a_recovery_from_a_snapshot_and_its_restore(one_machine):
+    scene = one_machine()
+    kept, revoked = (scene.admin.add_site(scene.model, name) for name in "ab")
+    back_up(scene.admin, backup := scene.folder / "backup")
+    scene.admin.revoke_token(scene.model, "b")
+
+    def codes():
+        return [request(scene.urls[0], "GET", "/v1/me", token).json.get("code") for token in (kept, revoked)]
+
+    name = next(name for name in scene.candidates("--backup", backup) if name.startswith("snapshot:"))
+    scene.recover("--backup", backup, "--from", name)
+    assert codes() == ["locked", "unauthorized"]
+    restore(scene.admin, backup, snapshot=name.removeprefix("snapshot:"))
+    assert codes() == ["locked", "unauthorized"]
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    assert codes() == ["unauthorized", "unauthorized"]
 
 
 def test_an_etcd_ledger_that_lost_every_disk_comes_back_from_the_notes(one_machine):

@@ -17,7 +17,7 @@ import asyncio
 from exactmerge.cli.main import main
 from exactmerge.server.store.memory import WITNESS, Memory
 async def save_once(memory):
-    await memory._save(WITNESS, memory._witness)
+    await memory._save(WITNESS, memory.witness)
     await asyncio.Event().wait()
 Memory.keep_witness = save_once
 main()
@@ -63,8 +63,8 @@ def test_a_site_sends_again_what_all_the_hosts_have_forgotten(one_machine):
     assert scene.site("a").latest().receipt.upload == receipt.upload
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a node answers before it saves its witness")
-def test_a_node_that_is_killed_just_after_a_receipt_refuses_a_ledger_that_lacks_it(one_machine):
+@pytest.mark.parametrize("answer", ["receipt", "enrolment"])
+def test_a_node_that_is_killed_just_after_an_answer_refuses_a_ledger_that_lacks_it(one_machine, answer):
     scene = one_machine()
     trained = scene.train(scene.site("a").pull(rank=4))
     down(scene.cluster.dir)
@@ -76,7 +76,10 @@ def test_a_node_that_is_killed_just_after_a_receipt_refuses_a_ledger_that_lacks_
         until(witness.exists, "the first witness")
         scene.wait_for('"ready"')
         copy = scene.copy_ledger()
-        scene.site("a").push(trained, examples=1)
+        if answer == "receipt":
+            scene.site("a").push(trained, examples=1)
+        else:
+            scene.admin.add_site(scene.model, "b")
     finally:
         programs.kill([node])
     scene.roll_back(copy)

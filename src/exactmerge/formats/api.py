@@ -14,6 +14,7 @@ from exactmerge.formats.scores import GoalText, ScoreRequest
 # Sent empty, it asks a node for its own URL and then those of a few others, with commas between.
 NODES_HEADER = "Exactmerge-Nodes"
 REPLACED_HEADER = "Exactmerge-Replaced"  # of a request: the `replaced_ledgers` that the caller has seen, with commas
+WITNESS_HEADER = "Exactmerge-Witness"  # how far the answering node has seen the ledger. A request repeats the last.
 REQUEST_HEADER = "Idempotency-Key"  # the same in every attempt of one call
 # In `Connection`, it says that the caller understands `102 Processing`. A proxy does not pass that header on.
 WAITS_IN_LINE = "wait-in-line"

@@ -65,6 +65,10 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):
             put(tokens.lock(model_id))
+        for name in sorted(old.models.keys() - view.models.keys()):
+            put(tokens.awaited(name, old.models[name].round.model_id))
+        for node in sorted(view.members):  # Even one that does not start again has the files that an undo needs.
+            apply(retention.note_left(view, node, has_any=True))
         for name in sorted(view.admins):
             apply(people.set_token(view, name, None, trail.RECOVERY, now))
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))

@@ -133,6 +133,13 @@ class Survey:
         return ids.union(*((seen.ledger, *seen.retired) for seen in self.witnesses.values())) - {""}
 
     @property
+    def heard(self) -> dict[str, Witness]:
+        """What nodes that do not answer have told the others. It stands until another ledger is founded."""
+        replaced = {ledger for each in self.candidates for ledger in each.view.founding.replaces}
+        told = (each for seen in self.witnesses.values() for each in seen.heard if each.ledger not in replaced)
+        return {each.node: each for each in told if each.node not in self.witnesses}
+
+    @property
     def is_accepted(self) -> bool:
         """Whether there is a working ledger that no node objects to."""
         return self.in_use is not None and not any(seen.objection(self.in_use.view) for seen in self.witnesses.values())
@@ -149,9 +156,8 @@ class Survey:
         whole = [other for other in self.candidates if other.is_whole]
         unused = [other.view for other in whole if not (other.view.log or other.view.models)]
         unused += [other.view for other in whole if other.is_idle_branch_of(candidate)]
-        seen = [
-            each for each in (*self.witnesses.values(), self.newest_backup) if not each.is_settled_by(candidate.view)
-        ]
+        witnesses = (*self.witnesses.values(), *self.heard.values(), self.newest_backup)
+        seen = [each for each in witnesses if not each.is_settled_by(candidate.view)]
         seen += [other.seen for other in whole if not other.is_settled_by(candidate.view)]
         return candidate.is_whole and all(any(map(each.is_in, unused)) for each in seen)
 
@@ -264,7 +270,7 @@ class Survey:
         others = (other for other in self.candidates if not other.is_snapshot)
         ends = _ends(other for other in others if candidate.is_snapshot or not other.is_settled_by(view))
         losses += (loss for end in ends for loss in _lacking(view, end.view, self.volumes))
-        for node, seen in self.witnesses.items():
+        for node, seen in (self.witnesses | self.heard).items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
         at_hand = self.blobs.union(*(superseded(view, later.view, self.blobs) for later in self.later_than(candidate)))

@@ -124,6 +124,17 @@ def lock(model_id: str) -> Put:
     return Put(f"locked/{model_id}", b"1")
 
 
+def awaited(name: str, model_id: str) -> Put:
+    """The lock of a model that a recovery has left for a restore to bring. Its sites are to wait, and not give up."""
+    return Put(lock(model_id).key, encode(name))
+
+
+def is_awaited(view: View, name: str) -> bool:
+    if name in view.models:
+        return view.models[name].version < 0 and view.models[name].round.model_id in view.locked
+    return any(view.raw[lock(model_id).key].value == encode(name) for model_id in view.locked - view.gone)
+
+
 def how_to_unlock(name: str) -> str:
     return (
         f"check `exactmerge site list {name}`, revoke or rotate each token that should no longer work, and run "

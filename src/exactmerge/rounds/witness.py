@@ -15,6 +15,7 @@ from exactmerge.rounds.view import View
 
 PAGE_FACTS = 1000
 RECOVERY_HAS_BEGUN = "a recovery of the ledger has begun. If it was cut short, run `exactmerge recover` again"
+_BEHIND = "the ledger is behind what node {} has seen: it was rolled back. Run `exactmerge recover`"
 
 
 class Witness(Document, frozen=True, kw_only=True):
@@ -27,6 +28,7 @@ class Witness(Document, frozen=True, kw_only=True):
     old: OldWitness | None = None  # in place of a position, until the ledger has one
     written: Position = NOWHERE  # the node's own last write, if its view did not show that yet
     node: str = ""  # whose it is
+    heard: tuple["Witness", ...] = ()  # those of other nodes, that were ahead of the ledger
 
     @classmethod
     def of(cls, view: View) -> "Witness":
@@ -58,7 +60,7 @@ class Witness(Document, frozen=True, kw_only=True):
         """Whether it has seen writes that this ledger lacks, or has retired it for another."""
         if self.ledger != view.founding.id:
             return view.founding.id in self.retired
-        return not (self.old or self.is_settled_by(view))
+        return not (self.old or self.is_settled_by(view) or self._is_past_checking(view))
 
     def was_missed(self, view: View) -> bool:
         """Whether a recovery has replaced its ledger without knowing of all that it saw."""
@@ -73,7 +75,7 @@ class Witness(Document, frozen=True, kw_only=True):
         if is_unfilled or not view.founding.is_open or view.founding.id in self.retired:
             return RECOVERY_HAS_BEGUN
         if self.is_settled_by(view) or self.was_missed(view):  # Then it passes on its revocations, but does not join.
-            return None
+            return next((_BEHIND.format(each.node) for each in self.heard if each.is_ahead_of(view)), None)
         if self.node and self.node not in view.members and self._is_past_checking(view):
             return (
                 "this node left the cluster too long ago to tell whether the ledger was rolled back since. To add it "

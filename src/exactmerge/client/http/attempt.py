@@ -18,7 +18,7 @@ from exactmerge.client.http.notices import listening
 from exactmerge.client.http.outflow import Outflow
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, quote
 from exactmerge.flow.constants import LONGEST_NOTICE_S, LONGEST_RETURN_S
-from exactmerge.formats.api import NODES_HEADER, Problem
+from exactmerge.formats.api import NODES_HEADER, WITNESS_HEADER, Problem
 from exactmerge.formats.documents import decode
 from exactmerge.formats.renewals import RENEWAL_HEADER
 
@@ -96,6 +96,7 @@ class Attempt:
         self.headers: dict[str, str] = {}  # of every request
         self.nodes_named: str | None = None
         self.renewal: str | None = None  # of the token
+        self.witness = ""  # how far the node has seen the ledger
         self.date = ""  # of the last answer
         self.has_lapsed = False  # whether its request was silent for the longest time, though probes were answered
         self.is_called_down: Callable[[str | None], Awaitable[bool]] | None = None  # asks other nodes about this one
@@ -197,6 +198,7 @@ class Attempt:
                     raise await _error_in(response)
                 self.nodes_named = response.headers.get(NODES_HEADER) or self.nodes_named
                 self.renewal = response.headers.get(RENEWAL_HEADER) or self.renewal
+                self.witness = response.headers.get(WITNESS_HEADER) or self.witness
                 self.date = response.headers.get("Date", "")
                 yield response
         finally:

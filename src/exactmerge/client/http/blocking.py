@@ -97,6 +97,7 @@ class Client:
             forked, parents = self._connect(), next(reversed(self._transports.values()))
             forked.nodes.learn([*parents.nodes.urls, *parents.nodes.spares])
             forked.credential, forked.replaced_ledgers = parents.credential, parents.replaced_ledgers
+            forked.witness = parents.witness
             self._transports[os.getpid()] = forked
         return self._transports[os.getpid()]
 

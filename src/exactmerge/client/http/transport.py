@@ -31,7 +31,7 @@ from exactmerge.client.http.links import Connector, Links, tls_context
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.client.http.renewals import Credential
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, clock_advice
-from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, REQUEST_HEADER
+from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, REQUEST_HEADER, WITNESS_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.presence import Announcer
 
@@ -100,6 +100,7 @@ class Transport:
             tls_context(ca)  # A file that cannot be used is refused at once.
         self.links, self.presence = Links(), Announcer()
         self.replaced_ledgers: frozenset[str] = frozenset()  # from which no node is to answer
+        self.witness = ""  # of the last answer, by which another node can tell that its ledger was rolled back
         self.source: str | None = None  # the address that a benchmark's site connects from
         self.traces: list[aiohttp.TraceConfig] = []  # for connections that are opened from now on
         self._session: aiohttp.ClientSession | None = None
@@ -135,6 +136,8 @@ class Transport:
         attempt.headers.update(self.presence.headers)
         if self.replaced_ledgers:
             attempt.headers[REPLACED_HEADER] = ",".join(sorted(self.replaced_ledgers)[:MOST_REPLACED])
+        if self.witness:
+            attempt.headers[WITNESS_HEADER] = self.witness
         return attempt
 
     async def call(
@@ -180,6 +183,7 @@ class Transport:
                     quiet_s = min(1.5 * quiet_s, limits.IDLE_S / 2)
             else:
                 self.nodes.answered(url)
+                self.witness = attempt.witness or self.witness
                 if attempt.renewal:
                     await asyncio.to_thread(self.credential.renew, attempt.renewal)
                 self._was_answered = True

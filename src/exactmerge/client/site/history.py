@@ -42,6 +42,7 @@ class History(Document, frozen=True):
     sealed_round: int = 0  # the last that it has seen sealed
     accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
     replaced_ledgers: frozenset[str] = frozenset()
+    witness: str = ""  # that came with the last news, such as a version or a receipt
 
     @property
     def last_pulled(self) -> int | None:

@@ -6,6 +6,8 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
@@ -296,8 +298,10 @@ class Sender:
             raise
         if receipt.upload != name:  # The same adapter is accepted already, in another coding.
             workspace.outbox.discard(round, name)
-        accepted = Accepted(receipt, offer.metrics)
-        workspace.remember(lambda history: history.saw(cover.version).with_receipt(accepted), offer.origin)
+        accepted, witness = Accepted(receipt, offer.metrics), self._client.transport.witness
+        workspace.remember(
+            lambda history: replace(history.saw(cover.version).with_receipt(accepted), witness=witness), offer.origin
+        )
         return receipt
 
     def _resend(self, round: int) -> Receipt:

@@ -95,7 +95,7 @@ class Site(Client):
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
             history = self.workspace.history()
             self.transport.nodes.learn(list(history.nodes))
-            self.transport.replaced_ledgers = history.replaced_ledgers
+            self.transport.replaced_ledgers, self.transport.witness = history.replaced_ledgers, history.witness
             self._moved_to = self.workspace.moved_to(self.transport.credential.token)
 
     @property

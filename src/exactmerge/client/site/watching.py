@@ -149,6 +149,8 @@ class Watcher:
         named = (*nodes.urls, *sorted(nodes.spares)) if nodes.spares else ()
 
         def seeing(history: History) -> History:
+            if history.seen != latest.version:
+                history = replace(history, witness=self._client.transport.witness)
             replaced = history.replaced_ledgers.union(latest.replaced_ledgers)
             history = replace(
                 history.saw_seal(latest).saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced

@@ -4,7 +4,7 @@ import weakref
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
-from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_matches
+from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_hash, token_matches
 from exactmerge.formats.people import ROOT
 from exactmerge.rounds import admin, obstacles, takeover, tokens
 from exactmerge.rounds.ledger import Transaction
@@ -34,6 +34,8 @@ def check_site_token(view: View, claimed: SiteName, token: str) -> None:
     if not is_site_token(view, claimed, token):
         if (named := named_in(token)) and is_site_token(view, holder := takeover.holder(view, named, token), token):
             raise takeover.moved_to(holder.model)
+        if tokens.is_awaited(view, claimed.model) and not tokens.has_ended(view, token_hash(token)):
+            raise Unavailable("the token cannot be checked until the admin has finished `exactmerge restore`", "locked")
         raise _unknown()
     model = view.models[claimed.model]
     if model.round.model_id in view.locked:

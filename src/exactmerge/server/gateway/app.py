@@ -12,7 +12,7 @@ from aiohttp import web
 
 from exactmerge import failpoints, limits
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, Problem
+from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, WITNESS_HEADER, Problem
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
@@ -40,15 +40,16 @@ from exactmerge.server.gateway import (
     reading_log,
     recovering,
     refusing,
+    relaying,
     reviewing,
     taking_over,
     uploads,
     watching,
 )
-from exactmerge.server.gateway.call import Access, BadRange, Call, HeadersSent, Route
+from exactmerge.server.gateway.call import BYTES, Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.crowding import CROWD, Crowd
 from exactmerge.server.gateway.scores.routes import routes as score_routes
-from exactmerge.server.gateway.services import Services
+from exactmerge.server.gateway.services import ANSWER_WAITS_S, Services
 from exactmerge.server.store.mirror import ACTOR
 from exactmerge.server.store.waiting import spawn
 from exactmerge.wire.transport import Transport
@@ -159,6 +160,16 @@ def _patience_s(call: Call, route: Route) -> float | None:
     return min(int(wait[1]), limits.LONGEST_WAIT_S) if wait else 0
 
 
+async def _save_witness(call: Call, route: Route, answer: object) -> None:
+    """Before a change is confirmed."""
+    services = call.services
+    if isinstance(answer, Receipt):
+        if not await services.has_witnessed(limits.IDLE_S / 2):
+            raise Unavailable(f"the disk of node {services.store.node} has not taken a note of the receipt")
+    elif route.method != "GET" and (call.site or call.admin) and route.body is not BYTES:
+        await services.has_witnessed(ANSWER_WAITS_S)
+
+
 async def _answer(call: Call, route: Route) -> web.StreamResponse:
     crowd = call.request.app[CROWD]
     if call.site and call.generation:
@@ -166,6 +177,7 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
     async with crowd.requests.claim(1, 0) if call.site else nullcontext():
         with _one_of_a_few(call, route), _using_up_staged(call, route):
             value = await (refusing.final(call, route.answer_to) if route.final else route.answer_to(call))
+    await _save_witness(call, route, value)
     if call.site:
         crowd.note_served(call.caller, route.name)
     if isinstance(value, web.StreamResponse):
@@ -175,6 +187,8 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
     value = older_clients.as_read_by(call.request.headers.get("User-Agent", ""), value)
     response = web.Response(status=204) if value is None else _json(value)
     response.headers.update(call.answer_headers)
+    if (call.site or call.admin) and call.services.has_ledger():
+        response.headers[WITNESS_HEADER] = relaying.own_word(call.services)
     if NODES_HEADER in call.request.headers and route.access is not Access.ANYONE:
         view = call.services.view
         nodes = placement.rendezvous_order(
@@ -253,6 +267,8 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             if call.caller and route.access is not Access.ANYONE:
                 await crowd.enter()
             _check_not_replaced(call)
+            if (word := request.headers.get(WITNESS_HEADER)) and route.access is not Access.ANYONE:
+                await relaying.heed(services, word)
             await access.admit(call, route)
             _check_not_replaced(call)  # A node that is starting may have read the ledger only now.
             ACTOR.set(partial(_actor_of, weakref.ref(call)))  # Timers inherit it, and must not keep the call alive.

@@ -1,6 +1,5 @@
 """An admin's changes. A node that was paused must not make one after its time; see rounds/intents.py."""
 
-import asyncio
 import secrets
 from collections.abc import Callable
 
@@ -17,13 +16,12 @@ from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.intents import about as about
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import View
-from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Number
 
 ROUND, POLICY = "round/", "policy/"
 NAMES = "name/"  # of models, which a creation or a restore takes
 DELETING = "delete-"
-WITNESS_S, LOOK_S = 5.0, 0.02
+WITNESS_S = 5.0
 
 
 class ChangeQuery(Struct):
@@ -117,12 +115,9 @@ async def change(
 
 async def witnessed(call: Call) -> None:
     """Before a token is said to have ended. Until its witness has that, this node would take up a ledger without it."""
-    memory, position, deadline = call.services.store.memory, call.services.view.position, host.now() + WITNESS_S
-    while memory.saved.revision < position.revision:
-        if host.now() > deadline:
-            raise Unavailable(
-                f"the token has ended, but the disk of node {call.services.store.node} has not taken a note of that, "
-                "so an old copy of the ledger could revive it. Mend the disk or make room, and repeat this",
-                "disk_full",
-            )
-        await asyncio.sleep(LOOK_S)
+    if not await call.services.has_witnessed(WITNESS_S):
+        raise Unavailable(
+            f"the token has ended, but the disk of node {call.services.store.node} has not taken a note of that, "
+            "so an old copy of the ledger could revive it. Mend the disk or make room, and repeat this",
+            "disk_full",
+        )

@@ -24,6 +24,7 @@ from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call,
 from exactmerge.server.gateway.crowding import CROWD
 from exactmerge.server.gateway.polling import Poll
 from exactmerge.server.gateway.renewing import renew
+from exactmerge.server.gateway.services import ANSWER_WAITS_S
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile
 from exactmerge.wire.transport import PAUSE_BYTES
 
@@ -137,6 +138,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
         replaced_ledgers=services.view.founding.replaces,
     )
+    published = services.view.revision_of(f"version/{model.name}/{model.version}")
+    await services.store.memory.has_saved(published, ANSWER_WAITS_S)
     if call.response is None:
         return answer
     await call.response.write_eof(encode(answer))

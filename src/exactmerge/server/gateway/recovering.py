@@ -1,14 +1,29 @@
-"""The routes that `exactmerge recover` uses. They need no ledger."""
+"""The routes by which `exactmerge recover` and other nodes learn what this one has seen. They need no ledger."""
 
+from contextlib import suppress
 from functools import partial
 
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action
-from exactmerge.rounds.witness import Note
+from exactmerge.rounds.witness import Note, Witness
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.store.folder import Report
 
 routes = Routes()
+
+
+@routes.add("GET", "/peer/witness", Access.PEER)
+async def witness(call: Call) -> Witness:
+    """What this node has seen of the ledger."""
+    return call.services.store.memory.witness
+
+
+@routes.add("PUT", "/peer/witness", Access.PEER, body=Witness)
+async def hear_witness(call: Call) -> None:
+    """The same of a node that refuses the ledger."""
+    told = await call.json(Witness)
+    with suppress(Unavailable):
+        await call.services.store.hearing.heed([told])
 
 
 @routes.add("GET", "/peer/history", Access.PEER)
@@ -49,6 +64,5 @@ async def retire(call: Call) -> bool:
 @routes.add("DELETE", "/peer/history/left", Access.PEER)
 async def prune(call: Call) -> bool:
     """Delete the notes and blobs of the histories that recoveries have left."""
-    store = call.services.store
-    await store.disk.wait_for(store.memory.folder.prune)
+    await call.services.store.memory.prune()
     return True

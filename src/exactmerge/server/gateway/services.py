@@ -31,11 +31,13 @@ from exactmerge.server.host import Credentials, Threads
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.store.mirror import CURRENT_FOR_S, Mirror
 from exactmerge.server.store.waiting import Budget
 from exactmerge.server.workers import Workers, memory_of
 
-CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
+# For the witness to be saved. An admin must be able to drain a node whose disk hangs, and sites to read from it.
+ANSWER_WAITS_S = 2.0
+ALONE = "no other node has answered, so this one cannot tell whether the ledger was rolled back while it was away"
 
 
 @dataclass
@@ -101,6 +103,10 @@ class Services:
     def has_ledger(self) -> bool:
         return not self.mirror.problem and host.now() - self.mirror.confirmed_at <= 5
 
+    async def has_witnessed(self, patience_s: float) -> bool:
+        """Until then, this node would take up a ledger that lacks its last writes if it were killed."""
+        return await self.store.memory.has_saved(self.mirror.position.revision, patience_s)
+
     def problem(self) -> str | None:
         """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""
         if self.stopping:
@@ -112,7 +118,9 @@ class Services:
         if not self.has_ledger():
             return "the node cannot reach a quorum of the ledger"
         if lack := placement.lack_of_quorum(self.view, placement.serving(self.view)):
-            return lack
+            return f"{lack}; {ALONE}" if self.mirror.is_alone else lack
+        if self.mirror.is_alone:
+            return ALONE
         if unsaved := self.store.memory.unsaved:
             return f"the node cannot save {min(unsaved)}, so it could not tell an old ledger from the newest"
         return None
@@ -133,6 +141,8 @@ class Services:
         if (
             self.stopping
             or not self.store.holdings.incarnation
+            or self.mirror.is_alone
+            or self.mirror.heard
             or host.now() - self.mirror.confirmed_at > CURRENT_FOR_S
         ):
             raise Unavailable(f"node {self.store.node} is not ready: {self.problem()}", "not_ready")

@@ -18,15 +18,12 @@ from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.seats import Seats
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.folder import Report
 from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
 BEAT_S = 0.5
 OVERDUE_S = 1.0  # since the last renewal, after which the loop beside the node's own takes over
 WEDGED_S = 15.0  # A node whose own loop has begun no beat for this long is as good as dead, and may lose its lease.
-GRACE_S = 0.25  # for the other nodes to say what they have seen, once one has
-_BEHIND = "the ledger is behind what node {} has seen: it was rolled back. Run `exactmerge recover`"
 _WAITING = "this node waits until those of an older release have stopped; upgrade {} too"
 
 log = logging.getLogger(__name__)
@@ -52,7 +49,7 @@ class Membership:
         while True:
             await persist(lambda: mirror.transact(rule), "reading the ledger")
             if mirror.view.cluster and mirror.view.cluster.format == Cluster.NEWEST:
-                await self._heed_witnesses(tell)
+                await persist(mirror.ask_others, "asking the other nodes what they have seen")
                 return tell(None)
             while older := admin.older_nodes(mirror.view, self._name):
                 if older != told:
@@ -70,28 +67,6 @@ class Membership:
                     return
                 tell(RECOVERY_HAS_BEGUN)
             await mirror.milestone.wait(LEASE_S)
-
-    async def _heed_witnesses(self, tell: Callable[[str], None]) -> None:
-        """A node that was away cannot tell by its own witness that the ledger has lost what happened meanwhile."""
-        mirror, others = self._mirror, self._mirror.view.members.keys() - {self._name}
-        peers, memory = self._store.peers, self._store.memory
-        reports = await peers.ask_all("GET", "history", Report, others, is_enough=bool, grace_s=GRACE_S)
-
-        def ahead() -> list[str]:
-            return [node for node, report in reports.items() if report.witness.is_ahead_of(mirror.view)]
-
-        while not await mirror.changed.until(lambda: not ahead(), BEAT_S):
-            await persist(mirror.sync, "reading the ledger")  # It may be only the view that is behind.
-            if nodes := ahead():
-                log.error("%s", reason := _BEHIND.format(nodes[0]))
-                tell(reason)
-                memory.is_warned = True
-                try:
-                    while ahead():  # They may be put back too. A silent one's last word stands.
-                        await mirror.milestone.wait(LEASE_S)
-                        reports |= await peers.ask_all("GET", "history", Report, ahead())
-                finally:
-                    memory.is_warned = False
 
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""

@@ -141,8 +141,10 @@ class Node:
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
         work = _work(self._membership, self._tools, services)
         following = [self._seats.follow(mirror)] if self._seats else []
+        listening = forever(self.store.hearing.listen, 0, "asking the other nodes what they have seen")
+        warning = forever(self.store.hearing.warn, TICK_S, "telling the other nodes what this one has seen")
         mirroring = asyncio.ensure_future(mirror.run())
-        working = asyncio.ensure_future(all_of(work, history, *following))
+        working = asyncio.ensure_future(all_of(work, history, listening, warning, *following))
         self._measure()
         self._host.aside(self._watch_cores)
         try:

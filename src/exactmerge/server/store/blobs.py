@@ -2,6 +2,7 @@
 
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.health import Health
+from exactmerge.server.store.hearing import Hearing
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.memory import Memory
 from exactmerge.server.store.meter import Meters
@@ -16,6 +17,7 @@ class Store:
         self.node, self.mirror, self.disk, self.peers, self.meters = node, mirror, disk, peers, meters
         self.holdings = Holdings(node, mirror, disk)
         self.memory = Memory(mirror, disk, self.holdings)
+        self.hearing = Hearing(node, mirror, self.memory, peers)
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
         self.writer = Writer(self.holdings, self.health, mirror, disk, peers, meters)

@@ -19,7 +19,7 @@ from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.mirror import RUSH_TABLES, Mirror
-from exactmerge.server.store.waiting import persist
+from exactmerge.server.store.waiting import spawn
 
 LOOK_S = 0.25
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
@@ -48,22 +48,25 @@ class Memory:
         self.folder = Folder(disk.files, disk.folder)
         self.unsaved: set[str] = set()  # the files that the disk would not take
         self.saved = NOWHERE  # of the witness on the disk
-        self.is_warned = False  # while the node waits because another has seen more than the ledger has
-        self._missed_by = ""
+        self._saved_to = 0  # its last revision, which may be that of the node's own write
+        self._on_disk: tuple[Witness, int] | None = None  # with the incarnation that saved it
+        self._keeping: asyncio.Task[None] | None = None  # the last save that answers may wait for,
+        self._keeping_since = 0.0  # and when it began
+        self._missed_by, self._is_pruned = "", asyncio.Event()
         self._at_start: Witness | None = mirror.witness  # until the folder is ready for the mirror's ledger
         self._saving = {WITNESS: asyncio.Lock(), NOTE: asyncio.Lock()}
 
     @property
-    def _witness(self) -> Witness:
+    def witness(self) -> Witness:
         seen = self._mirror.witness
-        return replace(self._at_start, retired=seen.retired) if self._at_start else seen
+        return replace(self._at_start, retired=seen.retired, heard=seen.heard) if self._at_start else seen
 
-    async def take_up(self, tell: Callable[[str], None]) -> None:
+    async def take_up(self, tell: Callable[[str | None], None]) -> None:
         """Once the mirror has a ledger, and before the node deletes or saves anything.
 
-        If nobody has chosen to give up what only this node saw, `tell` is told, and it waits for the next ledger.
+        If nobody has chosen to give up what only this node saw, `tell` is told, and it waits for that choice.
         """
-        view, disk, before = self._mirror.view, self._disk, self._witness
+        view, disk, before = self._mirror.view, self._disk, self.witness
         founding, blobs = view.founding, [str(blob) for blob in (*disk.blobs, *disk.aside)]
         if founding.replaces and before.ledger != founding.id:
             if (blobs or before.ledger) and not (before.ledger in founding.continues and before.is_in(view)):
@@ -81,18 +84,32 @@ class Memory:
             log.error("%s", MISSED)
             tell(MISSED)
             self._missed_by = founding.id
-            await persist(self._note_pruning, "waiting for a prune")
-            await asyncio.Event().wait()
+            await self._is_pruned.wait()
+            tell(None)
         if old := await disk.wait_for(partial(self.folder.load, OLD_NOTE, OldNote)):
             await self._end_tokens(old.view())
             await disk.wait_for(partial(self.folder.retire_old_note, old, blobs))
         self._at_start = None
 
-    async def _note_pruning(self) -> None:
-        """For a node that stays out, and so runs no upkeep."""
-        while await self._disk.wait_for(self.folder.left):
-            await self._mirror.milestone.wait(LOOK_S)
-        await self._mirror.transact(partial(retention.note_left, node=self._holdings.node, has_any=False))
+    async def prune(self) -> None:
+        """That is the operator's word for what a recovery has missed too, so a node that stayed out then joins."""
+        if self._missed_by:
+            await self._delete_strays()
+            self._at_start = replace(self._mirror.witness, is_final=False)
+            await self.save_witness()
+            self._missed_by = ""
+            self._is_pruned.set()
+        await self._disk.wait_for(self.folder.prune)
+
+    async def _delete_strays(self) -> None:
+        """A node that stays out runs no sweep, so it may still have what was erased."""
+        disk = self._disk
+        await disk.discard_cut(lambda _: True)
+        for blob in (*disk.blobs, *disk.aside):
+            if blob not in self._mirror.view.blobs:
+                await disk.delete(blob)
+                if disk.has_file(blob):
+                    raise Unavailable(f"{disk.path(blob)} could not be deleted")
 
     async def _end_tokens(self, left: View) -> None:
         """The recovery may not have reached this node."""
@@ -117,15 +134,31 @@ class Memory:
         return size
 
     async def save_witness(self) -> None:
-        await self._save(WITNESS, witness := replace(self._witness, is_final=False))
-        self.saved = witness.position
+        if self._at_start:
+            await self._save(WITNESS, self.witness)
+            return
+        witness, incarnation = self.witness, self._holdings.incarnation
+        await self._save(WITNESS, replace(witness, is_final=False))
+        self._on_disk, self.saved = (witness, incarnation), witness.position
+        self._saved_to = max(witness.position.revision, witness.written.revision)
+
+    def _keep(self) -> "asyncio.Task[None]":
+        if self._keeping is None or self._keeping.done():
+            self._keeping, self._keeping_since = spawn(self.save_witness()), host.now()
+        return self._keeping
+
+    async def has_saved(self, revision: int, patience_s: float) -> bool:
+        """Brings the witness on the disk to this revision, unless a save fails or takes that long. Callers share it."""
+        while self._saved_to < min(revision, self._mirror.position.revision) and self._at_start is None:
+            await asyncio.wait([save := self._keep()], timeout=self._keeping_since + patience_s - host.now())
+            if not save.done() or save.cancelled() or save.exception():
+                break
+        return self._saved_to >= revision
 
     async def keep_witness(self) -> None:
-        saved = None
         while True:
-            if (state := (self._witness, self._holdings.incarnation)) != saved:  # Its folder may be emptied.
-                await self.save_witness()
-                saved = state
+            if (self.witness, self._holdings.incarnation) != self._on_disk:  # Its folder may be emptied.
+                await asyncio.shield(self._keep())
             await self._mirror.milestone.wait(LOOK_S)
 
     async def keep_note(self) -> None:
@@ -158,15 +191,15 @@ class Memory:
     async def save_last(self) -> None:
         """Once the node has stopped following the ledger."""
         if self._at_start is None:
-            await self._save(WITNESS, self._witness)
+            await self._save(WITNESS, self.witness)
             await self._save(NOTE, Note.of(self._mirror.view))
 
     async def report(self) -> Report:
-        report = await self._disk.wait_for(partial(self.folder.report, self._witness))
+        report = await self._disk.wait_for(partial(self.folder.report, self.witness))
         if self._at_start is None:
             report.notes[CURRENT] = Witness.of(self._mirror.view)
-        is_stuck = self.is_warned or self._mirror.problem is not None
-        return replace(report, witness=self._witness, is_stuck=is_stuck, missed_by=self._missed_by)
+        is_stuck = self._mirror.problem is not None
+        return replace(report, witness=self.witness, is_stuck=is_stuck, missed_by=self._missed_by)
 
     async def note(self, which: str) -> Note | None:
         if which == CURRENT and self._at_start is None:
@@ -175,4 +208,4 @@ class Memory:
 
     async def retire(self, ledgers: Iterable[str]) -> None:
         self._mirror.retire(ledgers)
-        await self._save(WITNESS, self._witness)
+        await self._save(WITNESS, self.witness)

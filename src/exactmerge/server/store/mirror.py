@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
@@ -15,7 +15,7 @@ from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import COMPANY_S, RETURN_S
 from exactmerge.rounds import lineage, trail
 from exactmerge.rounds.ages import Age, Which, is_reopened
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.facts import BlobId, Member
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.seals import DamagedFact, sealed
@@ -27,6 +27,8 @@ from exactmerge.server.store.waiting import Signal, spawn
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
 CONFIRM_EVERY_S = 1.0
+AWAY_S = 3.0  # without a write to the ledger, after which the node asks the others what it has missed
+CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 ATTEMPTS, SHARED_ATTEMPTS = 20, 3  # After those that are shared, a write goes alone, and no other can fail it.
 MILESTONES = {"model", "policy", "held", "asked"}
 # A wake-up costs more than a dozen changes. So in a rush of uploads the watch is left to gather some, unless it is
@@ -58,6 +60,10 @@ class Mirror:
         self.detail = ""  # of the problem. It may name models and sites, so it is for the admin and the log.
         self.is_refusing = False  # from when it finds the ledger behind, until it has read one that is not
         self.confirmed_at = 0.0  # monotonic time at which a write last showed the view to be current
+        self.members: dict[str, Member] = {}  # of the last ledger that it read, even one that it refuses
+        self.returns = 0  # how often it has read the ledger afresh, or reached it after being away
+        self.is_alone = True  # from its start or a long absence, until enough other nodes have said what they saw
+        self.ask_others: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # if it has returned
         self.changed = Signal()
         self.milestone = Signal()  # only for changes of any model's round, and of the nodes
         self.milestones = 0  # how often that has fired
@@ -83,7 +89,23 @@ class Mirror:
         view, written = self.view, self._written
         if view.position == written == NOWHERE or not view.raw:  # A position means nothing without its ledger's id.
             return self._witness
-        return replace(Witness.of(view), retired=self._witness.retired, written=written, node=self._node)
+        retired = tuple(sorted({*self._witness.retired, *view.founding.replaces}))
+        return replace(Witness.of(view), retired=retired, written=written, node=self._node, heard=self.heard)
+
+    @property
+    def position(self) -> Position:
+        """The last write that this node knows of."""
+        return self.view.position if self._written == NOWHERE else self._written
+
+    @property
+    def heard(self) -> tuple[Witness, ...]:
+        return self._witness.heard
+
+    def hear(self, others: Iterable[Witness]) -> None:
+        """From now on, only a ledger that has what these nodes last saw is used."""
+        last = {each.node: replace(each, heard=()) for each in (*self.heard, *others)}
+        self._witness = replace(self._witness, heard=tuple(last.values()))
+        self._read_afresh()
 
     def retire(self, ledgers: Iterable[str]) -> None:
         """From now on, nothing is written to these ledgers."""
@@ -125,6 +147,7 @@ class Mirror:
 
     async def _follow(self) -> None:
         view = View.of(await self.ledger.snapshot())
+        self.members = view.members
         if objection := self.witness.objection(view):
             raise _Behind(objection)
         if self.view.revision and view.founding.replaces and view.founding.id != self.view.founding.id:
@@ -133,6 +156,7 @@ class Mirror:
             raise _Behind("the ledger's revision went back. If that lasts, run `exactmerge recover`")
         self._note_absent(self.view.live - view.live)
         self.view, self.problem, self.is_refusing, self._written = view, None, False, NOWHERE
+        self._witness, self.returns = replace(self._witness, heard=()), self.returns + 1
         self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
             async for changes in batches:
@@ -289,9 +313,14 @@ class Mirror:
             return
         revision = await self.commit(Transaction((), ())) or 0
         if await self.changed.until(lambda: self.view.revision >= revision, CONFIRM_EVERY_S):
-            self.confirmed_at = max(self.confirmed_at, started)
+            self._note_confirmed(started)
         else:  # The watch is stuck, or the revision was taken by a key outside the ledger's.
             await self.sync()
+
+    def _note_confirmed(self, at: float) -> None:
+        self.returns += at - self.confirmed_at > AWAY_S
+        self.is_alone |= at - self.confirmed_at > CURRENT_FOR_S
+        self.confirmed_at = max(self.confirmed_at, at)
 
     async def sync(self) -> None:
         """Make the view include everything that was committed before this call.
@@ -299,11 +328,13 @@ class Mirror:
         It takes a write, since some releases of etcd can answer a read with stale data. Callers share it.
         """
         await asyncio.shield(self.sync_soon())
+        await self.ask_others()
 
     async def sync_since(self, syncs_begun: int) -> None:
         """The same for everything that was committed before `syncs_begun` was read. Any later write will do."""
         if self._last_synced <= syncs_begun:
-            await self.sync()
+            await asyncio.shield(self.sync_soon())
+        await self.ask_others()
 
     def sync_soon(self) -> "asyncio.Task[None]":
         if self._next_sync is None:
@@ -316,7 +347,8 @@ class Mirror:
             started, self.syncs_begun = host.now(), self.syncs_begun + 1
             revision = await self.commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
             await self.reach(revision or 0)
-            self.confirmed_at, self._last_synced = max(self.confirmed_at, started), self.syncs_begun
+            self._note_confirmed(started)
+            self._last_synced = self.syncs_begun
 
     async def transact(self, decide: Callable[[View], Transaction | None], step: str = "", wait: bool = True) -> None:
         """Try a rule until its write lands or it has nothing to do. With `wait`, the view then shows the write.

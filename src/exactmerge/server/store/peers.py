@@ -1,6 +1,7 @@
 """Calls to other nodes: a bounded number at once, hedged when late, and retried within an allowance."""
 
 import asyncio
+import sys
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
@@ -42,6 +43,8 @@ from exactmerge.server.store.waiting import spawn
 T = TypeVar("T")
 
 ASK_S = 2.0
+# Nodes that are away are asked this all the time. So a silent one takes no other's turn, and is not avoided for that.
+WITNESS_PATH = "witness"
 MOST_TRIED = 8  # nodes, for one transfer
 PROGRESSING = (Verdict.ON_TIME, Verdict.LATE)
 
@@ -65,6 +68,7 @@ class Peers:
         # Copies need no lane: each belongs to an upload in the admission window, or to one of a few results.
         self._reads = Lane(READS_EACH, READS)
         self._questions: defaultdict[str, Lane] = defaultdict(lambda: Lane(QUESTIONS_EACH, QUESTIONS))  # by route
+        self._questions[WITNESS_PATH] = Lane(QUESTIONS_EACH, sys.maxsize)
         self._session = aiohttp.ClientSession(
             connector=connector,
             headers={"Authorization": f"Bearer {secret}"},
@@ -80,7 +84,7 @@ class Peers:
     @asynccontextmanager
     async def call(self, node: str, method: str, path: str, **options: Any) -> AsyncIterator[ClientResponse]:
         """Whatever goes wrong at a peer is no fault of the caller, so it is always Unavailable."""
-        member = self._mirror.view.members.get(node)
+        member = self._mirror.view.members.get(node) or self._mirror.members.get(node)
         if member is None:
             raise Unavailable(f"node {node} has left the cluster")
         try:
@@ -96,7 +100,8 @@ class Peers:
                     raise Unavailable(f"node {node}: {problem.message}", code)
                 yield response
         except (aiohttp.ClientError, OSError) as error:
-            self.avoid(node)
+            if path != WITNESS_PATH:
+                self.avoid(node)
             raise Unreachable(f"node {node} cannot be reached: {error or type(error).__name__}") from error
 
     async def ask(self, node: str, method: str, path: str, kind: type[T], timeout_s: float = ASK_S) -> T:
@@ -119,7 +124,7 @@ class Peers:
                 await asyncio.wait([sent])
                 return sent.result()
         except TimeoutError:
-            if sent:
+            if sent and path != WITNESS_PATH:
                 self._roster.failed(node, host.now())
             raise Unreachable(f"node {node} did not answer in {ASK_S:g} s") from None
 

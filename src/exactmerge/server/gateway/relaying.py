@@ -1,0 +1,32 @@
+"""A caller carries the position of the node that last answered it to the next. It is signed, so no site can forge one
+and stop the cluster.
+"""
+
+import hmac
+from contextlib import suppress
+
+from exactmerge.errors import Unavailable
+from exactmerge.rounds.lineage import Position
+from exactmerge.rounds.witness import Witness
+from exactmerge.server.gateway.services import Services
+
+DIGITS = 32  # of the signature
+
+
+def _signed(text: str, key: str) -> str:
+    return f"{text},{hmac.digest(key.encode(), f'witness {text}'.encode(), 'sha256').hex()[:DIGITS]}"
+
+
+def own_word(services: Services) -> str:
+    stretch, revision = services.mirror.position
+    return _signed(f"{services.view.founding.id},{stretch},{revision},{services.store.node}", services.peer_secret_hash)
+
+
+async def heed(services: Services, word: str) -> None:
+    """If the ledger lacks that position, the node has stopped serving by the time that this returns."""
+    text, keys = word.rpartition(",")[0], (services.peer_secret_hash, services.other_peer_secret_hash)
+    if word.isascii() and any(hmac.compare_digest(word, _signed(text, key)) for key in keys if key):
+        ledger, stretch, revision, node = text.split(",", 3)
+        witness = Witness(ledger=ledger, position=Position(stretch, int(revision)), node=node)
+        with suppress(Unavailable):  # Some routes answer without the ledger, and the others say why they cannot.
+            await services.store.hearing.heed(relayed=[witness])
