@@ -10,4 +10,4 @@
 
 **Test:** `test_weight_decay_alone_is_no_cover_for_the_one_site_that_trains_a_matrix` in `tests/ops/test_exposure.py`.
 
-**Cost:** Rounds with rarely routed experts now wait for the admin, as they do without decay. Momentum from an earlier round still counts as a change, and must: it is a sum of the site's own gradients, so a step on other records could give the same factors, and no other site can work it out from the start.
+**Cost:** Rounds with rarely routed experts now wait for the admin, as they do without decay. Outside a [`Learner`](momentum-counts-as-cover.md), momentum from an earlier round still counts as a change: it is a sum of the site's own gradients, so a step on other records could give the same factors, and no other site can work it out from the start.

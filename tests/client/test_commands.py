@@ -152,3 +152,10 @@ def test_a_command_needs_no_place_to_print(federation, tmp_path, closed):
     pull = ["pull", "--url", federation.urls[0], "--token", federation.tokens["a"], "--out", tmp_path / "quiet"]
     subprocess.run(["sh", "-c", f'"$@" {closed}', "sh", sys.executable, "-m", "exactmerge", *pull], check=True)
     assert (tmp_path / "quiet" / "adapter" / "adapter_config.json").exists()
+
+
+def test_an_output_on_a_full_disk_gives_no_traceback():
+    with open("/dev/full", "w") as full:
+        words = [sys.executable, "-m", "exactmerge", "train", "missing.txt", "--json"]
+        ended = subprocess.run(words, stdout=full, stderr=subprocess.PIPE, text=True)
+    assert (ended.returncode, len(ended.stderr.splitlines())) == (3, 1)

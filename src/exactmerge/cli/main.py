@@ -73,16 +73,24 @@ def run(argv: Sequence[str] | None = None) -> int:
         sys.stdout.flush()
     except KeyboardInterrupt:
         return 130
-    except BrokenPipeError:
-        # The reader left, as `head` does. Without this Python complains again when it flushes at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+    except BrokenPipeError:  # The reader left, as `head` does.
+        _drop_output()
         return 141
     except (ExactMergeError, OSError) as error:
-        report(args, error)
+        try:
+            report(args, error)
+            sys.stdout.flush()
+        except OSError:  # The cause is on stderr already.
+            _drop_output()
         return exit_code(error)
     finally:
         client_log.removeHandler(notes)
     return int(code or 0)
+
+
+def _drop_output() -> None:
+    """Or Python would complain again when it flushes at exit."""
+    os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 
 def main() -> None:
