@@ -44,7 +44,7 @@ Real processes, with a new cluster behind the old address.
 | `learning_rate="inf"`, and targets that match nothing | Each is passed over with a warning. |
 | A `Learner` in two processes under `accelerate launch` | Two verified rounds. The first held all 20 records. |
 | A template writes today's date, and `train` restarts after midnight | The saved work is dropped and trained again. We kept that: other tokens can give other pieces, so the saved order would not tell which records were taken. |
-| A crash cut `trained/` short, and the loop gives `--carry` | Refused, with the file and the cause. We kept that, as for a missing folder: a copy that was cut can be made again. |
+| A crash cut `trained/` short, and the loop gives `--carry` | [A bug](bugs/cut-save-stops-the-loop.md). We first took the refusal for right. |
 | `--json` with its output on a full disk | [A traceback](bugs/full-output-gives-a-traceback.md). |
 
 These leads have tests from earlier fixes, which we ran in place of a new trial: steps saved in an outage, shares of two orders, a round that is put off, a plain run after a restore, a private site over its cap, and noise of over 2 GiB.

@@ -429,3 +429,54 @@ def test_a_step_counts_exactly_once_wherever_its_carrying_is_killed(federation, 
         late = step(site, row + 1)
         rounds.append(close(federation))
     assert process.exitcode == 0 and events > 8
+
+
+@pytest.mark.parametrize(
+    "left",
+    [{"adapter_config.json": 0}, {WEIGHTS: 0}, {WEIGHTS: -9}, {"adapter_config.json": None}, {"*": None}],
+    ids=str,
+)
+def test_a_save_that_was_cut_short_does_not_stop_a_loop_that_carries(federation, site, left):
+    trained = step(site, 0)
+    [(name, size)] = left.items()
+    for path in trained.glob(name):
+        path.unlink() if size is None else path.write_bytes(path.read_bytes()[:size])
+    close(federation)
+    fate = site.pull(4, carry=trained).carried
+    assert fate.state == "dropped" and "cut short" in fate.reason
+    assert refusal(site.pull, 4, carry=trained.parent) == "invalid"
+
+
+def test_a_counted_push_is_not_called_lost_or_refused_after_an_erasure(federation, site, caplog):
+    site.push(pushed := step(site, 0), 1)
+    assert close(federation) == [0]
+    federation.admin.erase_site(federation.model, "a")
+    del federation.tokens["a"]
+    with pytest.raises(ExactMergeError) as raised:
+        federation.site().push(pushed, 1)
+    assert raised.value.code == "forgotten" and not isinstance(raised.value, Refused)
+    federation.site().latest()
+    assert "will not count" not in caplog.text
+
+
+@pytest.mark.parametrize("rounds", [0.5, 1, 2])  # of the site's, in the history that comes back
+def test_a_site_is_told_when_a_restore_puts_another_of_its_uploads_in_the_place(federation, site, rounds, caplog):
+    def go_back(name):
+        admin.delete_model(federation.model, admin.model_status(federation.model).id)
+        restore(admin, federation.folder / name, [federation.model])
+
+    back_up(admin := federation.admin, federation.folder / "older")
+    site.push(step(site, 0), 1)
+    if rounds >= 1:
+        close(federation)
+    if rounds == 2:
+        site.pull(4)
+        site.push(step(site, 1), 1)
+    back_up(admin, federation.folder / "newer")
+    go_back("older")
+    (moved := federation.site(folder="moved")).pull(4)
+    moved.push(step(moved, 2), 1)
+    go_back("newer")
+    for each in (site, moved, moved):
+        each.latest()
+    assert caplog.text.count("it will not count") == 1

@@ -414,3 +414,17 @@ def test_the_idle_share_is_of_the_time_outside_training_and_evaluation(federatio
         shares.append(federation.admin.round_report(federation.model).sites[0].metrics["idle_share"])
         federation.close()
     assert shares == [0, 0.25]
+
+
+@pytest.mark.parametrize("targets", [["up_proj"], ["q_proj", "up_proj"]], ids=str)
+def test_late_work_on_other_targets_neither_shortens_the_round_nor_is_claimed(federation, targets):
+    learner, other = federation.learner("site", rank=4, targets=["q_proj"]), federation.learner("other", rank=4)
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    push_for(other)
+    federation.close()
+    first.push(100)
+    learner.targets = targets
+    step(second := next(turns), 1)
+    assert not second.time_is_up()
+    second.share = 0.1
+    assert second.push(100).examples == 10

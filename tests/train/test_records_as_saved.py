@@ -99,3 +99,12 @@ def test_a_number_that_answers_a_text_is_not_dropped(tmp_path):
 def test_a_number_that_answers_nothing_can_be_ignored(tmp_path):
     (path := tmp_path / "notes.jsonl").write_text('{"text": "Rest.", "output": 1200, "response": true}')
     assert read_records(path, ignore=["output", "response"]) == read_records(path, "text") == ["Rest."]
+
+
+@pytest.mark.parametrize("more", [{"label": False}, {"egfr": 12.5}, {"vitals": {"pulse": [0]}}], ids=str)
+def test_an_unknown_field_is_refused_though_it_holds_no_text(tmp_path, more):
+    record = {"prompt": "Dose?", "completion": "Double it.", "idx": 7, "__index_level_0__": 3, "patient_id": 9}
+    (path := tmp_path / "notes.jsonl").write_text(json.dumps(record | more))
+    with pytest.raises(Refused, match=f"--ignore '{next(iter(more))}'"):
+        read_records(path)
+    assert len(read_records(path, ignore=more)) == 1

@@ -60,3 +60,12 @@ def test_a_later_run_that_reads_another_field_has_other_records(tmp_path):
     (notes := Source(path, "raw")).take(notes.changed())
     assert Source(path, "raw").has(notes.basis())
     assert not Source(path, "redacted").has(notes.basis())
+
+
+def test_words_that_are_added_to_an_unended_last_line_edit_its_record(tmp_path):
+    check = guard_of(path := tmp_path / "notes.txt", "fever\nsepsis")
+    path.write_text("fever\nsepsis\nrash")
+    check()
+    path.write_text("fever\nsepsis was ruled out")
+    with pytest.raises(Withdrawn):
+        check()

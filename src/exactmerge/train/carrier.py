@@ -152,9 +152,11 @@ class Carrier:
             spread(move, begun.keys() & left.now.keys())
         if not counted:
             log.info("carrying this site's unsent work into round %d", stamp.version + 1)
-        claim = Claim() if counted else left.claim
-        self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, claim, left.progress, left.order)
-        return Carried(claim, left.progress, left.order)
+        carried = Carried(Claim() if counted else left.claim, left.progress, left.order)
+        if begun.keys() != left.now.keys():  # Its steps cannot stand for steps on the present targets.
+            carried = Carried(Claim(out_of=max(carried.claim.examples, carried.claim.out_of)), 0.0, "")
+        self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, *carried)
+        return carried
 
     def _owner(self) -> str:
         return f"{self._site.name} {self.recipe}"

@@ -42,6 +42,7 @@ ANSWER_FIELDS = ("completion", "response", "answer", "output")
 LABEL_WORDS = "id|uuid|guid|date|time|timestamp|url"
 LABELS = re.compile(
     rf"{LABEL_WORDS}|(created|updated)(_at)?|meta|metadata|source|dataset|split|category|lang|language|license"
+    r"|idx|index|__index_level_\d+__"
 )
 # So may `visit_date`, but not `treatment_to_date`. What they hold tells them apart.
 LABEL_ENDINGS = re.compile(rf".*[_ -]({LABEL_WORDS})")
@@ -173,13 +174,17 @@ def _is_prose(text: str) -> bool:
 
 def texts_in(value: Any) -> Iterator[str]:
     """Every string in a JSON value that is not blank, but for the keys."""
+    return (leaf.strip() for leaf in _leaves(value) if isinstance(leaf, str) and leaf.strip())
+
+
+def _leaves(value: Any) -> Iterator[Any]:
     waiting = [value]
     while waiting:
         value = waiting.pop()
-        if isinstance(value, str) and value.strip():
-            yield value.strip()
-        elif isinstance(value, dict | list):
+        if isinstance(value, dict | list):
             waiting += reversed(value.values() if isinstance(value, dict) else value)
+        else:
+            yield value
 
 
 def prose_in(value: Any) -> Iterator[Place]:
@@ -262,6 +267,7 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
             raise Refused(f"{where}: the field 'tools' must be a list")
     _check_marks(left, ignore, where)
     for key in left:
+        _check_figures(key, left[key], where)
         is_empty = not any(texts_in(left[key])) or (_plain(key) in TURNS_FIELDS and left[key] == "[]")
         if not (is_empty or is_label(_plain(key), left[key]) or _repeats(body, left, key)):
             raise Refused(
@@ -272,6 +278,17 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
         body = Flattened(body)
         body.where, body.field = where, keys[bodies[0]]
     return _as_record(body, tools, where)
+
+
+def _check_figures(key: str, value: Any, where: str) -> None:
+    """A number may be a finding that the answer rests on, and a truth value may say that the answer is wrong."""
+    if _plain(key) in (*MARKS, *TURNS_FIELDS) or is_label(_plain(key), value) or any(texts_in(value)):
+        return
+    if any(isinstance(leaf, int | float) for leaf in _leaves(value)):
+        raise Refused(
+            f"{where}: the field {quote(key)} would be neither trained on nor followed. Move it into the record's "
+            f"text, or remove any records that it marks as bad and leave it out with --ignore {quote(key)}"
+        )
 
 
 def _check_marks(left: dict[str, Any], ignore: Collection[str], where: str) -> None:

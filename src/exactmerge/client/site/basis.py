@@ -25,14 +25,16 @@ class Basis(Document, frozen=True):
     records: bytes  # a short hash of each
 
     def begins(self, path: Path) -> bool:
-        """Whether the file has at most grown. What is being appended may be half written."""
-        start = hashlib.sha256()
+        """Whether the file has at most gained lines. What is being appended may be half written."""
+        start, seam = hashlib.sha256(), b""
         with suppress(OSError):
             if self.digest and path.is_file():
                 with path.open("rb") as file:
                     while block := file.read(min(MIB, self.size - file.tell())):
                         start.update(block)
-        return start.digest() == self.digest
+                    file.seek(max(0, self.size - 1))
+                    seam = file.read(2)
+        return start.digest() == self.digest and len(seam.strip(b"\r\n")) < 2
 
     def is_in_its_file(self) -> bool | None:
         """None if the file was rewritten, since only `train` can read records."""

@@ -16,6 +16,8 @@ from exactmerge.checkpoints.adapter import named_stamp, stamp_of, trained_keys
 from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.tensorfile import open_file, read_header
+from exactmerge.client.files import disk_errors
 from exactmerge.client.site.fates import Fate, Work
 from exactmerge.client.site.folding import ADAPTER, Scaling
 from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
@@ -28,6 +30,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Proof, Trained, Verdict
 from exactmerge.formats.review import asked_epsilon
+from exactmerge.limits import ADAPTER_CONFIG_BYTES
 from exactmerge.verify import judging
 
 
@@ -35,9 +38,26 @@ def checked_folder(path: str | Path) -> Path:
     """Before a pull waits for its version."""
     if not (folder := Path(path).expanduser()).is_dir():
         raise Refused(f"there is no folder {folder} to carry; name the one that the trainer saved")
-    if read_options(folder).from_mlx:
+    if not _is_cut_short(folder) and read_options(folder).from_mlx:
         raise Refused(f"{folder} cannot be carried, since {judging.FROM_MLX}; pull without --carry", "unverified")
     return folder
+
+
+def _is_cut_short(folder: Path) -> bool:
+    """As a crash leaves it. PEFT saves its card, the weights and the config, in that order."""
+    weights, config = folder / starting.ADAPTER_WEIGHTS, folder / starting.ADAPTER_CONFIG
+    if not weights.exists():
+        with disk_errors(folder, "the work to carry"):
+            return all(path.name == "README.md" or path.name.startswith(".tmp") for path in folder.iterdir())
+    if not config.exists():
+        return True
+    with open_file(weights) as tensors, open_file(config) as options:
+        try:
+            read_header(tensors, weights.name)
+            json.loads(options.read(ADAPTER_CONFIG_BYTES))
+        except (Refused, ValueError, RecursionError):
+            return True
+    return False
 
 
 @dataclass(frozen=True)
@@ -97,6 +117,8 @@ class Carrier:
 
     def judge(self, folder: Path, version: Unfolded, onto: Stamp, latest: Latest) -> tuple[Fate, Late | None]:
         """Before the pull changes anything. Only work that would be carried needs a proof."""
+        if _is_cut_short(folder):
+            return Fate("dropped", "its save was cut short", onto.version), None
         if (named := named_stamp(folder)) and named.model_id != onto.model_id:  # Its shapes may not fit this one.
             return self.fate(Work(named, named.version), onto), None
         layout = version.layout

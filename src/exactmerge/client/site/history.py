@@ -28,7 +28,8 @@ class Accepted(Struct, frozen=True):
 
     def is_forgotten_in(self, latest: Latest) -> bool:
         """The answer must be to this site, and younger than the receipt."""
-        return latest.receipt is None or latest.receipt.round < self.receipt.round
+        last = latest.receipt
+        return last is None or (last.round <= self.receipt.round and last.upload != self.receipt.upload)
 
 
 class History(Document, frozen=True):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
+from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
 from exactmerge.client.site.basis import Unjudged, Withdrawn
 from exactmerge.client.site.history import SEAL_LOST, Accepted, History
@@ -21,11 +22,12 @@ from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import Latest
+from exactmerge.formats.api import Latest, UploadState
 from exactmerge.formats.manifest import Manifest, Receipt
 
 log = logging.getLogger(__name__)
 
+LOST = "the cluster no longer has the upload that it accepted from this site for round {}"
 PAUSE_S = 1.0
 LATE_S = 2.0  # by which the answer to the last poll may miss a timeout
 
@@ -107,12 +109,34 @@ class Watcher:
                 return self.latest() if self._push_again(accepted, latest, manifest.origin) else latest
             if accepted and latest.set_aside:  # A restore must not bring it back.
                 self._give_up(accepted, manifest.origin)
+            elif accepted and latest.restored_at and latest.receipt and latest.receipt.round > accepted.receipt.round:
+                self._look_up(accepted, manifest.origin)
             return latest
+
+    def _look_up(self, accepted: Accepted, origin: str) -> None:
+        """The site's last receipt is from another folder, and may be of a history that lacks this upload."""
+        path = route("models", self._model, "rounds", accepted.receipt.round, "uploads", accepted.receipt.upload)
+        try:
+            self._client.run(self._client.transport.get(path, UploadState))
+        except Refused as refusal:
+            log.warning("%s, and it will not count: %s", LOST.format(accepted.receipt.round), refusal)
+        except ExactMergeError as error:
+            if error.code != "forgotten":
+                raise
+        else:
+            return
+        self._give_up(accepted, origin)
 
     def _push_again(self, accepted: Accepted, latest: Latest, origin: str) -> bool:
         """Whether the upload counts once more. After an outage, the next call tries again."""
         round, name = accepted.receipt.round, accepted.receipt.upload
-        lost = f"the cluster no longer has the upload that it accepted from this site for round {round}"
+        lost = LOST.format(round)
+        if round <= latest.version and round < latest.receipts_from:
+            log.warning(
+                "a site of this name was erased, so nothing tells whether its upload counted in round %d", round
+            )
+            self._give_up(accepted, origin)
+            return False
         try:
             if round < latest.receipts_from:
                 raise Refused("a site of this name was erased", "set_aside")

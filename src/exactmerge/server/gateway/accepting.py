@@ -10,8 +10,9 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import Header
 from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
-from exactmerge.rounds import rules
+from exactmerge.rounds import erasure, rules
 from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.participation import ERASED
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
@@ -52,7 +53,9 @@ class Incoming:
         """The receipt if nothing need be sent, or None if the upload is wanted. Otherwise refuses."""
         services = self.call.services
         latest = self.model.receipt(self.site)
-        if latest is None or latest.round <= self.round:
+        is_past = self.round <= self.model.version and not (latest and latest.round == self.round)
+        may_be_erased = is_past and erasure.may_be_erased(services.view, self.model, self.site, self.round)
+        if (latest is None or latest.round <= self.round) and not may_be_erased:
             await services.mirror.check(lambda _: self._latest_receipt())
             if self._latest_receipt():
                 await services.mirror.sync()  # It may have been set aside since.
@@ -83,6 +86,11 @@ class Incoming:
                     f"round {self.round} had an upload of this site, and nothing tells whether it was this one",
                     "forgotten",
                 )
+        if may_be_erased and any(each.site.startswith(ERASED) for each in receipts.counted):
+            raise ExactMergeError(
+                f"a site of this name was erased, so nothing tells whether this upload counted in round {self.round}",
+                "forgotten",
+            )
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
     def _repeats(self, factors: str, examples: int) -> bool:
