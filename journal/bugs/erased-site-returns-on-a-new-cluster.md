@@ -10,4 +10,4 @@
 
 **Test:** `test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model` in `tests/ops/test_going_back.py`.
 
-**Cost:** A restore reads the logs once more, and once for each model if any site was ever erased.
+**Cost:** A restore reads each of those logs once more.

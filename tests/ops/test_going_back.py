@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge import Refused
+from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
@@ -108,3 +108,28 @@ def test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model(start
     new.confirm_sites(model)
     assert [site.revoked for site in new.sites(model)] == [True, False]
     assert new.close_round(model, wait=True).sites == 1
+
+
+def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluster(federation, start_cluster):
+    old, new, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
+    old.add_sites(model, ["erased", "forgiven", "namesake", "revoked"])
+    old.revoke_token(model, "forgiven"), old.rotate_token(model, "forgiven")
+    heir = old.create_model("heir", federation.base)
+    old.take_over_sites("heir", model)
+    back_up(old, folder := federation.folder / "backup")
+    old.delete_model("heir", heir.id)
+    back_up(old, folder)
+    restore(new, folder)
+    new.revoke_token(model, "revoked"), new.erase_site(model, "erased")
+    new.delete_model(model, new.model_status(model).id)
+    new.create_model(model, federation.base), new.add_site(model, "namesake"), new.revoke_token(model, "namesake")
+    restore(new, folder, ["heir"])
+    assert [site.name for site in new.sites("heir") if site.revoked] == ["erased", "revoked"]
+
+
+def test_a_backup_that_has_lost_every_snapshot_does_not_pass_for_a_new_one(federation):
+    lost = back_up(federation.admin, folder := federation.folder / "backup").snapshot
+    (folder / f"snapshots/{lost}.json").unlink()
+    with pytest.raises(ExactMergeError, match=f"lacks snapshot {lost}"):
+        back_up(federation.admin, folder)
+    assert back_up(federation.admin, folder)

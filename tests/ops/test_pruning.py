@@ -247,7 +247,8 @@ def test_a_prune_frees_a_disk_that_is_full_to_the_last_block(start_cluster, tmp_
     taken = back_up(admin, tmp_path)
     store = WhollyFull(store.objects)
     assert prune(tmp_path, drop=[taken.snapshot]).freed_bytes == taken.bytes
-    assert set(store.objects) == {archive.LABEL, archive.DROPPED + taken.snapshot}
+    left = {name for name in store.objects if not name.startswith(archive.SERIES)}
+    assert left == {archive.LABEL, archive.DROPPED + taken.snapshot}
 
 
 @pytest.mark.parametrize("call", ["put", "delete"])

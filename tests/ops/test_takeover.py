@@ -6,6 +6,7 @@ import pytest
 
 from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.roster import enrol
 from exactmerge.formats.names import token_hash
 from tests.client.federation import Federation
 from tests.ops.test_expiry import Programme
@@ -210,3 +211,12 @@ def test_a_token_ends_at_the_old_model_while_the_one_that_took_it_is_deleted(sta
     getattr(admin, ending)(old.model, "leaver")
     restore(admin, backup)
     assert [request(cluster.url, "GET", "/v1/me", token).status for token in tokens.values()] == [401, 200]
+
+
+def test_an_import_that_is_repeated_at_the_old_model_keeps_the_tokens_that_have_moved(federation):
+    admin, file = federation.admin, federation.folder / "tokens.csv"
+    enrol(admin, federation.model, {"a": None}, file)
+    tokens, heir = file.read_text(), admin.create_model(f"{federation.model}-2", federation.base).name
+    admin.take_over_sites(heir, federation.model)
+    enrol(admin, federation.model, {"a": None}, file)
+    assert file.read_text() == tokens

@@ -247,8 +247,9 @@ def _write_tokens(path: Path, tokens: Iterable[tuple[str, str]]) -> None:
 def _dead(admin: Admin, model: str, tokens: dict[str, str]) -> dict[str, str]:
     """Of sites that were enrolled otherwise, or whose token has ended. Only a backup's facts have the hashes."""
     models = admin.run(admin.transport.get(route("backup", look="true"), Backup)).models if tokens else []
-    known = {name: site.token_hash for saved in models if saved.name == model for name, site in saved.sites.items()}
-    return {name: token for name, token in tokens.items() if name in known and known[name] != token_hash(token)}
+    known = {name for saved in models if saved.name == model for name in saved.sites}
+    in_force = {site.token_hash for saved in models for site in saved.sites.values()}  # Another may have taken it over.
+    return {name: token for name, token in tokens.items() if name in known and token_hash(token) not in in_force}
 
 
 def enrol(admin: Admin, model: str, sites: dict[str, int | None], token_file: str | Path) -> Enrolment:

@@ -6,7 +6,7 @@ blobs/BLOB[~N]      a pack
 damaged/BLOB        a check has found it damaged, so the next run copies it again
 unfinished          the blobs that the latest run is copying, so that a prune does not waste its work
 dropped/ID          that snapshot was deleted on purpose
-series/N-RANDOM     the backup's name since it was found to be put back for the Nth time
+series/N-RANDOM     the backup's name; it gets one with a higher N when it is found to be put back
 condemned/RANDOM    the objects that one sweep may delete
 RANDOM.OBJECT.mark  one such object, named without a block of disk
 erasing/RANDOM[.X]  a run that is writing snapshots anew, and what others have deleted meanwhile
@@ -44,6 +44,7 @@ from exactmerge.rounds.snapshots import Snapshot
 LABEL, UNFINISHED = "backup.json", "unfinished"
 SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
 ERASING, DROPPED, SERIES = "erasing/", "dropped/", "series/"
+FIRST_SERIES = "000000-"
 NAMES_A_BLOCK = 30
 
 
@@ -276,13 +277,18 @@ class Archive:
         One of an earlier release goes by its oldest snapshot. If it was put back, that may have been any of them.
         """
         if begun := self._store.list(SERIES):
-            return [max(begun)]
+            return [max(begun).removeprefix(FIRST_SERIES)]
         ids = sorted(self._ids(), key=lambda name: (not name.startswith(EARLIER), name))
         for name in reversed(ids):
             with contextlib.suppress(Refused, Damaged):
                 series = _opened(self._store.get(f"{SNAPSHOTS}{name}.json") or b"", name).series
                 return [series] if series else ids
         return ids
+
+    def keep_series(self, name: str) -> None:
+        """So that a backup which loses every snapshot does not pass for a new one."""
+        if not self._store.list(SERIES):
+            self._store.put(SERIES + FIRST_SERIES + name, b"")
 
     def new_series(self) -> str:
         """For a backup that seems put back. It may be a copy that takes turns with its original."""

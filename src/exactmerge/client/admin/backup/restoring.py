@@ -3,13 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Sequence
-from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from exactmerge.client.admin.backup.afterwards import Afterwards
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
-from exactmerge.client.admin.backup.erasures import amended_lines, with_later_erasures
 from exactmerge.client.admin.backup.lanes import each_blob
 from exactmerge.client.admin.backup.restoring_log import WORK_S, lines_of, put_back_log
 from exactmerge.client.admin.backup.store import place_of
@@ -115,6 +114,18 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     return replace(model, ended=model.ended.union(*others, *elsewhere))
 
 
+def _as_later_logs_say(
+    admin: Oversight, blobs: Blobs, models: list[SavedModel], homes: dict[str, Snapshot], every: Sequence[Snapshot]
+) -> list[SavedModel]:
+    """`homes` has each model's snapshot, by the model's id."""
+    afterwards = Afterwards([admin.log_lines(), *(lines_of(blobs, [tip.backup], []) for tip in snapshots.tips(every))])
+    found = dict[str, SavedModel]()
+    for name, backup in dict(homes.values()).items():
+        own = (model for model in models if homes[model.id].id == name)
+        found |= {each.id: each for each in afterwards.heeded(own, backup, list(lines_of(blobs, [backup], [])))}
+    return [found[model.id] for model in models]
+
+
 def _with_later_seal(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
     last = (each.backup.model(model.id) for each in snapshots.tips([it for it in every if it.backup.model(model.id)]))
     is_sealed = any(each.policy.seal_uploads for each in (model, *last) if each)
@@ -200,13 +211,8 @@ def restore(
         if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
             raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        last = [each.backup for each in (taken, *snapshots.tips(found.snapshots))]
-        amended = amended_lines(chain(admin.log_lines(), lines_of(blobs, last, [])) if lacking else ())
-        homes = {model.id: each.backup for each, model in picks}
-        lacking = [
-            with_later_erasures(model, lines_of(blobs, [homes.get(model.id, taken.backup)], []), amended)
-            for model in lacking
-        ]
+        homes = {model.id: each for each, model in picks} or {model.id: taken for model in lacking}
+        lacking = lacking and _as_later_logs_say(admin, blobs, lacking, homes, found.snapshots)
         moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]

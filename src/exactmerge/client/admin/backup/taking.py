@@ -124,6 +124,7 @@ class _Run:
         return snapshot
 
     def report(self, snapshot: Snapshot) -> None:
+        self._archive.keep_series(self._series[0])
         place = place_key(self._archive, self._archive.new_series() if self.lost else self._series[0])
         stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
         try:
