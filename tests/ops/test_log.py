@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import Admin, ExactMergeError
+from exactmerge.client.admin import oversight
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring_log, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.flow.rationing import BURST, EVERY_S
@@ -73,6 +74,12 @@ def test_a_follower_gets_each_line_once_and_is_told_of_another_log(federation, s
     admin._transports = other._transports
     with pytest.raises(ExactMergeError, match="has changed"):
         list(lines)
+
+
+def test_so_is_one_that_begins_past_the_end(federation, monkeypatch):
+    monkeypatch.setattr(oversight, "FOLLOW_S", None)  # It must not wait.
+    with pytest.raises(ExactMergeError, match="has no line 1000000"):
+        next(federation.admin.log_lines(1_000_000, follow=True))
 
 
 def test_a_flood_of_refused_calls_adds_few_lines(cluster, federation):

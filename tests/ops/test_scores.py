@@ -11,13 +11,16 @@ from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport
+from exactmerge.client.site import scoring
 from exactmerge.client.site.scoring import new_score, send_score
+from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, weights, with_adapter
 from tests.ops.test_backup_faults import copies, spoil
 from tests.ops.tools import request, until
@@ -326,6 +329,22 @@ def test_of_two_scores_with_one_turn_the_acknowledged_one_counts(federation):
     assert send(1).status == 409 and rows(federation) == [("a", 0, {"f1": 2})]
     turn = federation.site().latest().score_turn
     assert send(1).status < 300 and rows(federation) == [("a", 0, {"f1": 1})]
+
+
+def test_nor_does_its_senders_clock_let_a_late_one_replace_it_but_a_caller_that_waits_does(federation, monkeypatch):
+    site, path = federation.site(), f"/v1/models/{federation.model}/versions/0/score"
+    held_up = replace(new_score({"f1": 1}, 1, None, False), measured_at=time.time() + 600)
+
+    def overtaken(*args):
+        monkeypatch.setattr(scoring, "send_score", send_score)
+        for body, status in ((b'{"metrics": {"f1": 2}, "examples": 1}', 204), (encode(held_up), 409)):
+            answer = request(federation.urls[0], "PUT", f"{path}?turn={args[-1]}", federation.tokens["a"], body)
+            assert answer.status == status and rows(federation) == [("a", 0, {"f1": 2})]
+        return send_score(*args)
+
+    monkeypatch.setattr(scoring, "send_score", overtaken)
+    site.report(0, {"f1": 3}, 1)
+    assert rows(federation) == [("a", 0, {"f1": 3})]
 
 
 def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_cluster, tmp_path):

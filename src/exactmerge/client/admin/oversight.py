@@ -57,6 +57,10 @@ class Oversight(Client):
     def log_lines(self, after: int = 0, follow: bool = False) -> Iterator[Action]:
         """The lines after the one with that number, a page at a time. With `follow`, it waits for more for ever."""
         after, last = whole_number(after, "the number of a line", 0), None
+        if follow and after and not self.run(self.transport.get(route("log", after=after - 1), list[Action])):
+            raise ExactMergeError(
+                f"the log has no line {after}, as after a restore or a recovery; read it afresh", "broken_log"
+            )
         while True:
             page = self.run(self.transport.get(route("log", after=last.number - 1 if last else after), list[Action]))
             if last and not (page and page[0].hash == last.hash):

@@ -326,10 +326,15 @@ class Site(Client):
         with disk_errors(self.workspace.folder, "this score"):
             manifest = manifest or scoring.pulled_manifest(self.workspace, number)
         score = scoring.new_score(metrics, examples, manifest, public_records)
-        latest = self.run(get_latest(self.transport, self.model))
-        if not public_records:
-            self.check_may_score(latest)
-        self.run(scoring.send_score(self.transport, self.model, number, score, latest.score_turn))
+        while True:
+            latest = self.run(get_latest(self.transport, self.model))
+            if not public_records:
+                self.check_may_score(latest)
+            try:
+                return self.run(scoring.send_score(self.transport, self.model, number, score, latest.score_turn))
+            except Refused as refusal:  # An earlier score that got no answer may have taken this turn.
+                if refusal.code != "stale":
+                    raise
 
     def check_may_score(self, latest: Latest) -> None:
         """Refuses if a figure about this site's records must not leave it without noise."""

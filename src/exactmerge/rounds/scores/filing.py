@@ -1,6 +1,7 @@
 """Which scores are taken, and the write that adds a batch of them to the model's book."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
@@ -87,6 +88,23 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     guards = view.not_deleted(generation.model_id), NotWritten(f"site/{name}/{participation.ERASED}", view.revision)
     row = _row(model, Batch(subject, left))
     return None if row.key in view.raw or not left else Transaction(guards, (row,))
+
+
+def may_have_scored(view: View, model: Model, site: int, since: int) -> bool:
+    """In that turn or a later one, as far as the ledger alone can tell."""
+    title, count = books.Title(model.name, BOOK), turn(view, model) - since
+    if count <= 0:
+        return False
+    bound_at = max((view.revision_of(key) for key in view.volumes if key.startswith(title.volumes)), default=0)
+    keys = sorted((key for key in view.rows if key.startswith(title.rows)), key=view.revision_of)[-count:]
+    if len(keys) < count or view.revision_of(keys[0]) < bound_at:
+        return True
+    return any(site in _sites_in(view.rows[key]) for key in keys)
+
+
+@lru_cache(maxsize=books.LOOSE_ROWS)
+def _sites_in(row: bytes) -> frozenset[int]:
+    return frozenset(line.site for line in decode(row, Batch, "a batch of scores").lines)
 
 
 def overtaken(view: View, name: str, version: int, checked: Mapping[int, int]) -> set[int]:

@@ -73,11 +73,11 @@ class Sheet:
         self.rivals[key] = list(last.values())
         return max(last.values(), key=lambda each: (each.measured_at, each.turn))
 
-    def has_another(self, site: str, subject: Subject, line: Line, since: int) -> bool:
-        """Whether the line would change a value of that turn or a later one."""
+    def has_another(self, site: str, subject: Subject, line: Line, turns: range) -> bool:
+        """Whether the line would change a value of one of these turns."""
         known = (self.columns.get(metric, {}).get(site) for metric in subject.metrics)
         return self.manifest == subject.manifest and any(
-            old and old.turn >= since and (old.value, old.examples) != (new, line.examples)
+            old and old.turn in turns and (old.value, old.examples) != (new, line.examples)
             for old, new in zip(known, line.values, strict=True)
         )
 

@@ -18,7 +18,7 @@ BATCH_LINES = 256
 OVERTAKEN = "another score from this site has come meanwhile; send this one again to replace it"
 
 _Key = tuple[str, Generation, Subject]
-_Entry = tuple[Line, int | None]
+_Entry = tuple[Line, int]
 
 
 class Desk:
@@ -26,15 +26,15 @@ class Desk:
         self._mirror = mirror
         self._gathering: dict[_Key, tuple[list[_Entry], asyncio.Event, asyncio.Task[set[int]]]] = {}
 
-    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int | None) -> None:
-        """Returns once the ledger has the score. With a revision, only if the site has filed no other since."""
+    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int) -> None:
+        """Returns once the ledger has the score, unless the site has filed another since that revision."""
         key = model.name, self._mirror.view.generation(model), subject
         if key not in self._gathering:
             wait_s = GATHER_S if len(model.sites) >= CROWD_SITES else 0.0
             lines, full = list[_Entry](), asyncio.Event()
             self._gathering[key] = lines, full, spawn(self._write(key, lines, full, wait_s))
         lines, full, written = self._gathering[key]
-        if checked_at is not None and any(other.site == line.site for other, _ in lines):
+        if any(other.site == line.site for other, _ in lines):
             raise Unavailable(OVERTAKEN)
         lines.append((line, checked_at))
         if len(lines) == BATCH_LINES:
@@ -48,11 +48,11 @@ class Desk:
             await asyncio.wait_for(full.wait(), wait_s)
         if not full.is_set():
             del self._gathering[key]
-        checked, late = {line.site: at for line, at in reversed(lines) if at is not None}, set[int]()
+        checked, late = {line.site: at for line, at in reversed(lines)}, set[int]()
 
         def decide(view: View) -> Transaction | None:
             nonlocal late
-            late = filing.overtaken(view, key[0], key[2].version, checked) if checked else late
+            late = filing.overtaken(view, key[0], key[2].version, checked)
             return filing.file(view, *key, [line for line, _ in lines if line.site not in late])
 
         await self._mirror.transact(decide, "score")

@@ -83,7 +83,7 @@ async def _turn(call: Call) -> int:
     return turn if stated is None else min(stated, turn)
 
 
-async def _check_not_overtaken(call: Call, subject: Subject, line: Line) -> int:
+async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_timed: bool) -> int:
     """Of two scores that were under way at once, only their sender knows the later. Returns the revision checked."""
     site, stated = call.site or "", call.query(ScoreQuery).turn
     since = call.score_turn if stated is None else stated
@@ -92,7 +92,9 @@ async def _check_not_overtaken(call: Call, subject: Subject, line: Line) -> int:
     if since >= filing.turn(call.services.view, call.model):
         return revision
     sheets = await read_sheets(call.services, call.model, [subject.version], site, skips_lost=True)
-    if any(sheet.has_another(site, subject, line, since) for sheet in sheets):
+    # A client's late repeat loses to a later turn anyway, and needs no refusal.
+    last = since if stated and is_timed else filing.turn(call.services.view, call.model)
+    if any(sheet.has_another(site, subject, line, range(since, last + 1)) for sheet in sheets):
         cause = f"another score of version {subject.version} from this site has come meanwhile"
         if stated is None:
             raise Unavailable(f"{cause}; send this one again to replace it")
@@ -115,9 +117,10 @@ async def file_score(call: Call) -> None:
     subject = Subject(number, manifest, number <= model.version, metrics)
     values = tuple(score.metrics[name] for name in metrics)
     line = Line(enrolment.number, round(score.measured_at or host.wall(), 4), score.examples, values, turn)
-    is_ordered = score.measured_at is not None and (call.query(ScoreQuery).turn or call.score_turn)
-    checked_at = None if is_ordered else await _check_not_overtaken(call, subject, line)
-    await call.services.desk.file(model, subject, line, checked_at if score.measured_at is None else None)
+    view, is_timed = call.services.view, score.measured_at is not None
+    is_alone = is_timed and call.score_turn and not filing.may_have_scored(view, model, line.site, turn)
+    checked_at = view.revision if is_alone else await _check_not_overtaken(call, subject, line, is_timed)
+    await call.services.desk.file(model, subject, line, checked_at)
 
 
 async def _page(call: Call, first: int) -> ScorePage:
