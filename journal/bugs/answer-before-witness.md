@@ -7,11 +7,13 @@
 **Cause:** A task saved the witness every 0.25 s. Only the end of a token waited for it.
 
 **Fix:** A receipt, any other confirmed change and the news of a version now wait for the witness. All that wait share one save.
-A receipt is never given without it. The other answers go ahead if the save fails or has taken 2 s, since an admin must be able to drain a node whose disk hangs, and sites must read from it.
+No push gets its receipt without it. At first its repeat did, by the route that tells where a cut upload stands.
+The other answers go ahead if the save fails or has taken 2 s, since an admin must be able to drain a node whose disk hangs, and sites must read from it.
 
 We had refused this for its cost, unmeasured. The first try saved beside the task, so an answer could wait for three saves, and a simulated site on a disk with syncs of 2.5 s gave up. Now there is one saver.
 
-**Test:** `test_a_node_that_is_killed_just_after_an_answer_refuses_a_ledger_that_lacks_it` in `tests/recovery/test_sites_as_witnesses.py`.
+**Test:** `test_a_node_that_is_killed_just_after_an_answer_refuses_a_ledger_that_lacks_it` in `tests/recovery/test_sites_as_witnesses.py`, and
+`test_no_repeat_of_a_push_gets_its_receipt_before_the_witness_has_it` in `tests/ops/test_remembering.py`.
 
 **Cost:** One or two saves of a small file before such an answer. No upload keeps its place in the node's window for that.
 

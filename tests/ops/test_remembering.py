@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from exactmerge import Unavailable
 from exactmerge.deploy.local import down
 from exactmerge.durable import write_reserved
 from exactmerge.server.files import Files
@@ -73,8 +74,9 @@ def test_the_overview_is_never_out_of_date_unless_that_is_asked_for(federation):
         assert request(cluster.url, "GET", f"{path}?stale=true", cluster.admin_token).json["model"]["version"] == 0
 
 
-def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
-    cluster, data = federation.cluster, Path(federation.cluster.nodes[0].dir, "data")
+def block_witness(cluster):
+    """Returns the folder that is in its way."""
+    data = Path(cluster.nodes[0].dir, "data")
     until((data / ".witness.json.spare").exists, "the first note")
     obstacle = data / ".witness.json.old"
 
@@ -84,6 +86,25 @@ def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
         return obstacle.is_dir()
 
     until(is_placed, "the obstacle")
+    return obstacle
+
+
+def test_no_repeat_of_a_push_gets_its_receipt_before_the_witness_has_it(federation):
+    trained = federation.train(federation.site("a").pull(rank=4))
+    obstacle = block_witness(federation.cluster)
+
+    def is_accepted():
+        with pytest.raises(Unavailable):
+            federation.site("a", patience_s=2).push(trained, examples=1)
+        return federation.admin.model_status(federation.model).accepted
+
+    until(is_accepted, "the upload to arrive")
+    obstacle.rmdir()
+    assert federation.site("a").push(trained, examples=1).round == 1
+
+
+def test_a_node_that_cannot_save_what_it_has_seen_is_not_ready(federation):
+    obstacle = block_witness(cluster := federation.cluster)
     federation.site("new")
     until(lambda: b"cannot save witness.json" in ready(cluster).body, "the node to say so")
     path = f"/v1/models/{federation.model}/sites/new/token"

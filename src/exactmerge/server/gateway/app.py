@@ -12,7 +12,7 @@ from aiohttp import web
 
 from exactmerge import failpoints, limits
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
-from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, WITNESS_HEADER, Problem
+from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, WITNESS_HEADER, Problem, UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
@@ -163,9 +163,8 @@ def _patience_s(call: Call, route: Route) -> float | None:
 async def _save_witness(call: Call, route: Route, answer: object) -> None:
     """Before a change is confirmed."""
     services = call.services
-    if isinstance(answer, Receipt):
-        if not await services.has_witnessed(limits.IDLE_S / 2):
-            raise Unavailable(f"the disk of node {services.store.node} has not taken a note of the receipt")
+    if isinstance(receipt := answer.receipt if isinstance(answer, UploadState) else answer, Receipt):
+        await services.witness_receipt(receipt)
     elif route.method != "GET" and (call.site or call.admin) and route.body is not BYTES:
         await services.has_witnessed(ANSWER_WAITS_S)
 

@@ -11,8 +11,9 @@ import psutil
 from aiohttp import web
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import NODES_TRIED
+from exactmerge.flow.constants import HUNG_FOR_GOOD_S, NODES_TRIED
 from exactmerge.formats.api import Usage
+from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
 from exactmerge.rounds import placement
@@ -106,6 +107,15 @@ class Services:
     async def has_witnessed(self, patience_s: float) -> bool:
         """Until then, this node would take up a ledger that lacks its last writes if it were killed."""
         return await self.store.memory.has_saved(self.mirror.position.revision, patience_s)
+
+    async def witness_receipt(self, receipt: Receipt) -> None:
+        """A slow disk is waited for, as it is for the upload, unless the other nodes can do without this one."""
+        view, revision = self.view, self.mirror.position.revision
+        if (model := view.models.get(receipt.model)) and model.receipt(receipt.site) == receipt:
+            revision = view.revision_of(f"entry/{model.name}/{receipt.site}")  # A repeat needs no further save.
+        patience_s = ANSWER_WAITS_S if self.store.health.is_degraded() else 2 * HUNG_FOR_GOOD_S  # file and folder
+        if not await self.store.memory.has_saved(revision, patience_s):
+            raise Unavailable(f"the disk of node {self.store.node} has not taken a note of the receipt")
 
     def problem(self) -> str | None:
         """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""
