@@ -29,6 +29,7 @@ MERGED, DISTURBED = "merged", "unverified: something other than a step"
 OTHER_FACTORS = "stopped: .*the factors of .* are not the pulled ones"
 NOT_AT_ZERO = "stopped: .*the factors of .* do not begin at zero"
 OTHER_BASE = r"stopped: .*_proj\.weight is not the pulled one"
+OTHER_ANSWERS = r"unverified: the model's answers are \d+% from"
 STALE = "stopped: .*the optimizer steps copies"
 ROUND_1 = {"rank": 0, "first": None}
 AT_RANK_0 = {"rank": 0, "first": lambda: loop(fresh(), 20, 1e-4)}
@@ -793,7 +794,25 @@ case(
 )
 
 
+def altered(way, times):
+    """In one process alone, so the other takes no part in judging it."""
+    layer = (model := pulled()).get_base_model().model.layers[0]
+    if os.environ["RANK"] == "1" and way == "hook":
+        layer.register_forward_hook(lambda _, __, output: output + (times - 1))
+    elif os.environ["RANK"] == "1":
+        real = type(layer).forward
+        type(layer).forward = lambda *arguments, **options: real(*arguments, **options) + (times - 1)
+    return model
+
+
+def altered_and(title, train, needs=None):
+    for way in ("hook", "patch"):
+        case(MERGED, f"{title}, harmless {way}", lambda way=way: train(partial(altered, way, 1)), 2, needs)
+        case(OTHER_ANSWERS, f"{title}, {way} that acts", lambda way=way: train(partial(altered, way, 2)), 2, needs)
+
+
 def sharded(kind):
+    altered_and(kind, lambda load: wrapped(kind, load()))
     case(OTHER_BASE, f"{kind}, earlier base", lambda: wrapped(kind, pulled(path="stale")), 2)
     case(OTHER_FACTORS, f"{kind}, first shard", lambda: wrapped(kind, training.with_only_the_first_shard()), 2)
     case(MERGED, f"{kind} at rank 0", lambda: wrapped(kind, fresh()), 2, **AT_RANK_0)
@@ -828,6 +847,7 @@ def under_zero(stage, load=pulled, steps=2, resume=None):
 
 
 def zero(stage):
+    altered_and(f"ZeRO-{stage}", partial(under_zero, stage), "deepspeed")
     case(OTHER_BASE, f"ZeRO-{stage}, earlier base", lambda: under_zero(stage, lambda: pulled(stale())), 2, "deepspeed")
     case(MERGED, f"ZeRO-{stage} at rank 0", lambda: under_zero(stage, fresh), 2, "deepspeed", **AT_RANK_0)
 

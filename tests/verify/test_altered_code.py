@@ -1,15 +1,20 @@
 """A script's patches, hooks and optimizers are judged by what they do. Each wrong one has a right one beside it."""
 
 import functools
+import itertools
+import pickle
+import queue
 from collections import defaultdict
 
 import pytest
 import torch
 from peft import PeftModel
+from torch.utils._pytree import tree_leaves
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
 from tests.train.architectures import TOKENS
+from tests.verify import keepers
 from tests.verify.test_matching import LLAMA, Pulled, alone, tensor
 
 __all__ = ["alone"]
@@ -146,11 +151,8 @@ def test_a_hook_may_log_into_a_dict_that_cannot_be_copied():
         pytest.param(lambda output: output.retain_grad() or output + 1, id="returned"),
         pytest.param(lambda output: output.retain_grad() or output.add_(1).retain_grad(), id="in place"),
         pytest.param(lambda output: (steered := output + 1).retain_grad() or steered, id="its own gradient"),
-        pytest.param(
-            lambda output: output.view(*TOKENS.shape, -1) + 1,
-            id="one shape",
-            marks=pytest.mark.xfail(strict=True, reason="a hook that cannot take the probe's input is passed over"),
-        ),
+        pytest.param(lambda output: output.view(*TOKENS.shape, -1) + 1, id="one shape"),
+        pytest.param(lambda output: [None, output.data.view(*TOKENS.shape, -1).add_(1)][0], id="one shape, in place"),
     ],
 )
 def test_a_hook_that_steers_does_not_pass_because_it_fails_in_the_probe(steer):
@@ -159,7 +161,81 @@ def test_a_hook_that_steers_does_not_pass_because_it_fails_in_the_probe(steer):
     assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe does not put back a hook's attributes")
+def in_one_shape(_, *passing):
+    hidden = tree_leaves(passing)[-1]
+    return hidden.view(*TOKENS.shape, -1).clone()
+
+
+@pytest.mark.parametrize("register", ["register_forward_hook", "register_forward_pre_hook"])
+def test_a_hook_that_needs_the_batch_has_a_proof_once_it_was_seen_to_change_nothing(register):
+    pull = Pulled(LLAMA)
+    getattr(norm := (model := pull.load()).get_base_model().model.norm, register)(in_one_shape)
+    verifier, first = Verifier.of(model.get_base_model()), []
+    assert pull.outcome(model, lambda: first.append(verifier.verdict())) == "verified"
+    assert first[0].state == "unverified" and "second step" in first[0].reason
+    assert b"exactmerge" not in pickle.dumps(norm)
+
+
+def test_a_hook_that_was_never_judged_gets_no_proof_by_leaving():
+    pull = Pulled(LLAMA)
+    norm = (model := pull.load()).get_base_model().model.norm
+    handle = norm.register_forward_hook(lambda *passing: in_one_shape(*passing) + 1)
+    assert pull.outcome(model, handle.remove).startswith("unverified: a hook")
+
+
+@pytest.mark.parametrize(("times", "expected"), [(1, "verified"), (2, OTHER_ANSWERS)])
+def test_a_hook_is_judged_in_a_model_that_takes_no_input_of_the_probes(times, expected):
+    class Texts(torch.nn.Sequential):
+        def forward(self, tokens):
+            return self[0](input_ids=tokens, pixel_values=torch.ones(2, 3, 16, 16))
+
+    pull = Pulled("CLIPModel")
+    (model := pull.load()).vision_model.post_layernorm.register_forward_hook(lambda _, __, output: output + (times - 1))
+    assert pull.outcome(model, run=Texts(model)).startswith(expected)
+
+
+@pytest.mark.parametrize("way", ["hook", "forward", "class"])
+@pytest.mark.parametrize("keeper", keepers.ALL)
+def test_the_probe_leaves_nothing_in_what_a_script_keeps(keeper, way, monkeypatch):
+    def trained():
+        torch.manual_seed(0)
+        mlp, (keep, read), seen = (model := pull.load()).get_base_model().model.layers[0].mlp, keeper(), []
+
+        def forward(self, hidden):
+            keep(output := real(self, hidden))
+            return output
+
+        if way == "hook":
+            mlp.register_forward_hook(lambda _, __, output: [None, keep(output)][0])
+        elif way == "forward":
+            mlp.forward = functools.partial(forward, mlp)
+        else:
+            monkeypatch.setattr(llama.LlamaMLP, "forward", forward)
+        return pull.outcome(model, lambda: seen.append(repr(read()))), seen
+
+    pull, real = Pulled(LLAMA), llama.LlamaMLP.forward
+    outcome, probed = trained()
+    monkeypatch.setenv("EXACTMERGE_VERIFY", "0")
+    assert (outcome, probed) == ("verified", trained()[1])
+
+
+def test_a_hook_is_not_tried_if_that_could_not_be_undone():
+    pull, numbers, outputs = Pulled(LLAMA), itertools.count(), queue.Queue()
+    norm = (model := pull.load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda *_: [None, next(numbers)][0])
+    norm.register_forward_hook(lambda _, __, output: outputs.put(output))
+    assert (pull.outcome(model), next(numbers), outputs.qsize()) == ("verified", 2, 2)
+
+
+def test_a_hook_that_removes_itself_waits_for_the_scripts_next_pass():
+    (model := Pulled(LLAMA).load())(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    norm, seen = model.get_base_model().model.norm, []
+    handle = norm.register_forward_hook(lambda _, __, output: seen.append(len(output)) or handle.remove())
+    torch.optim.SGD(model.parameters(), 0.1).step()
+    model(TOKENS), model(TOKENS)
+    assert seen == [len(TOKENS)]
+
+
 def test_a_logger_keeps_the_output_of_the_scripts_own_pass():
     class Logger:
         def keep(self, _, __, output):

@@ -14,13 +14,19 @@ from torch.nn import Module
 
 from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
+from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_published, lift, on_loan
+from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_published, lift
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
 from exactmerge.verify.trainer.instances import instances_of
+from exactmerge.verify.trainer.lending import Watched, on_loan, scripts_hooks
+from exactmerge.verify.trainer.shards import weights_of
+from exactmerge.verify.trainer.traces import Contained
+from exactmerge.verify.trainer.unsharding import Unsharded
 
 LENGTH = 16
 CAUSES = "through a hook, a patched function, or a module that was edited or replaced"
+UNTRIED = "a hook that the verifier could not try on an input of its own"
 # Of an answer's norm. Another kernel rounds otherwise, and may work in fewer bits than the weights have.
 APART_IN_FLOAT32, APART_IN_HALVES = 0.02, 0.1
 
@@ -32,16 +38,27 @@ class Probe:
         self._model = model
         self._built: dict[str, Module] = {}
         self._judged: tuple[set[object], str | None] | None = None
+        self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
 
-    def objection(self, held: Held, is_first: bool) -> str | None:
-        if any(weight.is_shard for weight in held.weights.values()):  # A pass would wait for the other processes.
-            return None
+    def begin_anew(self) -> None:
+        """For a model that has been put at a start, so that its earlier steps no longer count."""
+        self._judged, self._watched = None, set()
+
+    def doubt(self) -> str | None:
+        """Why the steps so far have no proof, though later ones may settle it."""
+        if any(each.acts or (each.is_needed and each.acts is None) for each in self._watched):
+            return f"{UNTRIED} was not seen to leave a pass as it is. Take a second step, without torch.compile"
+        return None
+
+    def objection(self, held: Held, start: Callable[[], Start], is_first: bool) -> str | None:
+        if any(each.acts for each in self._watched):
+            return f"the model's answers are changed by {UNTRIED}. No upload carries that, so leave it out"
         self._build()
         model = self._model()
         parts = {module: self._built.get(_unwrapped(path)) for path, module in model.named_modules()}
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
-            self._judged = found, self._measure(parts) if found or rewritten_tables(model) else None
+            self._judged = found, self._measure(parts, held, start) if found or rewritten_tables(model) else None
         return self._judged[1]
 
     def _build(self) -> None:
@@ -51,25 +68,32 @@ class Probe:
             with quietly(), torch.device("meta"):
                 self._built = dict(kind(copy.deepcopy(model.config)).named_modules())
 
-    def _measure(self, parts: Counterparts) -> str | None:
+    def _measure(self, parts: Counterparts, held: Held, start: Callable[[], Start]) -> str | None:
         """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
         model = self._model()
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
         modules = (each for each in instances_of(Module) if {"_modules", "training"} <= vars(each).keys())
         owners = [each for each in modules if each not in parts and model in each.modules()]
+        hooks, weights = scripts_hooks(model), [weight.values() for _, weight in weights_of(model)]
+        whole = Unsharded(held, start()) if any(weight.is_shard for weight in held.weights.values()) else None
 
         def answers(is_lifted: bool) -> list[Tensor | None]:
-            with on_loan(model), _evaluating(owners):
+            with on_loan(model, hooks), _evaluating(owners), contextlib.ExitStack() as undo:
+                if whole:
+                    whole.install()
                 if is_lifted:
                     self._reset_tables()
                     lift(parts)
-                return [_answer(body) for body in bodies]
+                with Contained(undo):
+                    return [_answer(body, weights) for body in bodies]
 
         with quietly(), torch.compiler.set_stance("force_eager"):
             here, published = answers(is_lifted=False), answers(is_lifted=True)
-        if all(each is None for each in here) and any(each is not None for each in published):
+        is_answered = any(each is not None for each in here)
+        self._watched |= {each.watch() for each in hooks if each.has_failed or not each.was_reached or not is_answered}
+        if not is_answered and any(each is not None for each in published):
             return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
-        is_wide = all(each.dtype.itemsize > 2 for each in model.parameters())
+        is_wide = all(each.dtype.itemsize > 2 for each in weights)
         if (apart := max(map(_apart, here, published))) <= (APART_IN_FLOAT32 if is_wide else APART_IN_HALVES):
             return None
         return (
@@ -100,20 +124,20 @@ def _evaluating(owners: list[Module]) -> Iterator[None]:
         yield
 
 
-def _answer(model: Any) -> Tensor | None:
+def _answer(model: Any, weights: list[Tensor]) -> Tensor | None:
     """As in inference, so that noise for training is no change. None if the model does not take this input."""
     for module in model.modules():
         # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.
         vars(module).update(training=False, support_avx512bf16_for_cpu=False, _rescale_layers=lambda: None)
-    device = next(model.parameters()).device
-    half = next((each.dtype for each in model.parameters() if each.dtype in (torch.bfloat16, torch.float16)), None)
+    device = weights[0].device
+    half = next((each.dtype for each in weights if each.dtype in (torch.bfloat16, torch.float16)), None)
     with (
         contextlib.suppress(Exception),
-        torch.random.fork_rng({each.device for each in model.parameters() if each.is_cuda}),
+        torch.random.fork_rng({each.device for each in weights if each.is_cuda}),
         torch.autocast(device.type, half, cache_enabled=False) if half else contextlib.nullcontext(),
     ):
         answer: Tensor = model(**{name: each.to(device) for name, each in _inputs(model).items()})[0]
-        return answer.float().cpu()
+        return None if answer.isnan().all() else answer.float().cpu()
     return None
 
 

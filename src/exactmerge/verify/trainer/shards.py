@@ -21,11 +21,11 @@ class Weight:
     def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
         self.owner = weakref.ref(owner)  # It may be the model, and a cycle would keep that on its device.
         self._table: dict[str, Any] = owner._buffers if leaf in owner._buffers else owner._parameters
-        self._leaf = leaf
+        self.leaf = leaf
 
     @property
     def parameter(self) -> Any:
-        return self._table.get(self._leaf)
+        return self._table.get(self.leaf)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -33,7 +33,7 @@ class Weight:
         return tuple(self.parameter.shape)
 
     def values(self) -> Tensor:
-        values: Tensor = self._table[self._leaf].data
+        values: Tensor = self._table[self.leaf].data
         return values
 
     def cut(self, whole: Tensor) -> Tensor:
@@ -42,7 +42,7 @@ class Weight:
 
     def identity(self) -> tuple[int, int]:
         """Changes with new memory and with any write that autograd hears of. The device is not asked."""
-        parameter = self._table[self._leaf]
+        parameter = self._table[self.leaf]
         return parameter.data_ptr(), 0 if self.is_rebound else parameter._version
 
 

@@ -98,6 +98,8 @@ class Verifier:
         Work that was carried brings its own. `start` serves only if something else sets the adapter afterwards.
         """
         self._said = self._stopped_for = ""
+        if self._probe:
+            self._probe.begin_anew()
         with self._harmless():
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
@@ -156,7 +158,7 @@ class Verifier:
                     run.chain.watch_base()
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
-                proof = proof or _disturbed(run.origin)
+                proof = self._unless_in_doubt(proof or _disturbed(run.origin))
                 return Verdict(proof.state, proof.reason, training=proof.training, site=proof.site)
         if self._stopped_for:
             return Verdict("wrong", self._stopped_for)
@@ -177,7 +179,7 @@ class Verifier:
                 state = _moved_on(_disturbed(run.origin), run.held)
             last, marks = run.proven or run.origin, run.held.factor_marks()
             parent = last.marks[0] if last.marks and marks[0] not in last.marks else last.parent
-            if (proof := replace(state, marks=marks, parent=parent)) != run.proven:
+            if (proof := replace(self._unless_in_doubt(state), marks=marks, parent=parent)) != run.proven:
                 run.proven = proof
                 proofs.add(proof, run.stamp, run.work)
                 if run.held.is_sharded:
@@ -224,16 +226,27 @@ class Verifier:
         if last and last.stamp == start.stamp:
             self.run.has_moved = last.has_moved or last.has_stepped
             self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
+        elif self._probe:
+            self._probe.begin_anew()
         self._ends_by_its_code(self.run, is_first=True)
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
             self._tell(self.run)
 
     def _ends_by_its_code(self, run: Run, is_first: bool) -> bool:
-        if self._probe and run.origin.state == "verified" and (reason := self._probe.objection(run.held, is_first)):
+        def start() -> Start:
+            return next(each.start for each in self._candidates() if each.start.stamp == run.stamp)
+
+        if not self._probe or run.origin.state != "verified":
+            return False
+        if reason := self._probe.objection(run.held, start, is_first):
             run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
-            return True
-        return False
+        return bool(reason)
+
+    def _unless_in_doubt(self, proof: Proof) -> Proof:
+        if self._probe and proof.state == "verified" and (reason := self._probe.doubt()):
+            return replace(proof, state="unverified", reason=reason)
+        return proof
 
     def _meet(self, stepper: Any, run: Run) -> None:
         if stepper in run.steppers or run.origin.state == "wrong":

@@ -1,0 +1,128 @@
+"""Lends a model for a pass of the verifier's own, and gives it back as it was. See journal/altered-code.md."""
+
+import contextlib
+import copy
+import operator
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.nn import Module
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from exactmerge.verify.trainer.alterations import HOOKS, become, foreign, hooks_of, patches_of
+from exactmerge.verify.trainer.traces import Reach
+
+
+@dataclass
+class Hook:
+    """One of the script's, and how it has fared in the verifier's passes."""
+
+    module: Module | None  # None for one that all modules have
+    table: str
+    key: int
+    was_reached: bool = False
+    has_failed: bool = False
+
+    def watch(self) -> "Watched":
+        table = hooks_of(self.module, self.table)
+        if not isinstance(watched := table[self.key], Watched):
+            watched = table[self.key] = Watched(watched, is_before=self.table == HOOKS[0])
+        watched.is_needed |= self.was_reached
+        return watched
+
+
+class Watched:
+    """A hook that the verifier's pass could not judge. Its next call by the script shows whether it only looks on."""
+
+    def __init__(self, hook: Any, is_before: bool) -> None:
+        self.__wrapped__, self._is_before = hook, is_before
+        self.is_needed = False  # It is in the way of any pass, and so has had a part in the steps so far.
+        self.acts: bool | None = None
+
+    def __call__(self, module: Module, *passing: Any) -> Any:
+        if torch.compiler.is_compiling() or self.acts is not None:
+            return self.__wrapped__(module, *passing)
+        replaceable = passing if self._is_before else passing[-1]
+        before = [each.detach().clone() if isinstance(each, Tensor) else each for each in tree_leaves(passing)]
+        count = len(tree_leaves(replaceable))
+        result = self.__wrapped__(module, *passing)
+        is_passed_on = result is None or _are_equal(tree_leaves(result), before[len(before) - count :])
+        self.acts = not (is_passed_on and _are_equal(tree_leaves(passing), before))
+        return result
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A copy of the model gets the bare hook."""
+        return operator.getitem, ([self.__wrapped__], 0)
+
+
+def scripts_hooks(model: Module) -> list[Hook]:
+    return [
+        Hook(module, table, key)
+        for module in (None, *model.modules())
+        for table in HOOKS
+        for key, hook in hooks_of(module, table).items()
+        if foreign(hook)
+    ]
+
+
+@contextlib.contextmanager
+def on_loan(model: Module, hooks: list[Hook]) -> Iterator[None]:
+    """Whatever is set on its modules meanwhile is undone, and so is what its hooks and patches keep."""
+    with contextlib.ExitStack() as undo:
+        reaches = [Reach([hooks_of(each.module, each.table)[each.key]], [each.module]) for each in hooks]
+        for reach in (Reach(patches_of(model), model.modules()), *(each for each in reaches if each.is_reversible)):
+            undo.callback(reach.restore)
+        # A hook may remove itself, by a handle that knows the table which is not lent.
+        for table in (hooks_of(module, name) for module in (None, *model.modules()) for name in HOOKS):
+            undo.callback(table.update, dict(table))
+            undo.callback(table.clear)
+        for module in list(model.modules()):
+            undo.callback(become, module, type(module), vars(module))
+            state = {name: _lent(it) for name, it in vars(module).items()}
+            become(module, type(module), state)
+        for hook, reach in zip(hooks, reaches, strict=True):
+            table = hooks_of(hook.module, hook.table)
+            table[hook.key] = _tolerant(table[hook.key], hook, reach.is_reversible)
+        yield
+
+
+def _lent(value: Any) -> Any:
+    return copy.copy(value) if isinstance(value, dict | list) and not foreign(type(value)) else value
+
+
+def _tolerant(call: Any, hook: Hook, may_be_called: bool) -> Any:
+    """One that logs gradients fails without them, so it is tried again. One that still fails hides no other."""
+    call = call.__wrapped__ if isinstance(call, Watched) else call
+
+    def tried(*arguments: Any) -> Any:
+        hook.was_reached = True
+        if may_be_called:
+            with contextlib.suppress(Exception):
+                return call(*arguments)
+            with contextlib.suppress(Exception), torch.enable_grad():
+                return call(*tree_map_only(Tensor, _with_gradient, arguments))
+        hook.has_failed = True
+        return None
+
+    vars(tried)["__wrapped__"] = call
+    return tried
+
+
+def _with_gradient(tensor: Tensor) -> Tensor:
+    """The same memory, and no leaf, since a hook may change it in place."""
+    if not (tensor.is_floating_point() and all(tensor.stride())):  # An expanded one cannot be written to.
+        return tensor
+    return tensor.data.mul_(tensor.new_ones((), requires_grad=True))
+
+
+@torch.no_grad()
+def _are_equal(these: list[Any], those: list[Any]) -> bool:
+    def is_equal(one: Any, other: Any) -> bool:
+        if not (isinstance(one, Tensor) and isinstance(other, Tensor)):
+            return one is other
+        return one.shape == other.shape and torch.allclose(one, other.to(one), 0, 0, equal_nan=True)
+
+    return len(these) == len(those) and all(map(is_equal, these, those))
