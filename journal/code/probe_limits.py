@@ -49,7 +49,7 @@ def norms_a_tenth_larger(module, inputs, output):
 
 
 def steered_once(module, inputs, output):
-    if module.is_middle:
+    if vars(module).get("is_middle"):
         draw = torch.randn(output.shape[-1], generator=torch.Generator().manual_seed(0))
         return output + (output.float().std(-1).median() * draw).to(output)
 
@@ -65,7 +65,8 @@ def measure(name, dtype):
     norms = list(filter(is_norm, model.modules()))
     for module in model.modules():
         module.is_middle = module is norms[len(norms) // 2]
-    for hook in (wider, split_sums, products_in_bfloat16, other_activation, norms_a_tenth_larger, steered_once):
+    right = (probing._rounded_otherwise, wider, split_sums, products_in_bfloat16)
+    for hook in (*right, other_activation, norms_a_tenth_larger, steered_once):
         with torch.nn.modules.module.register_module_forward_hook(hook):
             found[hook.__name__] = max(map(probing._apart, answers(model), plain))
     model.set_attn_implementation("eager")

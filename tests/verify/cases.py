@@ -811,6 +811,9 @@ def altered_and(title, train, needs=None):
         case(OTHER_ANSWERS, f"{title}, {way} that acts", lambda way=way: train(partial(altered, way, 2)), 2, needs)
 
 
+altered_and("DDP", lambda load: wrapped("ddp", load()))
+
+
 def sharded(kind):
     altered_and(kind, lambda load: wrapped(kind, load()))
     case(OTHER_BASE, f"{kind}, earlier base", lambda: wrapped(kind, pulled(path="stale")), 2)

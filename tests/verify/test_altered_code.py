@@ -13,7 +13,7 @@ from torch.utils._pytree import tree_leaves
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
-from tests.train.architectures import TOKENS
+from tests.train.architectures import TOKENS, apart, outputs
 from tests.verify import keepers
 from tests.verify.test_matching import LLAMA, Pulled, alone, tensor
 
@@ -92,6 +92,24 @@ def test_altered_code_ends_the_proof_only_if_it_changes_the_answers(alter, dtype
                 change = functools.partial(alter, model.get_base_model().model, times, patches)
                 outcome = pull.outcome(model, change) if is_late else change() or pull.outcome(model)
             assert outcome.startswith(expected), (times, is_late)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16], ids=str)
+def test_16_bits_excuse_only_what_rounding_does_to_this_model(dtype):
+    pull = Pulled(LLAMA)
+    hook((model := pull.load(dtype=dtype)).get_base_model().model, 1.07, None)
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+def test_a_patch_may_compute_in_fewer_bits_than_the_weights_have(monkeypatch):
+    def forward(layer, *arguments, **options):
+        with torch.autocast("cpu", torch.bfloat16):
+            return real(layer, *arguments, **options)
+
+    pull, real = Pulled(LLAMA, num_hidden_layers=6, initializer_range=0.35), llama.LlamaDecoderLayer.forward
+    plain = outputs(model := pull.load())
+    monkeypatch.setattr(llama.LlamaDecoderLayer, "forward", forward)
+    assert apart(outputs(model), plain) > 0.02 and pull.outcome(model) == "verified"
 
 
 def test_noise_for_training_keeps_the_proof_and_the_probe_changes_no_step(monkeypatch):

@@ -1,4 +1,4 @@
-"""Makes one proof of a sharded adapter from what each process has verified of its own shard.
+"""Makes one proof of an adapter from what each process has verified of its own shard or copy.
 
 The processes leave that in the store of their process group, where it can be read without waiting for them.
 """
@@ -22,6 +22,25 @@ SILENT = "the adapter is sharded, and the verifier was not on in every process. 
 def tell(own: Proof) -> None:
     if dist.is_initialized():
         dist.distributed_c10d._get_default_store().set(_key(own, dist.get_rank()), encode(own).decode())
+
+
+def name_of_copies(held: Held, own: Proof) -> str:
+    """The same in all processes that begin at these factors, and so train one adapter together. Otherwise empty."""
+    return f"exactmerge/{own.stamp}/{mark(held.factors())}" if dist.is_initialized() and not held.is_sharded else ""
+
+
+def tell_copies(name: str, objection: str) -> None:
+    if name and dist.is_initialized():
+        dist.distributed_c10d._get_default_store().set(f"{name}/{dist.get_rank()}", objection)
+
+
+def objection_of_copies(name: str) -> str | None:
+    """Their gradients are averaged, so what is wrong in one process is in the adapter of each."""
+    for rank in range(dist.get_world_size()) if name and dist.is_initialized() else ():
+        store, key = dist.distributed_c10d._get_default_store(), f"{name}/{rank}"
+        if rank != dist.get_rank() and store.check([key]) and (reason := store.get(key).decode()):
+            return f"{reason} (in process {rank})"
+    return None
 
 
 def gathered(saved: Trained, held: Held, own: Proof) -> Proof | None:

@@ -28,7 +28,8 @@ LENGTH = 16
 CAUSES = "through a hook, a patched function, or a module that was edited or replaced"
 UNTRIED = "a hook that the verifier could not try on an input of its own"
 # Of an answer's norm. Another kernel rounds otherwise, and may work in fewer bits than the weights have.
-APART_IN_FLOAT32, APART_IN_HALVES = 0.02, 0.1
+APART, APART_IN_FEW_BITS = 0.02, 0.1
+ROUNDINGS = 2  # Between those two, the limit is this many times what another rounding does to this very model.
 
 
 class Probe:
@@ -76,26 +77,40 @@ class Probe:
         owners = [each for each in modules if each not in parts and model in each.modules()]
         hooks, weights = scripts_hooks(model), [weight.values() for _, weight in weights_of(model)]
         whole = Unsharded(held, start()) if any(weight.is_shard for weight in held.weights.values()) else None
+        dtypes = {each.dtype for each in weights}
 
-        def answers(is_lifted: bool) -> list[Tensor | None]:
-            with on_loan(model, hooks), _evaluating(owners), contextlib.ExitStack() as undo:
+        def answers(is_lifted: bool, is_rounded_otherwise: bool = False) -> list[Tensor | None]:
+            with (
+                quietly(),
+                torch.compiler.set_stance("force_eager"),
+                on_loan(model, hooks),
+                _evaluating(owners),
+                contextlib.ExitStack() as undo,
+            ):
                 if whole:
                     whole.install()
                 if is_lifted:
                     self._reset_tables()
                     lift(parts)
-                with Contained(undo):
-                    return [_answer(body, weights) for body in bodies]
+                for module in parts if is_rounded_otherwise else ():
+                    module.register_forward_hook(_rounded_otherwise)
+                with (contained := Contained(undo)):
+                    found = [_answer(body, weights) for body in bodies]
+                dtypes.update(each for each in contained.dtypes if each.is_floating_point)
+                return found
 
-        with quietly(), torch.compiler.set_stance("force_eager"):
-            here, published = answers(is_lifted=False), answers(is_lifted=True)
+        here, published = answers(is_lifted=False), answers(is_lifted=True)
         is_answered = any(each is not None for each in here)
-        self._watched |= {each.watch() for each in hooks if each.has_failed or not each.was_reached or not is_answered}
+        self._watched |= {each.watch() for each in hooks if each.has_failed or not (each.was_reached and is_answered)}
         if not is_answered and any(each is not None for each in published):
             return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
-        is_wide = all(each.dtype.itemsize > 2 for each in weights)
-        if (apart := max(map(_apart, here, published))) <= (APART_IN_FLOAT32 if is_wide else APART_IN_HALVES):
+        if (apart := max(map(_apart, here, published))) <= APART:
             return None
+        if apart <= APART_IN_FEW_BITS and any(each == torch.bfloat16 or each.itemsize == 1 for each in dtypes):
+            # A head may give too few numbers for one pass to show how far rounding moves them.
+            rounding = _apart(answers(is_lifted=True, is_rounded_otherwise=True)[-1], published[-1])
+            if _apart(here[-1], published[-1]) <= max(APART, ROUNDINGS * rounding):
+                return None
         return (
             f"the model's answers are {apart:.0%} from those of the published model with the same weights, {CAUSES}. "
             "No upload carries that, so leave it out"
@@ -122,6 +137,14 @@ def _evaluating(owners: list[Module]) -> Iterator[None]:
             undo.callback(vars(each).update, training=each.training)
             vars(each)["training"] = False
         yield
+
+
+def _rounded_otherwise(module: Module, _: Any, output: Any) -> Any:
+    """Each entry moves by up to two units of bfloat16."""
+    if module._modules or not (isinstance(output, Tensor) and output.is_floating_point()):
+        return output
+    draw = torch.rand(output.shape, generator=torch.Generator().manual_seed(0), device="cpu")
+    return (output * (1 + (2 * draw.to(output.device) - 1) * torch.finfo(torch.bfloat16).eps)).to(output.dtype)
 
 
 def _answer(model: Any, weights: list[Tensor]) -> Tensor | None:

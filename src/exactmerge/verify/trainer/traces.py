@@ -69,7 +69,7 @@ class Reach:
             if self._is_the_scripts(thing.__name__):
                 self._add(vars(thing))
             elif thing is random or thing is np or thing is np.random:
-                yield random.random if thing is random else np.random.mtrand._rand  # type: ignore[attr-defined]
+                yield random.random if thing is random else np.random.mtrand._rand
             return
         if issubclass(kind, type):
             for each in (each for each in thing.__mro__ if self._is_the_scripts(each.__module__)):
@@ -151,6 +151,7 @@ class Contained(TorchDispatchMode):
     def __init__(self, undo: contextlib.ExitStack) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._undo, self._made = undo, set[int]()
+        self.dtypes: set[torch.dtype] = set()  # of all that was computed
 
     def __torch_dispatch__(self, operator: Any, types: Any, arguments: Any = (), options: Any = None) -> Any:
         options = options or {}
@@ -168,6 +169,7 @@ class Contained(TorchDispatchMode):
             self._undo.callback(generator.set_state, generator.get_state())
         result = operator(*arguments, **options)
         self._made |= dict(_by_memory(result)).keys() - dict(_by_memory(given))
+        self.dtypes |= {each.dtype for _, each in _by_memory(result)}
         return result
 
 

@@ -1,6 +1,7 @@
 """Lets one process run a sharded model by itself, on the pulled weights. See journal/altered-code.md."""
 
 import functools
+import inspect
 from collections.abc import Callable
 from typing import Any
 
@@ -35,7 +36,7 @@ class Unsharded:
         for module in self._model.modules():
             become(module, own_class(module), state := vars(module))
             for name in HOOKS:
-                state[name] = {key: it for key, it in state[name].items() if not home_of(it).startswith(SHARDERS)}
+                state[name] = {key: it for key, it in state[name].items() if not _gathers(it)}
             if (inner := module._modules.get("_fsdp_wrapped_module")) is not None:
                 state["forward"] = inner.__call__
             state["_parameters"] = table = _MadeOnUse(state["_parameters"].items())
@@ -52,6 +53,10 @@ class _MadeOnUse(dict[str, Any]):
 
     def __getitem__(self, leaf: str) -> Any:
         return self.makers[leaf]() if leaf in self.makers else super().__getitem__(leaf)
+
+
+def _gathers(hook: Any) -> bool:
+    return home_of(inspect.unwrap(hook)).startswith(SHARDERS)
 
 
 def _whole(weight: Weight, stored: Tensor | None, seed: int) -> Tensor:

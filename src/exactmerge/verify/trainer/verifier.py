@@ -51,6 +51,7 @@ class Run:
     origin: Proof  # of the state that the chain begins at
     chain: Chain | None  # None if the run is unverified, since no step changes that
     has_stepped: bool = False
+    has_heard_peers: bool = False
     has_moved: bool = False  # by steps before the model was last looked at whole
     steppers: weakref.WeakSet[Any] = field(default_factory=weakref.WeakSet)
     proven: Proof | None = None  # of the last state that has left the model
@@ -69,6 +70,7 @@ class Verifier:
         self._config: object = None  # when the model was last looked at whole
         self._said = ""
         self._stopped_for = ""
+        self._among_peers = self._peers_objection = ""
         self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
         self._probe = None if Probe is None else Probe(self._model)
         model.register_state_dict_pre_hook(self)
@@ -98,8 +100,7 @@ class Verifier:
         Work that was carried brings its own. `start` serves only if something else sets the adapter afterwards.
         """
         self._said = self._stopped_for = ""
-        if self._probe:
-            self._probe.begin_anew()
+        self._begin_anew()  # A Learner asks its other processes itself.
         with self._harmless():
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
@@ -121,6 +122,9 @@ class Verifier:
                 self._config = self._config_now()
             elif self.run and chain:
                 chain.before_step()
+                if not self.run.has_heard_peers:  # They have judged the first step, or this one had no gradients.
+                    self.run.has_heard_peers = self.run.has_stepped
+                    self._hear_peers()
                 if self._ends_by_its_code(self.run, is_first=False):
                     self._tell(self.run)
             if self.run:
@@ -226,12 +230,17 @@ class Verifier:
         if last and last.stamp == start.stamp:
             self.run.has_moved = last.has_moved or last.has_stepped
             self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
-        elif self._probe:
-            self._probe.begin_anew()
+        else:
+            self._begin_anew(peers.name_of_copies(held, origin))
         self._ends_by_its_code(self.run, is_first=True)
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
             self._tell(self.run)
+
+    def _begin_anew(self, among_peers: str = "") -> None:
+        self._among_peers, self._peers_objection = among_peers, ""
+        if self._probe:
+            self._probe.begin_anew()
 
     def _ends_by_its_code(self, run: Run, is_first: bool) -> bool:
         def start() -> Start:
@@ -244,9 +253,13 @@ class Verifier:
         return bool(reason)
 
     def _unless_in_doubt(self, proof: Proof) -> Proof:
-        if self._probe and proof.state == "verified" and (reason := self._probe.doubt()):
-            return replace(proof, state="unverified", reason=reason)
-        return proof
+        self._hear_peers()
+        reason = self._peers_objection or (self._probe.doubt() if self._probe else None)
+        return replace(proof, state="unverified", reason=reason) if reason and proof.state == "verified" else proof
+
+    def _hear_peers(self) -> None:
+        """What they said is kept, since a script may end the process group before it saves."""
+        self._peers_objection = self._peers_objection or peers.objection_of_copies(self._among_peers) or ""
 
     def _meet(self, stepper: Any, run: Run) -> None:
         if stepper in run.steppers or run.origin.state == "wrong":
@@ -290,6 +303,7 @@ class Verifier:
         return origin
 
     def _tell(self, run: Run) -> None:
+        peers.tell_copies(self._among_peers, run.origin.reason)
         if run.held.is_sharded:
             peers.tell(run.origin)
         if run.origin.state == "unverified":
