@@ -8,8 +8,9 @@ import shutil
 
 import pytest
 import torch
-from peft import prepare_model_for_kbit_training
+from peft import AutoPeftModelForCausalLM, prepare_model_for_kbit_training
 from safetensors.torch import load_file, save_file
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from transformers import (
     AutoModelForCausalLM,
     AutoModelForSequenceClassification,
@@ -290,9 +291,30 @@ def test_a_square_conv1d_that_the_cluster_takes_for_a_linear_layer_is_refused(fe
         federation.learner("site", load=load)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="the wrapper renames its tensors, which then seem removed")
-def test_a_learners_layer_may_be_compiled_by_itself(federation):
-    round = next((learner := federation.learner("site")).rounds())
-    layers = round.model.get_base_model().model.layers
-    layers[0] = torch.compile(layers[0], backend="eager")
-    learner.check()
+@pytest.mark.parametrize("when", ["in load", "in a round"])
+@pytest.mark.parametrize("place", ["layers.0", "layers.0.mlp.up_proj", "layers.0.input_layernorm"])
+@pytest.mark.parametrize("wrap", [functools.partial(torch.compile, backend="eager"), checkpoint_wrapper])
+@torch.compiler.set_stance("force_eager")
+def test_a_learners_layer_may_be_wrapped_by_itself(cluster, tiny_model, tmp_path, wrap, place, when):
+    def wrapped(model):
+        model.model.set_submodule(place, wrap(model.model.get_submodule(place)))
+        return model
+
+    federation = Federation(cluster, tmp_path, tiny_model(), extras=["input_layernorm"])
+    plain = AutoModelForCausalLM.from_pretrained
+    learner = federation.learner("site", rank=4, load=(lambda it: wrapped(plain(it))) if when == "in load" else plain)
+    for number, round in enumerate(learner.rounds(3)):
+        if (when, number) == ("in a round", 0):
+            wrapped(round.model.get_base_model())
+        train(learner, round)
+        round.model.save_pretrained(tmp_path / "saved")
+        round.push(5)
+        federation.close()
+        assert gap(round.model, merged := federation.merged()) < 1e-4
+        assert gap(AutoPeftModelForCausalLM.from_pretrained(tmp_path / "saved"), merged) < 1e-4
+        learner.rank = 4 + number
+    body = learner.model.get_base_model().model
+    assert place != "layers.0" or type(body.layers[0]) is not type(body.layers[1])
+    body.layers[0].self_attn.q_proj.base_layer.weight.data.neg_()
+    with pytest.raises(Refused, match=r"layers.0.self_attn.q_proj.weight has changed"):
+        learner.check()

@@ -227,10 +227,13 @@ def test_a_setting_that_changes_between_steps_is_judged_too(name, state):
     ).startswith(state)
 
 
-@pytest.mark.xfail(strict=True, reason="its norms gather ranges in each pass, and the model counts those as extras")
 def test_an_i_bert_with_its_norms_as_extras_is_verified():
     pull = Pulled("IBertForMaskedLM", ["LayerNorm"])
     assert pull.outcome(pull.load()) == "verified"
+    base = transformers.IBertForMaskedLM.from_pretrained("base")
+    assert pull.outcome(PeftModel.from_pretrained(base, "trained", is_trainable=True)) == "verified"
+    tensor(model := pull.load(), "LayerNorm.modules_to_save.default.weight").data.neg_()
+    assert pull.outcome(model).startswith("stopped")
 
 
 class Embedder(torch.nn.Sequential):

@@ -17,7 +17,7 @@ from exactmerge.checkpoints import mlx
 from exactmerge.checkpoints.copies import same_values
 from exactmerge.checkpoints.experts.factors import split
 from exactmerge.checkpoints.experts.reading import parameters_of
-from exactmerge.checkpoints.names import Names, parameter_name
+from exactmerge.checkpoints.names import WRAPPERS, Names, parameter_name
 from exactmerge.checkpoints.omissions import check_nothing_dropped, check_steps
 from exactmerge.checkpoints.options import Options, check_orientation, read_mergeable_options, read_options
 from exactmerge.checkpoints.patterns import Patterns
@@ -32,8 +32,6 @@ from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof, Verdict
 
 ADAPTER_PICKLE = "adapter_model.bin"
 FACTOR_DTYPES = ("F32", "F16", "BF16")
-# Wrappers that leave their names in a state dict: torch.compile, gradient checkpointing and FSDP.
-WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 LINEAR_FACTOR = re.compile(r"(.+)\.(lora_[AB])(?:\.[^.]+)?\.weight")
 EMBEDDING_FACTOR = re.compile(r"(.+)\.(lora_embedding_[AB])(?:\.[^.]+)?")
 TRAINING_STATE = re.compile(r"\.lora_(velora_embed|monteclora_sampler)\b")  # PEFT saves it, and merges without it.

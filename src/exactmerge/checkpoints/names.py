@@ -10,6 +10,8 @@ from exactmerge.formats.layout import Layout, Matrix
 
 # Where a layout has no names from transformers, a site may still load the model with or without its head.
 BODIES = ("model", "transformer", "bert", "roberta", "biogpt", "distilbert", "electra", "gpt_neox")
+# Wrappers that leave their names in a state dict: torch.compile, gradient checkpointing and FSDP.
+WRAPPERS = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 
 
 class Names:
@@ -103,7 +105,8 @@ class Names:
 
 
 def parameter_name(saved: str) -> str:
-    """The model's own name for a parameter that PEFT has wrapped."""
+    """The model's own name for a parameter that PEFT or a script has wrapped."""
+    saved = ".".join(part for part in saved.split(".") if part not in WRAPPERS)
     return re.sub(r"\.(base_layer|original_module|modules_to_save(\.default)?)(?=\.)", "", saved)
 
 

@@ -15,6 +15,7 @@ from exactmerge.checkpoints.names import Names
 from exactmerge.errors import Refused
 from exactmerge.train import frozen, watch
 from exactmerge.train.weights import DTYPES
+from exactmerge.train.wrappers import bare
 
 UNMERGED = "_unmerged_parameter"  # on a wrapper while it is merged
 
@@ -38,7 +39,7 @@ class LiveStack:
 
     def wrapper(self, body: Any) -> Any:
         """PEFT's, or else the owner."""
-        module = body.get_submodule(self.name.rpartition(".")[0])
+        module = bare(body.get_submodule(self.name.rpartition(".")[0]))
         while isinstance(module, ParamWrapper) and module.parameter_name != self.leaf:
             module = module.base_layer
         return module

@@ -16,6 +16,7 @@ from safetensors.torch import load_file
 from exactmerge.checkpoints import config
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import rows_of_parts
+from exactmerge.checkpoints.names import parameter_name
 from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.checkpoints.tokenizer import Loaded, check_loaded_tokenizer, load_tokenizer
@@ -67,7 +68,7 @@ class Setup:
     def __init__(self, model: Any, folder: Path) -> None:
         self._model, self._config, self._folder = model, _config_of(model), folder
         self._tokenizers: list[tuple[Any, Loaded]] = []
-        self._tokens, self._unsaved = built_in_tokens(model), _unsaved(model)
+        self._tokens, self._unsaved = _tokens(model), _unsaved(model)
         self._watch = Watch({name: each.values() for name, each in self._unsaved.items()})
 
     def watch(self, holder: Any) -> None:
@@ -110,13 +111,19 @@ def _check_config(model: Any, published: Mapping[str, Any]) -> None:
     config.check_config(_config_of(model), published, reads_padding(type(model)))
 
 
+def _tokens(model: Any) -> dict[str, Any]:
+    return {parameter_name(place): token for place, token in built_in_tokens(model).items()}
+
+
 def _check_tokens(model: Any, published: Mapping[str, Any]) -> None:
-    refuse({place: CHANGED for place, own in built_in_tokens(model).items() if own != published.get(place, own)})
+    refuse({place: CHANGED for place, own in _tokens(model).items() if own != published.get(place, own)})
 
 
 def _unsaved(model: Any) -> dict[str, Weight]:
     """The buffers that loading computes, such as RoPE's frequencies."""
-    return {name: each for name, each in buffers_of(model) if not (each.is_saved or each.values().is_meta)}
+    return {
+        name: each for name, each in buffers_of(model) if not (each.is_saved or each.is_idle or each.values().is_meta)
+    }
 
 
 def _check_unsaved(model: Any, twin: Any) -> None:

@@ -26,7 +26,7 @@ from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.train import experts, extras, frozen, tail, watch
+from exactmerge.train import experts, extras, frozen, tail, watch, wrappers
 from exactmerge.train.averaging import keep_averaging
 from exactmerge.train.precision import IN_HALVES, Precision
 from exactmerge.train.weights import (
@@ -201,7 +201,8 @@ class LiveModel:
         if lora != self._lora or not self._attached():
             if self._attached():
                 extras.narrow(self.model)
-                LoraModel.unload(self.model.base_model)  # Unlike the model's own method, this leaves the tails.
+                with wrappers.taken_off(self._body):
+                    LoraModel.unload(self.model.base_model)  # Unlike the model's own method, this leaves the tails.
             modules = {matrix: self._module_name(matrix) for matrix in lora.matrices if matrix not in self._stacks}
             stacks = dict.fromkeys(self._stacks[matrix] for matrix in lora.matrices if matrix in self._stacks)
             experts.put_in_order(stacks)
@@ -216,7 +217,7 @@ class LiveModel:
                 target_parameters=[stack.name for stack in stacks] or None,
                 **starting.whole_options(self.layout),
             )
-            with warnings.catch_warnings():
+            with warnings.catch_warnings(), wrappers.taken_off(self._body):
                 warnings.filterwarnings("ignore", "fan_in_fan_out")  # PEFT sets it for each layer, and says so.
                 self.model = get_peft_model(self._body, config)
             if stacks:  # PEFT shortens the names, and would load `up_proj` as an old name of the packed experts.
@@ -382,13 +383,13 @@ class LiveModel:
                 self.model.delete_adapter(name)
 
     def _attached(self) -> bool:
-        wrappers = [(at, each) for at, each in self._wrappers.items() if at == self.layout.stack(at).start]
-        return bool(wrappers) and all(self._wrapper(matrix) is each for matrix, each in wrappers)
+        firsts = [(at, each) for at, each in self._wrappers.items() if at == self.layout.stack(at).start]
+        return bool(firsts) and all(self._wrapper(matrix) is each for matrix, each in firsts)
 
     def _wrapper(self, matrix: int) -> Any:
         if matrix in self._stacks:
             return self._stacks[matrix].wrapper(self._body)
-        return self._body.get_submodule(self._module_name(matrix))
+        return wrappers.bare(self._body.get_submodule(self._module_name(matrix)))
 
     def _module_name(self, matrix: int) -> str:
         return self.names[matrix].removesuffix(".weight")

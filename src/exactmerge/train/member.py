@@ -40,6 +40,7 @@ from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.scorer import Evaluate, Measured, Scorer
 from exactmerge.train.trip import Trip
 from exactmerge.train.weights import unthreaded
+from exactmerge.train.wrappers import taken_off
 from exactmerge.verify.switch import switch_on
 from exactmerge.verify.trainer.verifier import Verifier
 
@@ -294,9 +295,9 @@ class Member(Generic[R]):
         def make() -> None:
             if not any(self._files.glob("*.safetensors")):
                 raise Refused(f"every process must see the same {self._files.parent}; put it on a shared disk")
-            model = load(self._files)
-            made.append(LiveModel(model, self.layout))
-            frozen.check_loaded(model, self._files, self.layout, made[0].names)
+            with taken_off(model := load(self._files)):
+                made.append(LiveModel(model, self.layout))
+                frozen.check_loaded(model, self._files, self.layout, made[0].names)
 
         self.group.each("Learner", make)
         # The config and the tokenizer stay, since transformers and PEFT look for them later.

@@ -20,6 +20,7 @@ from exactmerge.client.files import DRAFT, Listing, disk_errors, listing, sync_t
 from exactmerge.client.units import size_text
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.pack import digest
+from exactmerge.train.wrappers import taken_off
 
 log = logging.getLogger(__name__)
 
@@ -89,7 +90,7 @@ def save_with_base(model: Any, saved_base: SavedBase) -> None:
         with_base = options.get("is_main_process", True) and base.is_relative_to(folder)
         config.base_model_name_or_path = str(base)
         try:
-            with contextlib.nullcontext(folder) if saved_base.writes else _moved_into(folder) as place:
+            with contextlib.nullcontext(folder) if saved_base.writes else _moved_into(folder) as place, taken_off(self):
                 # An embedding as it is in memory lacks its tail, and would be loaded over the base's.
                 type(self).save_pretrained(self, str(place), *arguments, **{"save_embedding_layers": False, **options})
         finally:

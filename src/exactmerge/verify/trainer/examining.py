@@ -90,7 +90,7 @@ class Examination:
 
     def _casts_of(self, matrix: int) -> Casts | None:
         weight, stored = self._held.extras[matrix], self._stored(self._held.layout.matrices[matrix].key)
-        return () if stored is None else casts_between(weight.cut(stored), weight.values())
+        return () if stored is None or weight.is_idle else casts_between(weight.cut(stored), weight.values())
 
     def _known(self, with_extras: bool) -> Proof | None:
         """The proof of an earlier run that reached this state, as when a checkpoint is resumed."""

@@ -67,6 +67,8 @@ class Held:
             if key and names.is_whole(key) and weight.shape == names.shapes[key] and not quantized_bits(weight):
                 self.extras[names.matrices[key]] = weight
                 continue
+            if weight.is_idle:
+                continue
             self.base[name] = weight
             if key in names.matrices:
                 self.matrices[names.matrices[key]] = name
@@ -123,7 +125,10 @@ class Held:
     def trained_weights(self) -> Iterator[tuple[int, Weight]]:
         for matrix, each in self.adapted.items():
             yield from ((matrix, each.b), (matrix, each.a))
-        yield from self.extras.items()
+        yield from self.acting_extras().items()
+
+    def acting_extras(self) -> dict[int, Weight]:
+        return {matrix: weight for matrix, weight in self.extras.items() if not weight.is_idle}
 
     def factors(self, casts: Casts = ()) -> dict[int, Factors]:
         """Of every matrix, as an upload has them. A shard may end within an expert's rows, so it stays packed."""
@@ -136,7 +141,7 @@ class Held:
         }
 
     def trained(self) -> Trained:
-        return {**self.factors(), **{matrix: _array(weight.values(), ()) for matrix, weight in self.extras.items()}}
+        return {**self.factors(), **{at: _array(weight.values(), ()) for at, weight in self.acting_extras().items()}}
 
     def factor_marks(self) -> Marks:
         return tuple(mark(self.factors(casts)) for casts in SAVED_AS)

@@ -16,6 +16,7 @@ from exactmerge.verify.trainer.instances import instances_of
 class Weight:
     is_shard = False
     is_saved = True  # in a checkpoint
+    is_idle = False  # It may change in each pass, and no answer depends on it.
     is_rebound = False  # in each pass, as PEFT does to a bare parameter. Autograd counts that as a write.
 
     def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
@@ -50,6 +51,7 @@ class Buffer(Weight):
     def __init__(self, owner: torch.nn.Module, leaf: str) -> None:
         super().__init__(owner, leaf)
         self.is_saved = leaf not in owner._non_persistent_buffers_set
+        self.is_idle = vars(owner).get("quant_mode") is False  # I-BERT then gathers ranges, and uses none.
 
     def identity(self) -> tuple[int, int]:
         """DDP writes each buffer in each pass, and FSDP gives it new memory in each save. So its values must tell."""
@@ -133,8 +135,6 @@ def weights_of(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
 def buffers_of(model: torch.nn.Module) -> Iterator[tuple[str, Weight]]:
     """But for those that are a module's working memory."""
     for path, owner in model.named_modules():
-        if vars(owner).get("quant_mode") is False:  # I-BERT then gathers ranges, and uses none.
-            continue
         for leaf in (leaf for leaf, each in owner._buffers.items() if each is not None):
             if (buffer := Buffer(owner, leaf)).is_saved or not is_rewritten(owner, leaf):
                 yield f"{path}.{leaf}".lstrip("."), buffer

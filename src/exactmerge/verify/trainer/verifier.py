@@ -360,10 +360,10 @@ def _reached(run: Run, held: Held) -> Proof | None:
 
 def _moved_on(origin: Proof, held: Held) -> Proof:
     first, extras = {extra.matrix: extra for extra in origin.extras}, []
-    for matrix in held.extras:
+    for matrix, weight in held.extras.items():
         marks = held.extra_marks(matrix)
         was = first.get(matrix, Extra(matrix, marks, (), False))
-        extras.append(Extra(matrix, marks, was.casts, was.moved or marks[0] not in was.marks))
+        extras.append(Extra(matrix, marks, was.casts, was.moved or not (weight.is_idle or marks[0] in was.marks)))
     return replace(origin, extras=tuple(extras))
 
 
