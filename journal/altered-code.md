@@ -27,7 +27,20 @@ For a random Llama of 32 layers and width 512, with its norms and activations co
 | 0.02 | 8e-7 | 1.7% |
 | 0.06 | 4e-6 | 4.6% |
 
-The limits are 2% and 10%, at the median position. No pretrained model was measured, since the download failed here, and no real kernel.
+That gave limits of 2% in float32 and 10% in 16 bits, at the median position. [A script](code/probe_limits.py) then measured 13 pretrained models of up to 135M weights:
+GPT-2, DistilGPT2, SmolLM2, T5, Flan-T5, BERT, RoBERTa, DistilBERT, MiniLM, DINOv2, ViT, wav2vec 2.0 and Whisper.
+
+| Change | float32 | float16 | bfloat16 |
+|---|---|---|---|
+| Right: wider norms, split sums or another attention, at most | 0.00% | 0.37% | 3.9% |
+| Right: products under bfloat16's autocast, at most | 3.4% | 3.1% | 0 |
+| Wrong: one steering vector, at least | 4.2% | 4.2% | 4.2% |
+| Wrong: each norm a tenth larger, at least | 7.3% | 7.3% | 8.2% |
+| Wrong: another activation, at least | 2.6% | 2.6% | 2.3% |
+
+So [both limits misjudged some](bugs/probe-limits-misjudge-real-models.md), and no one number serves in bfloat16: right patches move Whisper as far as wrong ones move T5.
+Now 2% always passes. If the pass computed in bfloat16 or fewer bits, more passes up to 10%, but only twice what a jitter of each layer's output by bfloat16's epsilon does to this model.
+That jitter moved each model further than any right change: Whisper by 4.2% against 3.9%, and the others twice as far or more. T5 with another activation, at 2.3% against a limit of 2.6%, still passes in bfloat16. No large model and no real kernel was measured.
 
 [A sweep](code/probe_architectures.py) built 478 tiny classes, each in both dtypes. None was objected to as loaded. A hook that adds noise to each layer was caught in 297, and in bfloat16 in 296.
 The others were not traced; about as many could not run a pass in the earlier sweep either. A harmless hook was objected to only in ViT-MAE, which masks at random even in inference, since that hook drew random numbers too.
@@ -45,8 +58,28 @@ A model-run test then broke it in four ways:
 - A hook that gathers outputs for a loss kept the probe's. The lists, sets and dicts near a hook are now put back. Its other effects are not.
 - Lookahead was stopped if it wrote its slow weights just after a resume. There a copy is stale only if it moved by under a tenth of its lag.
 
+## Leaving no trace
+
+Putting back the lists, sets and dicts within three steps of a hook was [not enough](bugs/probe-overwrites-what-a-hook-keeps.md).
+
+| Option | Outcome |
+|---|---|
+| Probe in a forked process | Not built. CUDA does not survive a fork. |
+| Call a deep copy of each hook | Not built. A patch of a class shares its globals with the hooks, and cannot be copied with them. |
+| Watch every hook in the real passes, and call only those that act | Kept for hooks that cannot be tried. For all hooks, it would leave each first step and each compiled model without proof. |
+| Put back all that the code can reach | Not built. That is the whole Trainer with its data, and it would undo other threads' writes. |
+| **Put back what the code names** | Shipped, as `verify/trainer/traces.py`. |
+
+The walk follows the names in the bytecode of the script's functions, through globals, closures, attributes, slots and classes. Tensors need no walk: a dispatch mode sees each write to one that the pass did not make.
+That mode also refuses collectives, so a hook that reduces over processes cannot hang the probe.
+
+## Sharded models
+
+One process's pass would wait for the others for ever, and a hook is often in one process alone. So the sharder's hooks are taken off for the pass, and each weight is read from the pull as its layer asks for it.
+Random weights would have spared that read, but the limits are for real ones. Only factors and packed experts are drawn. It ran under FSDP1, FSDP2, and DeepSpeed 0.20.4's ZeRO-3, on the CPU.
+The first try broke ZeRO-3, whose hook hides behind `torch.compiler.disable`. The same tests showed that under DDP [only the saving process was heard](bugs/other-process-is-not-heard.md).
+
 ## What stays unseen
 
 Whether two programs agree on all inputs cannot be decided, and a test that is expected to fail shows a hook that waits for a batch of two. Also unseen: a hook that is there only
-during the pass, a patch of torch or of a table of functions, a class or [a hook](bugs/hooks-in-the-probe.md) that does not take the input, and a sharded model. There one process's extra pass would wait for the others for ever,
-and a hook is often in the first process alone. These keep their proof, as before.
+during the pass, a patch of torch or of a table of functions, and a patch of a part that the input does not reach. These keep their proof.

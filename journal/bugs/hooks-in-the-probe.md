@@ -13,4 +13,4 @@ The whole pass cannot have them, since only a call with gradients shows that tra
 
 **Cost:** In the probe, what a hook does before it raises is done twice.
 
-**What stays:** A hook that raises both times, as one that needs the batch's shape does, is still passed over, and a case that is expected to fail shows it. Its error does not tell it from a logger that needs the same.
+A hook that raises both times is [watched in the script's next pass](failing-hook-is-passed-over.md).
