@@ -29,11 +29,11 @@ The product had kept these. Each rests on the test that is named, on a probe of 
 |---|---|---|
 | privacy | The cap, a dominant claim, and charges before any byte | `tests/train/test_spending.py` |
 | privacy | A long record is clipped as one | `test_a_record_is_clipped_once_and_the_noise_is_as_stated` |
-| privacy | The count gets its noise once; `not_private` before anything is sent | Read |
+| privacy | The count gets its noise once; `not_private` before anything is sent | `tests/train/test_privacy.py`; [probe](leads-of-identity.md#claims-of-the-manual) |
 | privacy | The top ranks of one matrix | Probe |
 | models, adapters, records | Another repository's code; pickles; a dropped head; marked answers | `tests/train/test_own_code.py`, `tests/checkpoints/test_adapter.py`, probes |
 | failures | Files that are gone; the witness's room and read errors | `tests/store/test_folder.py`, probes |
-| failures | Shedding only after a read; the order of pieces | Read |
+| failures | Shedding only after a read; the order of pieces | [Probe](leads-of-identity.md#claims-of-the-manual); the order was only read |
 | operating, recovery | A drain reads the copies; a failing merge is named; `--lost` for a paused member; every write of a log | Probes, `tests/simulation/test_held_up.py`, `tests/ledger/test_founding.py` |
 | sites, learner | The outbox; damage in a cache; a closed stdout; a restored round | Probes, `tests/client/test_core.py`, `tests/client/test_commands.py` |
 | security | Tokens on every route; a cut rotation | `tests/ops/test_access.py`, `tests/deploy/test_rotation.py` |
@@ -47,7 +47,7 @@ The README's promises need etcd. Upgrading etcd ends at 3.5. The rest were summa
 
 ## Differences that stay
 
-- **Expiring tokens against promise 7.** After an outage longer than `--token-lifetime`, an admin must renew the tokens. Not counting the outage would let a stolen, idle token outlive the lifetime that the admin chose. The two cannot both hold, and safety wins.
+- **Expiring tokens against promise 7.** After an outage longer than `--token-lifetime`, an admin must renew the tokens. Not counting the outage would let a stolen, idle token outlive the lifetime that the admin chose. The two [cannot both hold](leads-of-identity.md#what-cannot-be-mended), and safety wins.
 - **Changing the seats pauses the rounds.** Growth in place was behind many bugs; see [fixed seats](ledger-seats.md).
 - **Promise 6 is sampled,** with a chance of 2^-128 of a wrong verdict, which is no more than a hash's.
 - **The log keeps a deleted model's names** until they are erased, since a chain that is cut proves nothing.

@@ -200,6 +200,24 @@ def test_nginx_serves_versions_from_its_cache_and_access_is_still_checked(start_
         assert get("base", token).json["code"] == "not_found"
 
 
+def test_nginx_keeps_no_held_merge_that_it_could_serve_once_another_is_published(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1, tls=True), tmp_path, width=16, hold=True)
+    admin, model = federation.admin, federation.model
+    for site in map(federation.site, "abc"):
+        site.push(federation.train(site.pull(rank=2)), examples=1)
+    federation.close()
+    admin.request_scores(model, "held", ["a"])
+    path = f"/v1/models/{model}/versions/1/head?model={admin.model_status(model).id}"
+    with nginx(cluster, cluster.url, tmp_path) as url:
+        withdrawn = request(url, "GET", path, federation.tokens["a"], ca=cluster.ca)
+        admin.exclude(model, ["c"], accept_exposure=True)
+        admin.approve(model)
+        cached, true = (
+            request(each, "GET", path, federation.tokens["b"], ca=cluster.ca) for each in (url, cluster.url)
+        )
+    assert withdrawn.status == true.status == 200 and cached.body == true.body != withdrawn.body
+
+
 def test_a_revocation_ends_a_download_from_the_cache_of_nginx(start_cluster, tmp_path):
     cluster, size = start_cluster(nodes=1, tls=True), 96 << 20
     admin, base = Admin(cluster.url, cluster.admin_token, ca=cluster.ca), tmp_path / "base"

@@ -85,6 +85,8 @@ def _json(value: object, status: int = 200) -> web.Response:
 async def _add_safe_headers(_: web.Request, response: web.StreamResponse) -> None:
     """To every answer. A cache that kept one would give it to callers with no token."""
     response.headers.setdefault("Cache-Control", "no-store")
+    if response.headers["Cache-Control"] == "no-store":  # A region's nginx must ignore that header.
+        response.headers["X-Accel-Expires"] = "0"
     response.headers.setdefault("X-Content-Type-Options", "nosniff")
 
 
