@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 import torch
+from peft import get_peft_model_state_dict, set_peft_model_state_dict
 from transformers import Trainer, TrainingArguments
 
 from exactmerge import Refused
@@ -206,3 +207,19 @@ def test_a_round_that_is_ahead_cannot_resume_the_last_rounds_checkpoint(federati
             trainer.train(resume_from_checkpoint=round.number > 1 and str(tmp_path / "out/checkpoint-3"))
             round.push(len(data))
     assert (raised.value.code, learner.site.latest().receipt.round) == ("wrong_start", 1)
+
+
+@pytest.mark.parametrize("steps_before", [0, 1])
+@pytest.mark.parametrize("steps_on", [False, True])
+def test_a_state_from_before_the_last_push_is_not_carried(federation, steps_before, steps_on):
+    federation.admin.set_policy(federation.model, close_at=1)
+    first = next(turns := federation.learner("site", rank=4).rounds(2, overlap=True))
+    step(first, count=steps_before)
+    best = {key: value.clone() for key, value in get_peft_model_state_dict(first.model).items()}
+    step(first, 1)
+    first.push(1)
+    step(ahead := next(turns), 2)
+    set_peft_model_state_dict(ahead.model, best)
+    step(ahead, 3, count=int(steps_on))
+    assert ahead.push(1) is None and ahead.is_put_off
+    assert gap(next(turns).model, federation.learner("plain", rank=4).model) == 0

@@ -79,7 +79,6 @@ class Round:
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
         self._carried: Carried | None = None
         self._carries = self._was_offered = False
-        self._origin = learner.verifier.resumed_from()
         self._score: Measured | None = None
         self._losses = LossMeter(self.model, learner.live.trained())
         self._untrained = frozen.fingerprint(learner.live.trained())
@@ -356,8 +355,8 @@ class Round:
     def _may_be_carried(self) -> bool:
         if self._losses.private or self._learner.verifier.verdict().state != "verified":
             return False
-        if self.is_ahead and self._learner.verifier.resumed_from() != self._origin:
-            return False  # A checkpoint from before the last push would take back steps that have counted.
+        if self.is_ahead and self._learner.verifier.was_set():
+            return False  # A state from before the last push would take back steps that have counted.
         return all(each.detach().sum().isfinite() for each in self._learner.live.trained())
 
     def _verdict(self) -> Verdict:

@@ -75,6 +75,7 @@ class Schedule:
         self._adjust(dict(last.settings))
         if not (learner.trip and learner.go_on()):  # Adjusting may have ended the trip.
             return None
+        learner.declare_start()  # Only a verified push has a trip, and the model is still as it was pushed.
         return learner.note_round(Round(learner, last.number + 1, last.settings, self._until, learner.trip))
 
     def _bring(self, last: Round, trip: Trip[Arrival | None]) -> Arrival | None:

@@ -53,6 +53,7 @@ class Run:
     has_stepped: bool = False
     has_heard_peers: bool = False
     has_moved: bool = False  # by steps before the model was last looked at whole
+    was_set: bool = False  # to other values than its steps led to, at any time
     steppers: weakref.WeakSet[Any] = field(default_factory=weakref.WeakSet)
     proven: Proof | None = None  # of the last state that has left the model
 
@@ -168,9 +169,9 @@ class Verifier:
             return Verdict("wrong", self._stopped_for)
         return Verdict("unverified", self._said or judging.UNSEEN)
 
-    def resumed_from(self) -> tuple[str, ...]:
-        """The marks of the checkpoint that the run last went on from. Empty if there was none."""
-        return self.run.origin.marks if self.run else ()
+    def was_set(self) -> bool:
+        """Whether more than steps has changed the adapter since `declare`, as when a checkpoint was loaded."""
+        return bool(self.run and (self.run.was_set or not _reached(self.run, self.run.held)))
 
     def prove(self) -> None:
         """Record what is known of the adapter as it is now."""
@@ -228,6 +229,7 @@ class Verifier:
             origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
         self.run = _run_from(start, held, origin)
         if last and last.stamp == start.stamp:
+            self.run.was_set = last.was_set or not _reached(last, held)
             self.run.has_moved = last.has_moved or last.has_stepped
             self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
         else:
