@@ -28,11 +28,12 @@ from tests.train.architectures import SMALL, apart, outputs, tiny
 # For a second try, if the class does not run as the tests shrink it.
 SMALLER = {"n_routed_experts": 4, "n_group": 1, "topk_group": 1, "kv_lora_rank": 16, "q_lora_rank": 16, "rotary_dim": 4}
 SMALLER |= {"qk_rope_head_dim": 8, "qk_nope_head_dim": 8, "v_head_dim": 8, "vocab_size_per_layer_input": 128}
+SMALLER |= {"use_cache": False, "qk_head_dim": 16}
 
 
 def built(name):
     with torch.device("meta"):
-        assert tiny(name).num_parameters() < 5e6, "too large"
+        assert tiny(name).num_parameters() < 3e7, "too large"
     tiny(name).save_pretrained("base")
     model = getattr(transformers, name).from_pretrained("base")
     assert apart(outputs(model), outputs(model)) < 1e-5, "its answers are random or not finite"

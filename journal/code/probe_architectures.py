@@ -31,12 +31,12 @@ def judged(kind, folder, dtype):
         outputs(model)
     setup.check()
     probe, held = probing.Probe(lambda: model), SimpleNamespace(weights={})
-    found = {"plain": probe.objection(held, None, True), "altered": bool(probe._judged[0])}
+    found = {"plain": probe.objection(held, lambda: None, True), "altered": bool(probe._judged[0])}
     layers = [each for each in model.modules() if isinstance(each, torch.nn.Linear | torch.nn.Conv2d)]
     for name, shift in (("harmless", 0), ("harmful", 1)):
         for layer in layers:
             layer.register_forward_hook(lambda _, __, out, by=shift: out + torch.rand_like(out) if by else out)
-        found[name] = probe.objection(held, None, True)
+        found[name] = probe.objection(held, lambda: None, True)
     return found
 
 

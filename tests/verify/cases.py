@@ -799,6 +799,8 @@ def altered(way, times):
     layer = (model := pulled()).get_base_model().model.layers[0]
     if os.environ["RANK"] == "1" and way == "hook":
         layer.register_forward_hook(lambda _, __, output: output + (times - 1))
+    elif os.environ["RANK"] == "1" and way == "factor's hook":
+        layer.self_attn.v_proj.lora_A["default"].register_forward_hook(lambda _, __, output: output + (times - 1))
     elif os.environ["RANK"] == "1":
         real = type(layer).forward
         type(layer).forward = lambda *arguments, **options: real(*arguments, **options) + (times - 1)
@@ -806,7 +808,7 @@ def altered(way, times):
 
 
 def altered_and(title, train, needs=None):
-    for way in ("hook", "patch"):
+    for way in ("hook", "factor's hook", "patch"):
         case(MERGED, f"{title}, harmless {way}", lambda way=way: train(partial(altered, way, 1)), 2, needs)
         case(OTHER_ANSWERS, f"{title}, {way} that acts", lambda way=way: train(partial(altered, way, 2)), 2, needs)
 

@@ -9,7 +9,9 @@ from collections import defaultdict
 import pytest
 import torch
 from peft import PeftModel
+from peft.tuners import lora
 from torch.utils._pytree import tree_leaves
+from transformers import AttentionInterface
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
@@ -110,6 +112,55 @@ def test_a_patch_may_compute_in_fewer_bits_than_the_weights_have(monkeypatch):
     plain = outputs(model := pull.load())
     monkeypatch.setattr(llama.LlamaDecoderLayer, "forward", forward)
     assert apart(outputs(model), plain) > 0.02 and pull.outcome(model) == "verified"
+
+
+def branch_through(between):
+    def forward(layer, inputs):
+        inner = between(layer.lora_A["default"](inputs.float()))
+        return (layer.base_layer(inputs) + layer.scaling["default"] * layer.lora_B["default"](inner)).to(inputs)
+
+    return forward
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+@pytest.mark.parametrize("way", ["class", "patch", "hook", "dropout"])
+def test_an_adapter_must_add_the_product_of_its_factors_even_if_that_is_zero_yet(way, dtype):
+    pull = Pulled(LLAMA)
+    for between, expected in ((torch.nn.AlphaDropout(0.0), "verified"), (torch.nn.ReLU(), OTHER_ANSWERS)):
+        model, own = pull.load(dtype=dtype), type("Own", (lora.Linear,), {"__module__": __name__})
+        own.forward = branch_through(between)
+        with pytest.MonkeyPatch.context() as patches:
+            for layer in [each for each in model.modules() if isinstance(each, lora.Linear)]:
+                if way == "class":
+                    layer.__class__ = own
+                elif way == "patch":
+                    patches.setattr(lora.Linear, "forward", own.forward)
+                elif way == "hook":
+                    layer.lora_A["default"].register_forward_hook(lambda _, __, output, call=between: call(output))
+                else:
+                    layer.lora_dropout["default"] = between
+            assert pull.outcome(model).startswith(expected)
+
+
+@pytest.mark.parametrize("name", ["own", "sdpa"])
+@pytest.mark.parametrize(("is_causal", "expected"), [(True, "verified"), (False, OTHER_ANSWERS)])
+def test_a_registered_attention_is_judged_too(name, is_causal, expected, monkeypatch):
+    def attention(_, query, key, value, mask, **__):
+        mixed = torch.nn.functional.scaled_dot_product_attention(query, key, value, is_causal=is_causal)
+        return mixed.transpose(1, 2), None
+
+    monkeypatch.setitem(AttentionInterface._global_mapping, name, attention)
+    pull = Pulled(LLAMA)
+    assert pull.outcome(model := pull.load(attn_implementation=name)).startswith(expected)
+    assert model.config._attn_implementation == name
+
+
+def test_a_patch_does_not_pass_because_the_model_fails_without_it():
+    pull = Pulled(LLAMA)
+    mlp = (model := pull.load()).get_base_model().model.layers[0].mlp
+    mlp.forward = lambda hidden: mlp.down_proj(mlp.up_proj(hidden))
+    del mlp.act_fn
+    assert pull.outcome(model).startswith("unverified: the model cannot be run as it is published")
 
 
 def test_noise_for_training_keeps_the_proof_and_the_probe_changes_no_step(monkeypatch):

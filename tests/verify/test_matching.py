@@ -236,6 +236,17 @@ def test_an_i_bert_with_its_norms_as_extras_is_verified():
     assert pull.outcome(model).startswith("stopped")
 
 
+def test_a_type_that_borrows_a_class_may_be_loaded_by_that_class():
+    def retype(tensors):
+        path = Path("base/config.json")
+        path.write_text(path.read_text().replace('"glm4_moe"', '"sarvam_moe"'))
+        return tensors
+
+    pull = Pulled("Glm4MoeForCausalLM", change=retype, head_dim=8, **GLM)
+    assert pull.outcome(pull.load()) == "verified"
+    assert "rms_norm_eps" in pull.outcome(pull.load(rms_norm_eps=0.1))
+
+
 class Embedder(torch.nn.Sequential):
     def forward(self, tokens):
         return self[1](self[0](tokens)[0])

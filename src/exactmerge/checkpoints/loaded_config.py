@@ -22,6 +22,9 @@ class Pair:
             own, whole = load(folder), load(base)
         self._published = part_like(own, whole)
         self.saved, self.published = own.to_dict(), self._published.to_dict()
+        kinds = (getattr(transformers, name) for name in auto_classes(whole) if type(own) is not type(self._published))
+        if any(type(own) is kind.config_class for kind in kinds):  # Its type has no classes of its own.
+            self.saved = _typed_like(self.saved, self.published)
         if own.transformers_version != transformers.__version__:  # Another release has settings that this one lacks.
             self.saved = _known(self.saved, self.published)
         self.reads_padding = any(reads_padding(getattr(transformers, name, None)) for name in whole.architectures or ())
@@ -49,6 +52,12 @@ def _known(saved: Settings, published: Settings) -> Settings:
         for name, value in saved.items()
         if name in published
     }
+
+
+def _typed_like(saved: Settings, published: Settings) -> Settings:
+    parts = (name for name, value in saved.items() if _is_config(value) and _is_config(published.get(name)))
+    inner = {name: _typed_like(saved[name], published[name]) for name in parts}
+    return saved | inner | {"model_type": published["model_type"]}
 
 
 def _is_config(value: Any) -> bool:

@@ -1,15 +1,21 @@
 """Finds what a script has done to a model's code, and lifts it for a moment. See journal/altered-code.md."""
 
+import copy
 import functools
 import importlib.util
 import inspect
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, MethodType
 from typing import Any
 
 import torch
 from torch.nn import Module
+from transformers import PreTrainedConfig
+from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
+from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
+
+from exactmerge.verify.trainer import branches
 
 # Their wrappers and hooks cast, move, shard, record and add adapters.
 LIBRARIES = sys.stdlib_module_names | {
@@ -36,10 +42,18 @@ def alterations(parts: Counterparts) -> set[object]:
             changes += [name for name, value in _settings(built) if _differs(state.get(name), value)]
         elif own is not None and _stands_in(module, own):
             changes.append(own_class(module))
+        if branches.is_adapted(module):
+            kinds = (own_class(part) for part in branches.parts_of(module) if not part._modules or foreign(type(part)))
+            changes += [*foreign(own_class(module)), *(kind for kind in kinds if kind not in branches.OF_PEFT)]
         found.update((place, change) for change in changes)
     for name in {own_class(module).__module__ for module in parts}:
         found.update(_patches_in(name))
-    return found
+    return found | {code for each in _attentions(parts) for code in foreign(each)}
+
+
+def alters_the_adapter(model: Module) -> bool:
+    layers = filter(branches.is_adapted, model.modules())
+    return bool(alterations({each: None for layer in layers for each in (layer, *branches.parts_of(layer))}))
 
 
 def as_published(kind: Any) -> Any:
@@ -52,7 +66,7 @@ def patches_of(model: Module) -> list[Any]:
     found = [it for module in model.modules() for it in vars(module).values() if callable(it)]
     found += (kinds := set(map(own_class, model.modules())))
     found += [it for name in {kind.__module__ for kind in kinds} for it in _code_in(name)]
-    return list(filter(foreign, found))
+    return list(filter(foreign, (*found, *_attentions(model.modules()))))
 
 
 def own_class(module: Module) -> type[Module]:
@@ -65,11 +79,15 @@ def lift(parts: Counterparts) -> None:
     """Only while the model is `on_loan`. The weights stay where they are."""
     for table in _global_hooks():
         _drop_foreign(table)
+    if any(map(foreign, _attentions(parts))):
+        _attend_eagerly(parts)
     for module, own in parts.items():
         state = vars(module)
         for name in HOOKS:
             _drop_foreign(state[name])
-        if own is not None and (type(module) is type(own) or _stands_in(module, own)):
+        if branches.is_adapted(module):
+            _lift_adapted(module)
+        elif own is not None and (type(module) is type(own) or _stands_in(module, own)):
             routines = {
                 name: it for name, it in vars(own).items() if type(it) is FunctionType or name == "_kernel_funcs"
             }
@@ -80,6 +98,32 @@ def lift(parts: Counterparts) -> None:
         for name in [name for name, it in state.items() if callable(it) and callable(getattr(type(module), name, 0))]:
             if foreign(getattr(state[name], "func", state[name]) if "_old_forward" in state else state[name]):
                 del state[name]
+
+
+def _lift_adapted(layer: Module) -> None:
+    if branches.is_linear(layer):
+        vars(layer)["forward"] = MethodType(branches.as_merged, layer)
+    else:
+        kind = next(each for each in type(layer).__mro__ if issubclass(each, Module) and not foreign(each))
+        become(layer, as_published(kind), vars(layer))
+
+
+def _configured(modules: Iterable[Module]) -> list[dict[str, Any]]:
+    return [state for state in map(vars, modules) if isinstance(state.get("config"), PreTrainedConfig)]
+
+
+def _attentions(modules: Iterable[Module]) -> list[Any]:
+    """The functions that their configs name. A script may register its own, under any name."""
+    names = {state["config"]._attn_implementation for state in _configured(modules)}
+    tables = (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS)
+    return [table[name] for table in tables for name in names if name in table]
+
+
+def _attend_eagerly(modules: Iterable[Module]) -> None:
+    copies: dict[int, Any] = {}
+    for state in _configured(modules):
+        state["config"] = copy.deepcopy(state["config"], copies)
+        state["config"]._attn_implementation = "eager"
 
 
 def become(module: Module, kind: type, state: dict[str, Any]) -> None:
@@ -143,7 +187,7 @@ def _patches_in(name: str) -> list[object]:
 
 
 def _code_in(name: str) -> list[Any]:
-    if not name.startswith("transformers.models."):
+    if not name.startswith(("transformers.models.", "peft.tuners.lora.")):
         return []
     things = list(vars(sys.modules[name]).values())
     kinds = [it for it in things if isinstance(it, type) and issubclass(it, Module)]

@@ -16,7 +16,8 @@ from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, alterations, as_published, lift
+from exactmerge.verify.trainer.alterations import Counterparts, alterations, alters_the_adapter, as_published, lift
+from exactmerge.verify.trainer.branches import draw_factors
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
 from exactmerge.verify.trainer.instances import instances_of
 from exactmerge.verify.trainer.lending import Watched, on_loan, scripts_hooks
@@ -59,7 +60,11 @@ class Probe:
         parts = {module: self._built.get(_unwrapped(path)) for path, module in model.named_modules()}
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
-            self._judged = found, self._measure(parts, held, start) if found or rewritten_tables(model) else None
+            start = functools.cache(start)
+            reason = self._measure(parts, held, start, is_drawn=False) if found or rewritten_tables(model) else None
+            if found and not reason and alters_the_adapter(model):
+                reason = self._measure(parts, held, start, is_drawn=True)
+            self._judged = found, reason
         return self._judged[1]
 
     def _build(self) -> None:
@@ -69,7 +74,7 @@ class Probe:
             with quietly(), torch.device("meta"):
                 self._built = dict(kind(copy.deepcopy(model.config)).named_modules())
 
-    def _measure(self, parts: Counterparts, held: Held, start: Callable[[], Start]) -> str | None:
+    def _measure(self, parts: Counterparts, held: Held, start: Callable[[], Start], is_drawn: bool) -> str | None:
         """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
         model = self._model()
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
@@ -89,6 +94,8 @@ class Probe:
             ):
                 if whole:
                     whole.install()
+                if is_drawn:
+                    draw_factors(held)
                 if is_lifted:
                     self._reset_tables()
                     lift(parts)
@@ -104,6 +111,8 @@ class Probe:
         self._watched |= {each.watch() for each in hooks if each.has_failed or not (each.was_reached and is_answered)}
         if not is_answered and any(each is not None for each in published):
             return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
+        if here[-1] is not None and published[-1] is None:
+            return f"the model cannot be run as it is published, {CAUSES}. Leave that out"
         if (apart := max(map(_apart, here, published))) <= APART:
             return None
         if apart <= APART_IN_FEW_BITS and any(each == torch.bfloat16 or each.itemsize == 1 for each in dtypes):
