@@ -82,4 +82,4 @@ The first try broke ZeRO-3, whose hook hides behind `torch.compiler.disable`. Th
 ## What stays unseen
 
 Whether two programs agree on all inputs cannot be decided, and a test that is expected to fail shows a hook that waits for a batch of two. Also unseen: a hook that is there only
-during the pass, a patch of torch or of a table of functions, and a patch of a part that the input does not reach. These keep their proof.
+during the pass, a patch of torch or of a table of functions other than the attentions, and a patch of a part that the input does not reach. These keep their proof.
