@@ -40,7 +40,9 @@ def draws(seed, number):
     """What a process with this seed of its own samples, and the order of its records."""
     set_seed(seed)
     loader = DataLoader(range(20), shuffle=True, generator=torch.Generator().manual_seed(42))
-    callback = RoundCallback(lambda: SimpleNamespace(number=number, is_ahead=False), lambda: None, lambda _: None)
+    callback = RoundCallback(
+        lambda: SimpleNamespace(number=number, is_ahead=False, is_put_off=False), lambda: None, lambda _: None
+    )
     arguments = SimpleNamespace(seed=42, data_seed=None)
     callback.on_train_begin(arguments, TrainerState(), TrainerControl(), train_dataloader=loader)
     return float(torch.rand(())), tuple(loader.sampler)

@@ -223,3 +223,20 @@ def test_a_state_from_before_the_last_push_is_not_carried(federation, steps_befo
     step(ahead, 3, count=int(steps_on))
     assert ahead.push(1) is None and ahead.is_put_off
     assert gap(next(turns).model, federation.learner("plain", rank=4).model) == 0
+
+
+def test_a_round_that_begins_again_finds_no_checkpoint_of_the_last_version(federation, tmp_path):
+    data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 14).view(3, 4)]
+    rounds = []
+    for round in federation.learner("site", rank=4).rounds(2, overlap=True):
+        out = tmp_path / f"out-{round.number}"
+        arguments = TrainingArguments(out, per_device_train_batch_size=1, use_cpu=True, save_steps=2)
+        trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
+        trainer.train(resume_from_checkpoint=any(out.glob("checkpoint-*")))
+        if round.is_ahead:
+            assert rounds[0].receipt
+            federation.admin.set_policy(federation.model, settings={"unrelated": 1})
+            federation.close()
+        round.push(len(data))
+        rounds.append(round)
+    assert [(round.number, round.counted) for round in rounds] == [(1, True), (2, False), (2, True)]

@@ -19,6 +19,7 @@ class Timed(Protocol):
     """What the callback needs of its round."""
 
     number: int
+    is_put_off: bool
     share: float  # of its examples that the Trainer got through
     progress: float | None  # of its steps
     timed_step: int | None  # the Trainer's last, so that one with several callbacks asks once in a step
@@ -86,7 +87,7 @@ class RoundCallback(TrainerCallback):
             return
         round.progress = state.global_step / state.max_steps
         round.timed_step, self._late = state.global_step, round.time_is_up()
-        self._skip_evaluation(args, control)
+        self._hold_back(args, control)
         if self._late and state.global_step < state.max_steps:
             control.should_training_stop = True
             # After one pass every example has been trained on, and a plan of under one pass is the site's own choice.
@@ -98,10 +99,12 @@ class RoundCallback(TrainerCallback):
                 )
 
     def on_epoch_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
-        self._skip_evaluation(args, control)
+        self._hold_back(args, control)
 
-    def _skip_evaluation(self, args: Any, control: TrainerControl) -> None:
-        """Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one."""
+    def _hold_back(self, args: Any, control: TrainerControl) -> None:
+        if (round := self._under_way()) and (round.is_ahead or round.is_put_off):
+            control.should_save = False  # It would be of the last version, so this round could never resume it.
+        # Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one.
         if self._late and not args.load_best_model_at_end:
             control.should_evaluate = False
 

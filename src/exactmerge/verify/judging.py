@@ -86,9 +86,14 @@ def declare_carried(
     (adapter / PROOF_FILE).write_bytes(encode(proof))
 
 
-def logged_for(trained: Trained, work: Path) -> tuple[Proof | None, Verdict]:
-    """From whichever of this workspace's pulls. Only that workspace knows which pushes of the work were refused."""
+def logged_for(trained: Trained, work: Path, like: Sequence[Proof]) -> tuple[Proof | None, Verdict]:
+    """From whichever of this workspace's pulls. Only that workspace knows which pushes of the work were refused.
+
+    Carried values can equal the trained ones. Then the pull of a proof in `like` goes first, and else the training's.
+    """
+    stamps = {proof.stamp for proof in like}
     found = match(trained, proofs.logged(work))
+    found = sorted(found, key=lambda each: (each[0].stamp not in stamps, each[0].since is not None))
     unseen = Verdict("unverified", f"{work} has no proof of these values")
     return min(found, key=_soundness) if found else (None, unseen)
 

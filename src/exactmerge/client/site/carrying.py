@@ -31,7 +31,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Proof, Trained, Verdict
 from exactmerge.formats.review import asked_epsilon
 from exactmerge.limits import ADAPTER_CONFIG_BYTES
-from exactmerge.verify import judging
+from exactmerge.verify import judging, proofs
 
 
 def checked_folder(path: str | Path) -> Path:
@@ -123,7 +123,7 @@ class Carrier:
             return self.fate(Work(named, named.version), onto), None
         layout = version.layout
         trained = judging.read_trained(folder, layout)
-        proof, verdict = judging.logged_for(trained, self.workspace.folder)
+        proof, verdict = judging.logged_for(trained, self.workspace.folder, proofs.beside(folder))
         stamp = Stamp.parse(proof.stamp) if proof else stamp_of(folder, layout)
         if stamp is None:
             raise self._unproven(folder, verdict)
@@ -191,7 +191,7 @@ class Carrier:
             return {}
         if (saved_digest(kept), latest.factors) not in [(it.saved_as, it.factors) for it in pushes]:
             return {}
-        earlier, verdict = judging.logged_for(pushed := judging.read_trained(kept, layout), work)
+        earlier, verdict = judging.logged_for(pushed := judging.read_trained(kept, layout), work, [proof])
         if not earlier or verdict.state != "verified":
             return {}
         if _dtypes(pushed) != _dtypes(trained) or verdict.casts != {each.matrix: each.casts for each in proof.extras}:
