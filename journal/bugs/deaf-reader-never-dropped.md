@@ -11,7 +11,7 @@ connection's next request is not handled until the last answer has left the node
 way.
 
 A timer in the transport was the other option. It sees only whole writes end, so it could not tell [a slow
-reader](slow-download-is-cut.md) from a stalled one without more native code.
+reader](slow-download-is-cut.md) from a stalled one without more native code. [A later fix](kernel-cuts-a-slow-download.md) found a way, and dropped the kernel's timer.
 
 **Test:** `test_a_caller_that_reads_nothing_is_dropped_and_a_slow_one_is_not` in `tests/wire/test_transport.py`, and
 `test_a_caller_that_reads_nothing_is_not_answered_further` in `tests/ops/test_answers.py`.

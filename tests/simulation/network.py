@@ -183,7 +183,7 @@ class Socket(asyncio.Transport):
         self._wake()
 
     def _time_out(self) -> None:
-        """As TCP_USER_TIMEOUT does, which a node sets on the connections that it accepts."""
+        """As a `StallWatch` does, which a node has for each connection that it accepts."""
         self._is_timed = bool(self._unsent) and self.world.now < self._sent_at + REPLY_S
         if self._is_timed:
             self.world.at(self._sent_at + REPLY_S, self._time_out)

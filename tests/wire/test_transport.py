@@ -354,3 +354,25 @@ async def test_a_caller_that_reads_nothing_is_dropped_and_a_slow_one_is_not(conn
 
     assert await asyncio.to_thread(read_slowly) == len(BULK)
     assert isinstance(await stalled.outcome(), ConnectionError)
+
+
+async def test_nor_is_one_that_takes_each_packet_in_many_parts_or_one_that_nothing_waits_for(start_pumps, monkeypatch):
+    monkeypatch.setattr(pumping, "REPLY_S", 5.0)
+    pumps, slow, idle = start_pumps(None), Recorder(), Recorder()
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as reader, socket.socket() as other:
+        for theirs, ours in ((reader, slow), (other, idle)):
+            theirs.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 << 10)
+            theirs.settimeout(PATIENCE_S)
+            theirs.connect(listener.getsockname())
+            pumps.serve(listener.accept()[0], ours)
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)  # It now drops what it has offered room for.
+        slow.transport.write(BULK)
+        idle.transport.write(b"all")
+
+        def read_slowly():
+            end = time.monotonic() + 8
+            while time.monotonic() < end:
+                time.sleep(len(reader.recv(2048)) / 28_000)
+
+        await asyncio.to_thread(read_slowly)
+        assert not (slow.lost.done() or idle.lost.done())

@@ -11,6 +11,7 @@ from pathlib import Path
 from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.wire import _pump
+from exactmerge.wire.stalls import StallWatch
 from exactmerge.wire.transport import Transport
 
 MOST_THREADS = 4
@@ -38,7 +39,7 @@ class Pumps:
         self._for_sites: _pump.Context | None = None
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
-        self._accepted: set[Transport] = set()
+        self._accepted: dict[Transport, StallWatch] = {}
         self._none_open = asyncio.Event()
         self._unattended = 0  # accepted connections whose handshakes no thread has come to yet
         count = max(1, min(MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
@@ -74,8 +75,6 @@ class Pumps:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES)
-            if host is None:  # Only the kernel sees how little a slow reader takes, so it tells slow from stalled.
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * REPLY_S))
             link = _pump.open(pump, connection.fileno(), self._context, host, self._for_sites)
         except OSError:
             connection.close()
@@ -83,7 +82,7 @@ class Pumps:
         transport = Transport(pump, link, connection, protocol, host is None, self._forget)
         self._open.add(transport)
         if host is None:
-            self._accepted.add(transport)
+            self._accepted[transport] = StallWatch(connection, REPLY_S, transport.drop)
         transport.start()
         if host is None and self.uses_tls:
             self._unattended += 1
@@ -95,7 +94,8 @@ class Pumps:
 
     def _forget(self, transport: Transport) -> None:
         self._open.remove(transport)
-        self._accepted.discard(transport)
+        if watch := self._accepted.pop(transport, None):
+            watch.cancel()
         if not self._open:
             self._none_open.set()
 

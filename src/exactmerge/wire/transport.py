@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import socket
+import struct
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, cast
@@ -134,6 +135,11 @@ class Transport(asyncio.Transport):
         with suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
         self.close()
+
+    def drop(self) -> None:
+        """For a caller that has stalled. A reset frees what the kernel still holds for it."""
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._fail(ConnectionError("the caller has stopped reading"))
 
     def _give_up_after(self, seconds: float) -> None:
         if self._giving_up:
