@@ -60,4 +60,15 @@ Cutting thousands of connections would then add their handshakes to the rush. It
 
 A proxy that ends HTTP sends its own `100 Continue`, without the name. There the client suspects any node that it has first heard called down in the last 20 s.
 To suspect each only once would be cheaper, but nginx keeps idle connections to the frozen node for 20 s, and can give one to the next attempt. To suspect it for good would cut every slow accept while a node is down.
-A client that was given several proxies' URLs does not know that they are proxies, and still waits up to 50 s.
+A client [learns of each URL](bugs/several-proxies-hide-a-frozen-node.md) whether it is a proxy's.
+
+## A proxy that drops `Range`
+
+Only the last option was built.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Read the whole file, and skip to the range | A base of 15 GB takes 1,000 requests, which would skip 7.5 TB. |
+| One request for the whole file | One lane, each cut starts from the first byte, and a site that needs a few pieces fetches all. |
+| Always put the range in the URL | A region's cache would share only equal ranges, and nodes of 0.7.0 could serve no pull. |
+| **Put it in the URL once a whole file has come in place of a range** | Shipped. Each lane abandons one answer. A cache keeps each range under its own URL, so it cannot take one for the file. |

@@ -16,7 +16,7 @@ from exactmerge.cli.common import login_file
 from exactmerge.cli.main import run
 from exactmerge.client.http import transport as transports
 from exactmerge.client.http.body import Body
-from exactmerge.client.http.download import Span, download
+from exactmerge.client.http.download import LANES, Span, download
 from exactmerge.client.http.outflow import Outflow
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import get_document, wait_for_version
@@ -102,6 +102,21 @@ async def test_a_short_copy_in_a_cache_is_passed(serve, short_limits, is_silent,
                 await download(transport, [Span("base", 0, "/v1/file", 0, 200, digest(data))])
         finally:
             done.set()
+
+
+async def test_a_proxy_that_drops_ranges_is_not_asked_for_the_whole_file_again_and_again(serve):  # noqa: F811
+    data, wholes = bytes(range(250)), []
+
+    async def proxy(request):
+        if "range" not in request.query:
+            wholes.append(request)
+        first, last = map(int, request.query.get("range", "0-249").split("-"))
+        return web.Response(body=data[first : last + 1])
+
+    spans = [Span("base", at, "/v1/file", at, 5, digest(data[at : at + 5])) for at in range(10, 250, 10)]
+    async with Transport(await serve(proxy), "token") as transport:
+        await download(transport, spans)
+    assert len(wholes) <= LANES
 
 
 @contextlib.contextmanager

@@ -59,11 +59,29 @@ def nginx(cluster, upstream, folder):
         "/etc/exactmerge/region.pem": tls / TLS_FILES["certificate"],
         "/etc/exactmerge/region-key.pem": tls / TLS_FILES["key"],
     }
+    return _run_nginx(cluster, folder, port, example("nginx-cache.conf", changes))
+
+
+def plain_nginx_cache(cluster, folder):
+    """With nginx's defaults. It drops Range so as to keep the whole file, and then finds that it may not."""
+    (port,), tls = take_ports(1), Path(cluster.ca).parent
+    settings = f"""
+        proxy_cache_path {folder}/cache keys_zone=plain:1m;
+        server {{
+            listen 127.0.0.1:{port} ssl;
+            ssl_certificate {tls / TLS_FILES["certificate"]};
+            ssl_certificate_key {tls / TLS_FILES["key"]};
+            location / {{ proxy_cache plain; proxy_cache_valid 1d; proxy_pass {cluster.url}; }}
+        }}"""
+    return _run_nginx(cluster, folder, port, settings)
+
+
+def _run_nginx(cluster, folder, port, settings):
     scratch = "".join(
         f"{kind}_temp_path {folder / kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
     (folder / "nginx.conf").write_text(
         f"daemon off; master_process off; pid {folder}/nginx.pid; events {{}}\n"
-        f"http {{ access_log off; {scratch}\n{example('nginx-cache.conf', changes)} }}"
+        f"http {{ access_log off; {scratch}\n{settings} }}"
     )
     return running("nginx", ["-e", "stderr", "-c", folder / "nginx.conf"], port, cluster)

@@ -12,10 +12,10 @@ from exactmerge import limits
 from exactmerge.client.http import renewing
 from exactmerge.formats.renewals import RENEWAL_HEADER
 from tests.client.conftest import link  # noqa: F401
-from tests.client.federation import Federation
-from tests.ops.proxies import haproxy, nginx
+from tests.client.federation import Federation, weights
+from tests.ops.proxies import haproxy, nginx, plain_nginx_cache
 from tests.ops.test_expiry import Programme
-from tests.ops.tools import until
+from tests.ops.tools import request, until
 
 SILENCE_S = 120.0  # that the client would sit out here, if it did not notice
 
@@ -39,7 +39,7 @@ def freezing_the_taker(cluster, link):  # noqa: F811
         os.kill(frozen[0], signal.SIGCONT)
 
 
-@pytest.mark.parametrize("front", ["haproxy", "nginx"])
+@pytest.mark.parametrize("front", ["haproxy", "nginx", "nginx by two URLs"])
 def test_a_push_through_a_proxy_leaves_a_node_that_freezes(start_cluster, tmp_path, link, monkeypatch, front):  # noqa: F811
     federation = Federation(cluster := start_cluster(nodes=3, tls=True), tmp_path, width=1024, max_rank=256)
     trained = federation.train(federation.site().pull(rank=256), step=1e-4)
@@ -47,8 +47,9 @@ def test_a_push_through_a_proxy_leaves_a_node_that_freezes(start_cluster, tmp_pa
     with (
         freezing_the_taker(cluster, link) as urls,
         haproxy(cluster, tmp_path, urls) as balancer,
-        nginx(cluster, balancer, tmp_path) if front == "nginx" else nullcontext(balancer) as url,
+        nullcontext(balancer) if front == "haproxy" else nginx(cluster, balancer, tmp_path) as url,
     ):
+        url = [url, url.replace("127.0.0.1", "localhost")] if front.endswith("URLs") else url
         began = time.monotonic()
         assert federation.site(urls=url).push(trained, examples=1).round == 1
         assert time.monotonic() - began < SILENCE_S
@@ -72,6 +73,26 @@ def test_a_pull_gets_past_files_that_are_too_short_in_the_cache_of_nginx(start_c
         for path in cached:
             os.truncate(path, path.stat().st_size - 20)
         assert cached and federation.site("b", url).pull(rank=4).version == 0
+
+
+def test_a_pull_passes_a_cache_that_drops_ranges(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1, tls=True), tmp_path, width=1024)
+    with plain_nginx_cache(cluster, tmp_path) as url:
+        found = weights(federation.site("a", url).pull(rank=4).base)
+    wanted = weights(federation.site("b").pull(rank=4).base)
+    assert wanted and all(values.tobytes() == found[key].tobytes() for key, values in wanted.items())
+
+
+def test_a_range_in_the_url_is_a_file_of_its_own(federation):
+    def get(query, **headers):
+        path = f"/v1/models/{federation.model}/versions/0/base{query}"
+        return request(federation.urls[0], "GET", path, federation.cluster.admin_token, headers=headers)
+
+    whole, part, inner = get("").body, get("?range=10-29"), get("?range=10-29", Range="bytes=5-")
+    assert (part.status, part.body) == (200, whole[10:30])
+    assert (inner.status, inner.body, inner.headers["Content-Range"]) == (206, whole[15:30], "bytes 5-19/20")
+    bad = ("x", "1-2,4-5", "1-2%0A", "9-8", f"{len(whole)}-{len(whole)}")
+    assert [get(f"?range={each}").status for each in bad] == [400, 400, 400, 416, 416]
 
 
 def test_a_damaged_origin_is_fetched_again(federation, link):  # noqa: F811

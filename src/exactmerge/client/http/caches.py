@@ -11,6 +11,10 @@ from exactmerge.client.http.attempt import UNCONNECTED, Attempt, Postponed
 from exactmerge.errors import Damaged, Unavailable
 
 
+def with_option(path: str, option: str) -> str:
+    return f"{path}{'&' if '?' in path else '?'}{option}"
+
+
 class CachedPath:
     """Of an immutable file, over all attempts of one request."""
 
@@ -36,4 +40,4 @@ class CachedPath:
             raise
 
     def _pass_caches(self) -> None:
-        self._asked = f"{self._shared}{'&' if '?' in self._shared else '?'}fresh={secrets.token_hex(8)}"
+        self._asked = with_option(self._shared, f"fresh={secrets.token_hex(8)}")

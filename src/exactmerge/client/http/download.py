@@ -10,7 +10,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from exactmerge.client.http.attempt import Attempt, Unusable
-from exactmerge.client.http.caches import CachedPath
+from exactmerge.client.http.caches import CachedPath, with_option
 from exactmerge.client.http.renewing import Renewer
 from exactmerge.client.http.tasks import Progress as Progress
 from exactmerge.client.http.tasks import together as together
@@ -107,10 +107,18 @@ class _Run:
                     raise
 
     async def _request(self, attempt: Attempt, path: str) -> None:
-        wanted = f"{self.position}-{self.end - 1}"
-        async with attempt.request("GET", path, {"Range": f"bytes={wanted}"}) as response:
-            whole_file = response.status == 200 and self.position == 0
-            if not whole_file and not response.headers.get("Content-Range", "").startswith(f"bytes {wanted}/"):
+        """The range goes in a header, so that a cache can share the file, or in the URL if a proxy drops that."""
+        wanted, is_in_url = f"{self.position}-{self.end - 1}", attempt.link.drops_ranges
+        asked = (with_option(path, f"range={wanted}"), {}) if is_in_url else (path, {"Range": f"bytes={wanted}"})
+        async with attempt.request("GET", *asked) as response:
+            if response.status != 200:
+                is_wanted = response.headers.get("Content-Range", "").startswith(f"bytes {wanted}/")
+            elif is_in_url or self.position == 0:
+                is_wanted = self.position == 0 or response.content_length in (None, self.end - self.position)
+            else:
+                attempt.link.drops_ranges = True
+                return
+            if not is_wanted:
                 raise Unusable("the answer is not the range that was asked for; a proxy must pass on Range headers")
             while self.position < self.end:
                 chunk, _ = await response.content.readchunk()  # Unlike readany, it does not copy to join buffers.

@@ -96,6 +96,7 @@ class Link:
     proxy: Proxy | None
     refused_bytes: float = math.inf  # the smallest body that something in between has turned away
     uninviting_until: float = -math.inf  # while it is thought not to pass on `100 Continue`
+    drops_ranges: bool = False  # whether it has answered a request for a range with the whole file
     is_impatient: bool = False  # whether something in between has given up waiting for an answer
 
     def __str__(self) -> str:

@@ -18,7 +18,7 @@ class Nodes:
             self.urls.remove(urls[first % len(urls)])
             self.urls.insert(0, urls[first % len(urls)])
         self.spares: list[str] = []  # other nodes, used only while a lone URL fails
-        self.asking = len(urls) == 1  # whether that URL has yet to name them
+        self.is_proxy: dict[str, bool] = {}  # of each URL at which a node has named itself
         self.has_choice = len(urls) > 1  # whether a new connection may reach another node
         self._avoided_until: dict[str, float] = {}
         self._penalty_s: dict[str, float] = {}
@@ -27,10 +27,15 @@ class Nodes:
     def __len__(self) -> int:
         return len(self.urls) + len(self.spares)
 
-    @property
-    def is_balanced(self) -> bool:
-        """Whether the one URL stands for several nodes."""
-        return self.has_choice and len(self.urls) == 1
+    def is_unknown(self, url: str) -> bool:
+        return url not in self.is_proxy and url in self.urls
+
+    def may_hide_nodes(self, url: str) -> bool:
+        return self.is_unknown(url) or self.is_proxy.get(url, False)
+
+    def note_named(self, url: str, named: Sequence[str]) -> None:
+        self.is_proxy[url] = len(named) > 1 and named[0] != url
+        self.learn(named)
 
     def learn(self, named: Sequence[str]) -> None:
         """Take a node's list of the cluster, itself first. If that is not our URL, we keep to the proxy in between."""

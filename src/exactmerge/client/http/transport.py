@@ -138,7 +138,14 @@ class Transport:
             attempt.headers[REPLACED_HEADER] = ",".join(sorted(self.replaced_ledgers)[:MOST_REPLACED])
         if self.witness:
             attempt.headers[WITNESS_HEADER] = self.witness
+        if self.nodes.is_unknown(url):
+            attempt.headers[NODES_HEADER] = ""
         return attempt
+
+    def _note_nodes(self, attempt: Attempt) -> None:
+        if NODES_HEADER in attempt.headers and attempt.nodes_named:
+            with contextlib.suppress(Refused):
+                self.nodes.note_named(attempt.url, parse_urls(attempt.nodes_named))
 
     async def call(
         self,
@@ -165,8 +172,6 @@ class Transport:
             except Refused as refusal:  # The proxy that is set for this URL cannot be used.
                 raise (in_doubt(refusal) if tried else refusal) from None
             attempt.may_move = self.nodes.has_choice and not (writes or hold_s or tried)
-            if self.nodes.asking and url in self.nodes.urls:
-                attempt.headers[NODES_HEADER] = ""
             try:
                 result = await action(attempt)
             except Refused as refusal:
@@ -187,10 +192,7 @@ class Transport:
                 if attempt.renewal:
                     await asyncio.to_thread(self.credential.renew, attempt.renewal)
                 self._was_answered = True
-                if NODES_HEADER in attempt.headers and attempt.nodes_named:
-                    self.nodes.asking = False
-                    with contextlib.suppress(Refused):
-                        self.nodes.learn(parse_urls(attempt.nodes_named))
+                self._note_nodes(attempt)
                 return result
 
             now = clock()
@@ -245,7 +247,9 @@ class Transport:
                 await self.ask_once(url, "/live")
 
     async def ask_once(self, url: str, path: str) -> bytes:
-        return await self._attempt(url, QUIET_S).read("GET", path)
+        answer = await (attempt := self._attempt(url, QUIET_S)).read("GET", path)
+        self._note_nodes(attempt)
+        return answer
 
     async def ask_around(self, silent: str, path: str, lane: int = 0) -> tuple[str, bytes] | None:
         """The first other node to answer, and its answer. Nodes often fail together, so a late one has the next asked.

@@ -102,10 +102,10 @@ async def is_called_down(transport: Transport, model: str, through: str, url: st
     path = route("models", model, "latest")
     with suppress(ExactMergeError, aiohttp.ClientError, OSError):
         if url is None:
-            if not transport.nodes.is_balanced:
+            if not (nodes := transport.nodes).may_hide_nodes(through):
                 return False
             _heeded(transport, parse(await transport.ask_once(through, path), Latest))
-            return transport.nodes.one_just_failed(asyncio.get_running_loop().time())
+            return nodes.may_hide_nodes(through) and nodes.one_just_failed(asyncio.get_running_loop().time())
         if through != url:  # a load balancer
             return url in parse(await transport.ask_once(through, path), Latest).down
         if found := await transport.ask_around(url, path):

@@ -3,9 +3,10 @@
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable
+from typing import Annotated
 
 from aiohttp import web
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
@@ -51,6 +52,8 @@ class FreshQuery(Struct):
 class FileQuery(FreshQuery):
     id: str | None = None  # the digest of the version's manifest
     model: str | None = None  # the model's id. A cache keeps files by these two, and the node vouches for them.
+    # FIRST-LAST: only these bytes, as a file of their own. It gets past a proxy that drops the Range header.
+    range: Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[0-9]{1,18}(?!\n)$")] | None = None
 
 
 @routes.add("GET", MODEL + "/latest", Access.MODEL, query=LatestQuery, answer=Latest, current=False)
@@ -202,10 +205,11 @@ async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: 
         raise Refused("the file has another ETag than If-Match names", "changed")
     if {etag, f"W/{etag}", "*"} & _tags(headers.get("If-None-Match", "")):
         return web.Response(status=304, headers=fixed)
-    asked = byte_range(headers.get("Range"), size) if headers.get("If-Range", etag) == etag else None
-    start, end = asked or (0, size)
+    start, end = byte_range(f"bytes={call.request.query.get('range', '')}", size) or (0, size)
+    asked = byte_range(headers.get("Range"), end - start) if headers.get("If-Range", etag) == etag else None
     if asked:
-        fixed["Content-Range"] = f"bytes {start}-{end - 1}/{size}"
+        fixed["Content-Range"] = f"bytes {asked[0]}-{asked[1] - 1}/{end - start}"
+        start, end = start + asked[0], start + asked[1]
 
     async def begin() -> web.StreamResponse:
         return call.response or await call.start(end - start, 206 if asked else 200, **fixed)
