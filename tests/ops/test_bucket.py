@@ -297,3 +297,15 @@ def test_a_backup_that_cannot_get_the_list_of_a_prune_does_not_succeed_beside_it
     for name in doomed:
         store.delete(f"blobs/{name}")
     assert verify(url, last)
+
+
+@pytest.mark.parametrize("lacking", ["ETag", "Range"])
+def test_a_read_that_cannot_be_resumed_begins_again(store, relay, lacking):
+    def drop(params=None, parsed=None, **_):
+        (params or parsed).pop(lacking, None)
+
+    store.put("a", data := secrets.token_bytes(MIB))
+    for event in ("provide-client-params", "after-call"):
+        store._client.meta.events.register(f"{event}.s3.GetObject", drop)
+    cuts = cut(relay, "down", MIB // 2)
+    assert store.get("a") == data and not cuts

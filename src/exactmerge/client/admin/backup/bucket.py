@@ -86,9 +86,9 @@ class Bucket:
     @_as_os_errors()
     def _read(self, name: str) -> Buffer | None:
         """It goes on where a body was cut, for as long as that gets it further."""
-        data, tag, furthest, tries_left = bytearray(), None, 0, TRIES
+        data, tag, furthest, tries_left = bytearray(), "", 0, TRIES
         while True:
-            rest = {"Range": f"bytes={len(data)}-", "IfMatch": tag} if data else {}
+            rest = {"Range": f"bytes={len(data)}-", "IfMatch": tag} if data and tag else {}
             try:
                 answer = self._client.get_object(Bucket=self._bucket, Key=self._prefix + name, **rest)
             except self._client.exceptions.NoSuchKey:
@@ -98,7 +98,9 @@ class Bucket:
                     raise
                 data.clear()  # The object was replaced.
                 continue
-            tag = answer["ETag"]
+            tag = answer.get("ETag", "")
+            if "ContentRange" not in answer:
+                data.clear()
             try:
                 with contextlib.closing(answer["Body"]) as body:
                     while chunk := body.read(CHUNK_BYTES):
