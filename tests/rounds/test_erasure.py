@@ -3,7 +3,7 @@
 import pytest
 
 from exactmerge import Refused, Unavailable
-from exactmerge.rounds import admin, erasure, obstacles, refusals
+from exactmerge.rounds import admin, erasure, erasure_requests, intents, obstacles, refusals
 from exactmerge.rounds.facts import Enrolment, Outcome
 from tests.rounds.toy import Toy
 
@@ -36,3 +36,22 @@ def test_one_that_was_cut_is_repeated_and_lowers_no_minimum_and_its_upload_canno
     assert toy.commit(admin.add_sites(toy.view(), "m", {"leaver": Enrolment("hash")}, 0))
     with pytest.raises(Refused, match="set aside"):
         toy.accepting("leaver", "upload")
+
+
+def test_the_end_of_an_erasure_bars_its_twin_and_an_enrolment_that_was_refused_during_it():
+    toy = Toy()
+    erasing = intents.Intent("m", intents.about(intents.SITES, "x"), toy.view().revision, "erasing")
+    assert toy.commit(intents.once(toy.view(), erasing, lambda view: erasure.begin(view, "m", "x", 0)))
+    enrolling = intents.Intent("m", intents.SITES, toy.view().revision, "enrolling")
+
+    def enrol():
+        return intents.in_time(toy.view(), enrolling, lambda view: admin.add_sites(view, "m", {"x": Enrolment("1")}, 0))
+
+    with pytest.raises(Refused, match="already has"):
+        enrol()
+    paused = erasure_requests.until_ended(toy.view(), erasing, lambda view: admin.set_cap(view, "m", "y", 1, 0))
+    alias = erasure.alias_during(toy.model(), "x")
+    assert toy.commit(erasure_requests.next_write(toy.view(), erasing, "m", "x", alias))
+    assert "x" not in toy.model().sites and paused and not toy.commit(paused)
+    with pytest.raises(Refused, match="another change came first"):
+        enrol()

@@ -56,7 +56,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     for model in [model for model in view.models.values() if model.version >= 0]:
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
-        current, without = erasure.set_aside_again(current, model.entries, tokens.all_ended(view, current.model_id))
+        current, without = (current, "") if is_lossless else erasure.set_aside_again(view, model, current)
         if without:
             _withdraw_merge(view, model)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))

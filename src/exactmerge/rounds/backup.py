@@ -256,7 +256,9 @@ def _last_snapshots(view: View) -> dict[str, str]:
 def note_last(view: View, place: str, snapshot: str, lost: str | None, now: float) -> Transaction | None:
     """Nothing inside a storage can show that it was put back as a whole, so the cluster is its witness."""
     known = _last_snapshots(view)
-    if known.pop(place, None) == snapshot:
+    last, present = known.pop(place, ""), stamp(now)
+    is_late = snapshot[: len(present)] < last[: len(present)] <= present and lost != last
+    if last == snapshot or is_late:
         return None
     newest = dict([*known.items(), (place, snapshot)][-PLACES:])
     noting = Transaction((view.unchanged(LAST_SNAPSHOTS),), (Put(LAST_SNAPSHOTS, encode(newest)),))
@@ -435,7 +437,7 @@ class Finishing:
         saved = self._saved
         # An open round gets its whole time again, or the outage would have used it up.
         current = forked(replace(saved.round, opened_at=now) if saved.round.open else saved.round, now)
-        current, without = erasure.set_aside_again(current, saved.entries, tokens.all_ended(view, saved.id))
+        current, without = erasure.set_aside_again(view, view.model(saved.name, unfinished=True), current)
         if (transaction := self.add(view, [Put(self._begun.key, encode(current)), *_deletions(view, saved)])) is None:
             return None
         if short := missing(view, saved):

@@ -5,7 +5,6 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 
 import ast
 import re
-from collections.abc import Collection, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -118,13 +117,17 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
     return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
 
 
-def set_aside_again(current: Round, entries: Mapping[str, Entry], ended: Collection[str]) -> tuple[Round, str]:
-    """A round that comes back from before some erasures, and words for the log if that changes it."""
+def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, str]:
+    """A round that comes back from before some erasures, and words for the log if that changes it.
+
+    An erasure ends the token. So a site that still has one was let in after it, and has sent that upload anew.
+    """
+    ended = tokens.all_ended(view, current.model_id)
     sites = [
         site
-        for site, entry in entries.items()
+        for site, entry in model.entries.items()
         if entry.round == current.number and not current.sets_aside(site, entry.round)
-        if tokens.any_in(ended, [tokens.erased(entry.upload)])
+        if tokens.any_in(ended, [tokens.erased(entry.upload)]) and not tokens.in_force(view, model, site)
     ]
     words = f"round {current.number} goes on without the erased {listed(sites, 100)}" if sites else ""
     return replace(current, dropped=current.dropped.union(map(tag, sites))), words

@@ -30,6 +30,7 @@ class Intent:
     subject: str  # such as "policy/" or "site/HASH/". It covers every subject that it is a prefix of.
     revision: int
     request: str  # the same in every attempt; a plain close's starts with retention.CLOSING
+    needs_model: bool = True  # If not, it also acts on what deleted models left, and its rule calls `same_model`.
 
     @property
     def prefix(self) -> str:
@@ -72,7 +73,7 @@ def check_undoes_nothing(view: View, prefixes: tuple[str, ...], request: str) ->
         raise revision_required()
 
 
-def _same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
+def same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
     """Version 0 is written when a model is created or restored, and goes only with the model."""
     if intent.model is None:
         return ()
@@ -97,9 +98,18 @@ def _nothing_since(view: View, intent: Intent) -> Guard:
 
 def in_time(view: View, intent: Intent, decide: Decide) -> Transaction | None:
     """For a change that leaves no outcome, since a repeat of it can undo nothing."""
-    guards = (*_same_model(view, intent), _nothing_since(view, intent))
+    guards = (*(same_model(view, intent) if intent.needs_model else ()), _nothing_since(view, intent))
     transaction = decide(view)
     return transaction and Transaction((*transaction.guards, *guards), transaction.writes)
+
+
+def _decided(view: View, decide: Decide) -> tuple[Transaction, Outcome]:
+    try:
+        return decide(view) or Transaction((), ()), Outcome()
+    except Refused as refusal:
+        if refusal.code == REVISION_REQUIRED:  # Its sender is to repeat it with one.
+            raise
+        return Transaction((), ()), Outcome(str(refusal), refusal.code)
 
 
 def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
@@ -108,12 +118,7 @@ def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
         return None
 
     def with_outcome(view: View) -> Transaction:
-        try:
-            transaction, outcome = decide(view) or Transaction((), ()), Outcome()
-        except Refused as refusal:
-            if refusal.code == REVISION_REQUIRED:  # Its sender is to repeat it with one.
-                raise
-            transaction, outcome = Transaction((), ()), Outcome(str(refusal), refusal.code)
+        transaction, outcome = _decided(view, decide)
         key = f"outcome/{intent.name}"
         return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
 
@@ -122,7 +127,8 @@ def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
 
 def step(view: View, intents: Sequence[Intent], decide: Decide, last: Outcome | None) -> Transaction:
     """One write of a request that is about several subjects. From its first, it overtakes older ones about any."""
-    guards = [guard for each in intents for guard in (*_same_model(view, each), _nothing_since(view, each))]
-    outcomes = (Put(f"outcome/{each.name}{'' if last else BEGUN}", encode(last or Outcome())) for each in intents)
-    transaction = decide(view) or Transaction((), ())
+    guards = [guard for each in intents for guard in (*same_model(view, each), _nothing_since(view, each))]
+    transaction, outcome = _decided(view, decide)
+    last = outcome if outcome.refusal else last
+    outcomes = (Put(f"outcome/{each.name}{'' if last else BEGUN}", encode(last or outcome)) for each in intents)
     return Transaction((*transaction.guards, *guards), (*transaction.writes, *outcomes))

@@ -89,28 +89,40 @@ async def attempt(call: Call, intent: Intent, rule: Decide, step: str = "") -> N
         raise
 
 
-async def change(
-    call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True, mark: str = ""
-) -> None:
+def check_granted(call: Call, intent: Intent) -> None:
+    outcome = call.services.view.outcomes.get(intent.name)
+    if outcome and outcome.refusal:
+        raise Refused(outcome.refusal, outcome.code)
+
+
+def intent_of(call: Call, subject: str, content: object = None, mark: str = "") -> Intent:
     request, stated = call.request, stated_revision(call)
     is_of_name = subject.startswith(NAMES)
     mark = DELETING if is_of_name and request.method == "DELETE" else mark
-    name = mark + request_name(call, content)
     model = None if is_of_name else request.match_info.get("model")  # A name outlives its models.
-    intent = Intent(model, subject, call.revision if stated is None else stated, name)
+    return Intent(model, subject, call.revision if stated is None else stated, mark + request_name(call, content))
+
+
+async def change(
+    call: Call, subject: str, decide: Decide, content: object = None, step: str = "", once: bool = True, mark: str = ""
+) -> None:
+    await carry_out(call, intent_of(call, subject, content, mark), decide, step, once)
+
+
+async def carry_out(call: Call, intent: Intent, decide: Decide, step: str = "", once: bool = True) -> None:
+    model, subject, stated = intent.model, intent.subject, stated_revision(call)
+    is_of_name = subject.startswith(NAMES)
     # Any late change could reach a later model of the name. One to a round, or of new sites, can undo nothing else.
     deletions = deletions_of(about(NAMES, model) if model else subject)
     at_stake = (deletions,) if is_of_name or subject in (ROUND, SITES) else (deletions, intent.prefix)
 
     def rule(view: View) -> Transaction | None:
         if stated is None and intent.name not in view.outcomes and _would_write(view, decide):
-            intents.check_undoes_nothing(view, at_stake, name)
+            intents.check_undoes_nothing(view, at_stake, intent.request)
         return (intents.once if once else intents.in_time)(view, intent, decide)
 
     await attempt(call, intent, rule, step)
-    outcome = call.services.view.outcomes.get(intent.name)
-    if outcome and outcome.refusal:
-        raise Refused(outcome.refusal, outcome.code)
+    check_granted(call, intent)
 
 
 async def witnessed(call: Call) -> None:

@@ -22,10 +22,11 @@ from exactmerge.formats.pack import Buffer, Header, cut, digest
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import admin, dealing, rules
 from exactmerge.rounds.facts import Placed, Recorded
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change
+from exactmerge.server.gateway.changing import NAMES, ChangeQuery, about, change, made_token
 from exactmerge.server.gateway.models import status_of
 from exactmerge.server.merger import results
 from exactmerge.server.merger.publishing import publish
@@ -56,17 +57,16 @@ async def create_model(call: Call) -> Draft:
     check_name(new.name, "model")
     new.layout.check()
     admin.check_policy(new.policy)
-    model_id = new.id or host.token(8)
+    model_id = new.id or made_token(call, lambda seed: digest(seed)[:16] if seed else host.token(8), None, new)
+
+    def decide(view: View) -> Transaction | None:
+        dealing.check_memory(view, new.layout)
+        return admin.create_model(view, new.name, new.layout, new.policy, placed, host.wall())
+
     if not admin.is_created(mirror.view, new.name, model_id):
         admin.check_not_deleted(mirror.view, new.name, model_id)
-        dealing.check_memory(mirror.view, new.layout)
         placed = await call.services.store.writer.put(model_id, 0, [encode(new.layout)])
-        await change(
-            call,
-            about(NAMES, new.name),
-            lambda view: admin.create_model(view, new.name, new.layout, new.policy, placed, host.wall()),
-            model_id,
-        )
+        await change(call, about(NAMES, new.name), decide, model_id)
     return Draft(model_id, new.layout.chunks(), admin.CHUNKS_AT_ONCE)
 
 

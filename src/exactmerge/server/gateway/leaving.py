@@ -1,22 +1,24 @@
 """The routes for what the cluster keeps of a site."""
 
+from dataclasses import replace
 from functools import partial
 
-from exactmerge.errors import Refused, Unavailable, unless_landed
+from exactmerge.errors import Refused, unless_landed
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
-from exactmerge.formats.names import check_site_name
+from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, books, erasure, participation, tokens
+from exactmerge.rounds import admin, books, erasure, erasure_requests, participation, tokens
 from exactmerge.rounds.books import Title
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.intents import Decide, Intent
+from exactmerge.rounds.ledger import Guard, Transaction
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
-from exactmerge.server.gateway.changing import SITES, ChangeQuery, about, change
+from exactmerge.server.gateway.changing import SITES, ChangeQuery, about, carry_out, intent_of
 from exactmerge.server.store import binding
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import MANIFEST, RECEIPTS
@@ -53,30 +55,41 @@ async def erase_site(call: Call) -> None:
     Its history stays, under the `alias` that it gave beforehand. If this is cut, repeat it.
     Of a deleted model, even if another now has its name, only the lines in the log are left to change.
     """
-    name, site, store = call.path("model"), check_site_name(call.path("site")), call.services.store
-    model = store.mirror.view.models.get(name)
-    if model and model.version < 0:
-        raise Refused(f"model {name} is being created or restored; finish that or delete it, and try again", "conflict")
-    if model is None or site not in model.sites:
-        if await _is_in_log(store, name, site):
-            await _leave_deleted_models(store, name, site)
-            return await _leave_log(store, name, site, "a site of the deleted model")
-        if erasure.was_erased(store.mirror.view, name, site):
-            return None
-    name = call.model.name
-    await change(call, about(SITES, site), lambda view: erasure.begin(view, name, site, host.wall()), step="erase")
-    if (alias := erasure.alias_during(call.model, site)) is None:
-        return None
+    name, site, store = check_name(call.path("model"), "model"), check_site_name(call.path("site")), call.services.store
+    intent = replace(intent_of(call, about(SITES, site)), needs_model=False)
+
+    def is_listed() -> bool:
+        return f"site/{name}/{site}" in store.mirror.view.raw
+
+    is_known = is_listed() or await _is_in_log(store, name, site)
+    await carry_out(
+        call, intent, lambda view: erasure_requests.decide(view, intent, name, site, is_known, host.wall()), "erase"
+    )
+    if erasure_requests.has_ended(store.mirror.view, intent):
+        return
     with unless_landed(lambda: "the erasure has begun"):
-        for number in sorted(call.model.versions):
-            if number in call.model.versions:
-                await _leave_version(call, number, site, alias)
-        await _leave_scores(store, name, call.model.sites[alias].number)
-        await _leave_deleted_models(store, name, site)
-        await _leave_log(store, name, site, alias)
-        while erasure.alias_during(call.model, site) == alias:
-            await store.mirror.transact(partial(erasure.next_write, name=name, site=site, alias=alias), "erased")
-    return None
+        alias = erasure.alias_during(call.model, site) if is_listed() else None
+        if alias:
+            for number in sorted(call.model.versions):
+                if number in call.model.versions:
+                    await _leave_version(call, number, site, alias)
+            await _leave_scores(store, name, call.model.sites[alias].number)
+        if alias or is_known:
+            await _leave_deleted_models(store, intent, name, site)
+            await _leave_log(store, intent, name, site, alias or "a site of the deleted model")
+        ending = partial(erasure_requests.next_write, intent=intent, name=name, site=site, alias=alias)
+        while not erasure_requests.has_ended(store.mirror.view, intent):
+            await _write(store, intent, ending, "erased")
+
+
+async def _write(store: Store, intent: Intent, rule: Decide, step: str = "") -> None:
+    await store.mirror.transact(partial(erasure_requests.until_ended, intent=intent, rule=rule), step)
+
+
+def _no_namesake(view: View, name: str, site: str) -> Guard:
+    if (model := view.models.get(name)) and site in model.sites and not model.sites[site].erased:
+        raise Refused(f"model {name} has gained a site of that name during the erasure, and keeps it", "conflict")
+    return view.unchanged(f"site/{name}/{site}")
 
 
 async def _is_in_log(store: Store, name: str, site: str) -> bool:
@@ -86,28 +99,33 @@ async def _is_in_log(store: Store, name: str, site: str) -> bool:
     return False
 
 
-async def _leave_deleted_models(store: Store, name: str, site: str) -> None:
+async def _leave_deleted_models(store: Store, intent: Intent, name: str, site: str) -> None:
     """Only the log knows which ids this name has had. One that is back may have been restored without the site."""
 
     def mark(model_id: str, view: View) -> Transaction:
-        if (model := view.models.get(name)) and site in model.sites and not model.sites[site].erased:
-            raise Unavailable(f"model {name} has gained that site during the erasure", "busy")
-        guards = view.not_deleted(model_id), view.unchanged(f"site/{name}/{site}")
+        guards = view.not_deleted(model_id), _no_namesake(view, name, site)
         return Transaction(guards, tuple(tokens.erased_after_deletion(view, model_id, site)))
 
     if by_detail := {f"{name}: id {model_id}": model_id for model_id in store.mirror.view.deletions}:
         lines = binding.rows(store, books.LOG, Action)
         details = {line.detail.partition(",")[0] async for line in lines if line.action == "delete_model"}
         for detail in sorted(details & by_detail.keys()):
-            await store.mirror.transact(partial(mark, by_detail[detail]))
+            await _write(store, intent, partial(mark, by_detail[detail]))
 
 
-async def _leave_log(store: Store, name: str, site: str, whose: str) -> None:
-    # The newest line stays in the ledger, so it must be one without the name.
-    marking = Transaction((), (erasure.name_mark(name, site),))
-    await store.mirror.transact(lambda _: admin.logged(marking, host.wall(), "erase_name", f"{name}: of {whose}"))
-    through = f"{store.mirror.view.trail.lines - 1:012}"
-    await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
+async def _leave_log(store: Store, intent: Intent, name: str, site: str, whose: str) -> None:
+    through = ""
+
+    def mark(view: View) -> Transaction | None:
+        """The newest line stays in the ledger, so it must be one without the name."""
+        nonlocal through
+        through = f"{view.trail.lines:012}"
+        marking = Transaction((_no_namesake(view, name, site),), (erasure.name_mark(name, site),))
+        return admin.logged(marking, host.wall(), "erase_name", f"{name}: of {whose}")
+
+    await _write(store, intent, mark)
+    if not erasure_requests.has_ended(store.mirror.view, intent):
+        await binding.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
 
 
 async def _leave_version(call: Call, number: int, site: str, alias: str) -> None:

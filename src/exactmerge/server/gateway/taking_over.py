@@ -1,5 +1,6 @@
 """The route by which a model takes over another's sites. It is a change to the sites of both."""
 
+from dataclasses import replace
 from functools import partial
 
 from exactmerge.errors import unless_landed
@@ -21,12 +22,14 @@ routes = Routes()
 @routes.add("POST", MODEL + "/takeover", Access.OWNER, query=changing.ChangeQuery, body=TakeOver, answer=TakenOver)
 async def take_over_sites(call: Call) -> TakenOver:
     """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short."""
-    name, source, stated = call.model.name, (await call.json(TakeOver)).source, changing.stated_revision(call)
-    request = TAKING_OVER + changing.request_name(call, source)
-    both = [Intent(each, SITES, call.revision if stated is None else stated, request) for each in (name, source)]
+    name, source = call.model.name, (await call.json(TakeOver)).source
+    intent = changing.intent_of(call, SITES, source, TAKING_OVER)
+    both = [replace(intent, model=each) for each in dict.fromkeys((name, source))]
     if both[0].name not in call.services.view.outcomes:
         await _move_all(call, source, both)
     view = call.services.view
+    with unless_landed(lambda: "some sites were taken over" if intent.name + intents.BEGUN in view.outcomes else None):
+        changing.check_granted(call, intent)
     old = view.models.get(source)
     with_tokens = (site for site, enrolment in old.sites.items() if enrolment.token_hash) if old else ()
     stayed = sorted(site for site in with_tokens if old and not takeover.can_move(old, call.model, site))
@@ -35,7 +38,6 @@ async def take_over_sites(call: Call) -> TakenOver:
 
 async def _move_all(call: Call, source: str, both: list[Intent]) -> None:
     name, old = call.model.name, call.services.view.model(source)
-    takeover.check(old, call.model)
     sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
     now = await dating(call, call.model.policy.token_lifetime_s)
     deletions = (changing.deletions_of(about(changing.NAMES, each)) for each in (name, source))
@@ -56,3 +58,7 @@ async def _move_all(call: Call, source: str, both: list[Intent]) -> None:
     with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
         for done in range(0, len(sites) or 1, takeover.AT_ONCE):
             await changing.attempt(call, both[0], partial(move, done))
+            if done:
+                changing.check_granted(call, both[0])
+            if both[0].name in call.services.view.outcomes:
+                break

@@ -1,0 +1,54 @@
+"""When a request to erase a site may act. It takes many writes, and the name may pass to another site after the last.
+
+So it leaves an outcome when it is decided, whatever it finds, and another when the erasure ends.
+"""
+
+from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.documents import encode
+from exactmerge.rounds import erasure, intents
+from exactmerge.rounds.facts import Outcome
+from exactmerge.rounds.intents import Decide, Intent
+from exactmerge.rounds.ledger import Delete, Put, Transaction
+from exactmerge.rounds.view import View
+
+
+def decide(view: View, intent: Intent, name: str, site: str, is_known: bool, now: float) -> Transaction | None:
+    """`is_known` says that a model of this name has had the site."""
+    if model := view.models.get(name):
+        if model.version < 0:
+            raise Refused(
+                f"model {name} is being created or restored; finish that or delete it, and try again", "conflict"
+            )
+        intents.same_model(view, intent)
+    if model is None or site not in model.sites:
+        if is_known or erasure.was_erased(view, name, site):
+            return None
+    elif view.revision_of(f"site/{name}/{site}") > intent.revision:
+        raise Refused("the site was enrolled or changed after this erasure was decided on; look again", "stale")
+    return erasure.begin(view, name, site, now)
+
+
+def _end(intent: Intent) -> Put:
+    """Like any outcome, it also makes an enrolment stale that was refused while the name was taken."""
+    return Put(f"outcome/{intent.prefix}erased", encode(Outcome()))
+
+
+def has_ended(view: View, intent: Intent) -> bool:
+    """By this request or by another. Outcomes are dropped oldest first, so the end outlasts the decision."""
+    return view.revision_of(_end(intent).key) > view.revision_of(f"outcome/{intent.name}")
+
+
+def until_ended(view: View, intent: Intent, rule: Decide) -> Transaction | None:
+    if has_ended(view, intent) or (transaction := rule(view)) is None:
+        return None
+    return Transaction((*transaction.guards, view.unchanged(_end(intent).key)), transaction.writes)
+
+
+def next_write(view: View, intent: Intent, name: str, site: str, alias: str | None) -> Transaction:
+    """The write that frees the name also ends the erasure."""
+    if name in view.models and erasure.alias_during(view.models[name], site) not in (None, alias):
+        raise Unavailable("the erasure of a later site of that name is under way", "busy")
+    step = (erasure.next_write(view, name, site, alias) if alias else None) or Transaction((), ())
+    if not all(isinstance(write, Delete) for write in step.writes):
+        return step
+    return Transaction((*step.guards, view.unchanged(f"site/{name}/{site}")), (*step.writes, _end(intent)))
