@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -210,6 +211,59 @@ def test_a_best_version_is_kept_for_a_fleet_that_has_outgrown_its_scores():
         assert programme.score(version, x=loss).best == 1
     assert programme.go(2, 2, 2, 2).best == 3
     assert programme.score(1, x=1, y=2, z=11).best == 1
+
+
+def test_a_version_that_all_scored_outlasts_a_better_one_that_few_did():
+    programme = Programme(sites="uvwxyz", keep_versions=8)
+    for version in range(1, 21):
+        programme.toy.round()
+        loss = {1: 0.5, 3: 0.45}.get(version, 0.8 + version / 100)
+        model = programme.score(version, **dict.fromkeys("xy" if 2 <= version <= 13 else "uvwxyz", loss))
+    assert (model.best, sorted(model.versions)) == (1, [0, 1, 3, *range(13, 21)])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_deleted_version_is_better_than_the_best_and_scored_by_as_many(seed):
+    """The sites agree on each version, but come and go, and score in any order. The ranker may lag the collector."""
+    chance, sites = random.Random(seed), "stuvwxyz"[seed % 5 :]
+    toy = (programme := Programme(sites=sites)).toy
+    losses, scored, coming, present = {}, {}, [], sites
+    for version in range(1, 31):
+        toy.round()
+        losses[version], scored[version] = chance.random() + version * (seed % 3 - 1) / 30, {}
+        if chance.random() < 0.3:
+            present = chance.sample(sites, chance.randint(1, len(sites)))
+        coming += [(version + chance.choice((0, 0, 0, 1, 3)), version, site) for site in present]
+        chance.shuffle(coming)
+        for due, number, site in coming:
+            if due != version or number not in toy.model().versions:
+                continue
+            scored[number][site] = losses[number]
+            best = programme.score(number, **scored[number]).best
+            assert losses[best] == min(losses[each] for each in scored if len(scored[each]) >= len(scored[best]))
+        if change := admin.set_policy(toy.view(), "m", {"keep_versions": chance.randint(2, 5)}, 0):
+            assert toy.commit(change)
+        if collecting := programme.collecting():
+            assert toy.commit(collecting)
+
+
+def test_a_version_whose_scores_are_still_coming_costs_no_other_its_place():
+    programme = Programme()
+    programme.go(1, 2)
+    programme.toy.round()
+    programme.go(2)
+    programme.toy.round()
+    assert programme.score(3, x=0, y=1).best == 3
+    assert programme.score(3, x=0, y=1, z=99).best == 1
+
+
+def test_a_fleet_that_dwindles_while_the_model_improves_keeps_few_versions():
+    sites = [*"xyz", *(f"site{number}" for number in range(125))]
+    programme = Programme(sites=sites)
+    for version, count in enumerate(range(72, 31, -1), 1):
+        programme.toy.round()
+        model = programme.score(version, **dict.fromkeys(sites[:count], -version))
+    assert model.best == version and len(model.versions) <= 1 + 2 + 10
 
 
 def test_a_rollback_or_a_discard_does_not_count_toward_the_plateau():

@@ -328,6 +328,7 @@ class Ranking(Struct, frozen=True):
     first_scored: dict[int, int] = {}  # by kept version, the newest one when its first score was seen
     awaited: tuple[int, ...] = ()  # the versions of which more scores may be on their way
     uncompared: tuple[int, ...] = ()  # the versions since the best that too few of its sites have scored
+    beaten: tuple[int, ...] = ()  # the scored versions that may expire
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

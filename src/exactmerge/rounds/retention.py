@@ -31,7 +31,8 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
     needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
     newest = model.version
     if model.policy.best:  # A version that has not been ranked may be the best.
-        needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten, *model.ranking.awaited}
+        needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten}
+        needed |= model.ranking.first_scored.keys() - model.ranking.beaten
         needed |= {ask.version for ask in model.asked.requests.values() if newest < ask.newest + SETTLED}
         newest = model.ranking.newest * (model.ranking.by == model.policy.best)
     return [v for v in model.versions if v + lag <= newest - model.versions_kept and v not in needed]

@@ -3,7 +3,7 @@
 Scores can come late, so the kept versions are always ranked afresh. See journal/scores.md.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from statistics import median_high
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from exactmerge.rounds.view import Model, View
 
 TIE = 1e-12  # of the largest value: means that differ by less differ only by their rounding
 UNBEATEN = 3  # the most former bests that are kept
+BAR_BITS = 4  # so there are 8 bars between a number of sites and its double, and each may keep one version
 
 
 def _beats(goal: Goal, new: Column, old: Column) -> bool:
@@ -37,6 +38,30 @@ def _best_of(goal: Goal, columns: Mapping[int, Column], numbers: Iterable[int]) 
     return best
 
 
+def _bar(sites: int) -> int:
+    """The least number of sites, from this one on, that a version may need in order not to be passed over."""
+    return sites + -sites % (1 << max(0, sites.bit_length() - BAR_BITS))
+
+
+def _enough(columns: Mapping[int, Column], expiring: Collection[int]) -> int:
+    """Only one old version has a say in what is usual, since the others may be kept for having few scores."""
+    counts = [len(column) for number, column in columns.items() if number not in expiring]
+    counts += sorted(len(columns[number]) for number in expiring)[-1:]
+    return _bar(median_high(counts or [0]) // 2 + 1)
+
+
+def _beaten(goal: Goal, columns: Mapping[int, Column], numbers: Collection[int], fleet: int) -> set[int]:
+    """Those that are the best of these at no bar. It falls and rises with the sites that take part."""
+    beaten, bar = set(numbers), 0
+    while bar <= fleet // 2:
+        bar = _bar(bar + 1)
+        running = [number for number in numbers if len(columns[number]) >= bar]
+        if bar == 1 or len(running) < len(numbers):
+            beaten -= {_best_of(goal, columns, running)}
+        numbers = running
+    return beaten
+
+
 class _Evidence:
     """Whether more scores of a version may be on their way. Rounds measure the wait, and no clock."""
 
@@ -46,6 +71,7 @@ class _Evidence:
         # Once some version's scores are all in, they show which of the sites score at all.
         scoring = set[str]().union(*columns.values()) if any(map(self._is_settled, columns)) else model.joined
         self._usual = self._valid & scoring
+        self.fleet = len(self._valid.union(*columns.values()))
 
     def _is_settled(self, number: int) -> bool:
         return self._first_scored[number] + SETTLED <= self._model.version
@@ -69,12 +95,12 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
     known = was if was.by == model.policy.best else Ranking()
     first_scored = {number: known.first_scored.get(number, newest) for number in columns}
     evidence = _Evidence(model, columns, first_scored)
-    enough = median_high(map(len, columns.values())) // 2 + 1 if columns else 1
+    # A version that is kept anyway must cost no other its place, since later scores may end its lead.
+    expiring = {number for number in columns.keys() - {0, *model.pins} if number <= newest - model.versions_kept}
+    enough = _enough(columns, expiring)
     running = {number for number, column in columns.items() if len(column) >= enough}
     best = _best_of(goal, columns, running)
-    # A version that is kept anyway must not take this place, since its lead may rest on scores that are still coming.
-    expiring = (number for number in running - {0, *model.pins} if number <= newest - model.versions_kept)
-    spared = _best_of(goal, columns, expiring)
+    spared = _best_of(goal, columns, running & expiring)
 
     def are_alike(one: int, other: int | None) -> bool:
         return other in running and one in running and len(columns[one].keys() & columns[other].keys()) >= enough
@@ -98,6 +124,7 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
         first_scored=first_scored,
         awaited=awaited,
         uncompared=tuple(number for number in since if not are_alike(number, best)),
+        beaten=tuple(sorted(_beaten(goal, columns, expiring.difference(awaited), evidence.fleet))),
     )
 
 

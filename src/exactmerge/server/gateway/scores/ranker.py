@@ -53,6 +53,7 @@ class Ranker:
             newest,
             view.revision_of(f"policy/{name}"),
             len(model.versions),
+            frozenset(model.pins),
             view.revision_of(f"asked/{name}"),
             filing.turn(view, model),
             (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
