@@ -4,9 +4,11 @@
 
 from playwright.sync_api import expect
 
+from exactmerge.cli.status import model_text
 from tests.client.federation import make_base
 from tests.ops.test_dashboard import open_at, page, sign_in, upload_all, upload_with, with_sites  # noqa: F401
 from tests.ops.test_deployment import stop
+from tests.ops.tools import until
 
 
 def refresh(page):
@@ -193,3 +195,48 @@ def test_a_dot_finds_its_site_whatever_the_filter(cluster, tmp_path, page):
     page.get_by_label("Which sites").select_option("missing")
     page.locator("#plot-sites circle").click()
     expect(page.locator("#sites bdi")).to_have_text(["a"])
+
+
+def test_the_best_version_is_named_with_all_that_status_says_of_it(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "a", best="loss", plateau=3)
+    open_at(page, federation)
+
+    def agree_on(words):
+        def said():
+            return model_text(federation.admin.model_status(federation.model))
+
+        until(lambda: words in said(), words)
+        lines = [line.strip() for line in said().splitlines() if "the best" in line or "be better" in line]
+        expect(page.locator("#round-notes p")).to_have_text(lines)
+
+    agree_on("No version is the best yet")
+    federation.site("a").report(0, {"loss": 3}, 10)
+    agree_on("no better: 0 of 3")
+    federation.advance(1)
+    agree_on("version 1 may be better than version 0")
+    federation.advance(1)
+    federation.admin.set_policy(federation.model, ended=True)
+    agree_on("2 versions up to version 2 may be better")
+
+
+def test_an_erased_sites_scores_leave_a_page_that_shows_its_own_metric(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, ["a", "Zurich"], best="loss")
+    federation.site("a").report(0, {"loss": 3}, 10)
+    federation.site("Zurich").report(0, {"loss": 3, "f1": 0.5}, 10)
+    open_at(page, federation)
+    page.get_by_label("Which score").select_option("f1")
+    expect(page.locator("#worse bdi")).to_have_text(["Zurich"])
+    federation.admin.revoke_token(federation.model, "Zurich")
+    federation.admin.erase_site(federation.model, "Zurich")
+    expect(page.locator("#worse bdi")).to_have_text(["a"])
+
+
+def test_scores_that_cannot_be_read_do_not_pass_for_none(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "a")
+    federation.site("a").report(0, {"loss": 3}, 10)
+    page.route("**/scores/report?*", lambda route: route.abort())
+    open_at(page, federation)
+    expect(notice := page.get_by_text("The scores cannot be read: the node does not answer")).to_be_visible()
+    page.unroute("**/scores/report?*")
+    expect(page.locator("#worse bdi")).to_have_text(["a"])
+    expect(notice).to_be_hidden()

@@ -17,6 +17,14 @@ function roundNotes({ policy, round, ended, late, unverified_ends: needsProofSoo
   return ended ? [] : notes.filter(Boolean).map((note) => element("p", {}, ...note));
 }
 
+function bestNotes({ best, policy, unimproved, uncompared }) {
+  if (best === null) return policy.best ? [`No version is the best yet, since no site has scored a kept one by ${policy.best}.`] : [];
+  const plateau = policy.plateau && !policy.ended ? ` Versions since then that are no better: ${unimproved} of ${policy.plateau}.` : "";
+  const newer = `${uncompared.length > 1 ? `${uncompared.length} versions up to ` : ""}version ${uncompared.at(-1)}`;
+  const doubt = `The newer ${newer} may be better than version ${best}, but too few sites have scored both; ask with \`scores request\`.`;
+  return [`Version ${best} is the best by ${policy.best}.${plateau}`, ...(uncompared.length ? [doubt] : [])];
+}
+
 export function showRound({ model, overview, current }) {
   fill("round", model.ended ? `The programme has ended at version ${model.version}` : `Round ${model.round} ${STATES[current.state] ?? "is published"}`);
   // An open round that is merely short of uploads needs no decision.
@@ -25,7 +33,7 @@ export function showRound({ model, overview, current }) {
   $("waiting").hidden = /^(a decision|an admin's approval)/.test(step); // The obstacles or the heading say that.
   const closer = actions.areShown ? "you" : "an approver or an owner";
   fill("waiting", `It waits for ${step.startsWith("an admin to run") ? `${closer} to close it` : step}.`);
-  fill("round-notes", ...roundNotes(model, overview.late));
+  fill("round-notes", ...roundNotes(model, overview.late), ...bestNotes(model).map((note) => element("p", {}, note)));
   fill("obstacles", ...[...obstacles, ...overview.hindrances.map((message) => ({ message, sites: [] }))].map(({ message, sites }) =>
     element("li", {}, sentence(message), sites.length ? excluding(sites.length > 1 ? "Exclude them" : "Exclude it", sites) : "")));
 

@@ -15,10 +15,12 @@ function refresh(model, redraw) {
   if (Date.now() < held.dueAt) return;
   const mine = Object.assign(held, { dueAt: Infinity });
   ask(withQuery(ofModel(model.name, "scores/report"), { metric, recent: VERSIONS, sites: SITES }))
-    .then((report) => ({ report, problem: null }), (error) => ({ problem: error.message }))
+    .then((report) => ({ report, problem: null }), (error) => ({ problem: error.message, code: error.code }))
     .then((outcome) => {
       Object.assign(mine, outcome, { dueAt: Date.now() + REST_MS + REST_MS_A_SITE * model.sites + REST_MS_A_VERSION * Math.min(VERSIONS, model.version) });
-      if (mine === held) redraw();
+      if (mine !== held) return;
+      if (outcome.code === "not_found") delete $("score-metric").dataset.chosen; // An erasure may have taken that metric's last score.
+      redraw();
     });
 }
 
@@ -40,6 +42,8 @@ export function showScores({ model }, redraw) {
   refresh(model, redraw);
   const { report, problem } = held;
   for (const part of document.querySelectorAll(".of-scores")) part.hidden = !report?.metric;
+  $("no-scores").hidden = !problem || Boolean(report?.metric);
+  fill("no-scores", problem ? `The scores cannot be read: ${problem}` : "");
   if (!report?.metric) return;
   choices("score-metric", report.metrics.map((name) => [name, name]), $("score-metric").dataset.chosen === model.id ? $("score-metric").value : report.metric);
   $("score-metric").hidden = report.metrics.length < 2;
