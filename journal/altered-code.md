@@ -44,6 +44,7 @@ That jitter moved each model further than any right change: Whisper by 4.2% agai
 
 [A sweep](code/probe_architectures.py) built 478 tiny classes, each in both dtypes. None was objected to as loaded. A hook that adds noise to each layer was caught in 297, and in bfloat16 in 296.
 The others were not traced; about as many could not run a pass in the earlier sweep either. A harmless hook was objected to only in ViT-MAE, which masks at random even in inference, since that hook drew random numbers too.
+After the changes below, the first 414 were run again. The noise was caught in 257, and in bfloat16 in 256, and no harmless hook was objected to.
 
 ## What went wrong
 

@@ -230,6 +230,11 @@ def test_a_hook_that_steers_does_not_pass_because_it_fails_in_the_probe(steer):
     assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
+class WithImages(torch.nn.Sequential):
+    def forward(self, tokens):
+        return self[0](input_ids=tokens, pixel_values=torch.ones(2, 3, 16, 16))
+
+
 def in_one_shape(_, *passing):
     hidden = tree_leaves(passing)[-1]
     return hidden.view(*TOKENS.shape, -1).clone()
@@ -254,13 +259,9 @@ def test_a_hook_that_was_never_judged_gets_no_proof_by_leaving():
 
 @pytest.mark.parametrize(("times", "expected"), [(1, "verified"), (2, OTHER_ANSWERS)])
 def test_a_hook_is_judged_in_a_model_that_takes_no_input_of_the_probes(times, expected):
-    class Texts(torch.nn.Sequential):
-        def forward(self, tokens):
-            return self[0](input_ids=tokens, pixel_values=torch.ones(2, 3, 16, 16))
-
     pull = Pulled("CLIPModel")
     (model := pull.load()).vision_model.post_layernorm.register_forward_hook(lambda _, __, output: output + (times - 1))
-    assert pull.outcome(model, run=Texts(model)).startswith(expected)
+    assert pull.outcome(model, run=WithImages(model)).startswith(expected)
 
 
 @pytest.mark.parametrize("way", ["hook", "forward", "class"])
@@ -340,6 +341,14 @@ def test_a_hook_that_acts_only_on_some_inputs_ends_the_proof():
     norm = (model := pull.load()).get_base_model().model.norm
     norm.register_forward_hook(lambda _, __, output: len(output) * output)
     assert pull.outcome(model) != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe has no input of both text and images")
+def test_a_patch_of_a_part_that_the_probe_does_not_reach_ends_the_proof():
+    pull = Pulled("CLIPModel")
+    mlp = (model := pull.load()).vision_model.encoder.layers[0].mlp
+    mlp.forward = lambda hidden: mlp.fc2(mlp.fc1(hidden))
+    assert pull.outcome(model, run=WithImages(model)) != "verified"
 
 
 class Flat(torch.optim.Optimizer):
