@@ -18,4 +18,4 @@
 
 **Cost:** One more HMAC for each request with a renewal, and one fact. Restoring a model with a lifetime needs the nodes' time.
 
-**Still open:** For the cluster's longest lifetime after a restore or the upgrade, the forgery works. A restored cluster knows only the backup, and the lost one may have given the site that very renewal. To refuse it would shut out every site that has renewed since the snapshot.
+**Still open:** For the cluster's longest lifetime after a restore, a recovery that loses something, or the upgrade, the forgery works. A restored cluster knows only the backup, and the lost one may have given the site that very renewal. To refuse it would shut out every site that has renewed since the snapshot.

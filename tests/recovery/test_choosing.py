@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.renewals import Renewal
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, lineage, retention, tokens, trail
+from exactmerge.rounds import admin, ended_tokens, expiry, lineage, retention, tokens, trail
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -342,3 +343,18 @@ def test_a_deletion_reaches_a_node_that_was_away_for_a_later_recovery_unless_tha
     for other, expected in ((before, {"m1"}), (toy.view(), set())):
         first = recovered(deleted, other)
         assert retention.deleted_for_good(first) == retention.deleted_for_good(recovered(first, other)) == expected
+
+
+@pytest.mark.parametrize("is_undo", [True, False])
+def test_a_renewal_with_another_seal_works_only_after_a_history_is_given_up(is_undo):
+    toy = Toy()
+    toy.put("policy/m", replace(toy.view().models["m"].policy, token_lifetime_s=86400))
+    toy.put("expiry/m/terms", expiry.Terms("the model's"))
+    toy.put("site/m/renewed", Enrolment("0" * 64))
+    toy.put(expiry.SEALING, expiry.Sealing("this history's", 0, 0))
+    earlier = toy.view()
+    toy.round()
+    survey = survey_of(earlier, toy.view())
+    view = first_view(survey, by_word(survey, survey.candidates[not is_undo]), NEW, 1000)
+    renewal = Renewal.sealed("the model's", "0" * 64, 900, 87300, "another history's")
+    assert expiry.end_of(view, view.models["m"], "renewed", renewal) == (87300 if is_undo else 0)

@@ -249,6 +249,25 @@ def test_no_site_stops_them_with_a_word_that_is_forged_or_that_its_node_has_take
         assert status_of(scene, 2, {WITNESS_HEADER: first}) == 503
 
 
+def test_nor_once_that_node_is_down_or_forgotten(one_machine):
+    scene = one_machine(nodes=3)
+    scene.token = scene.admin.add_site(scene.model, "late")
+    copy = scene.copy_ledger()
+    scene.admin.add_site(scene.model, "given-up")
+    scene.wait_until_noted(0, lambda model: "given-up" in model.sites)
+    word = {WITNESS_HEADER: request(scene.urls[0], "GET", "/v1/me", scene.token).headers[WITNESS_HEADER]}
+    scene.roll_back(copy)
+    for node in range(3):
+        forget_all_seen(scene, node)
+    with running(scene.node(1)), running(scene.node(2)):
+        with running(scene.node(0)):
+            scene.wait_for('"ready"', scene.urls)
+        assert status_of(scene, 2, word) == 200
+        until(lambda: "node0" not in sqlite.read(scene.copy_ledger("now.db")).live, "its lease to end")
+        scene.admin.forget_node("node0")
+        assert status_of(scene, 2, word) == 200
+
+
 @pytest.mark.xfail(strict=True, reason="they cannot tell a rollback from an outage of the nodes that know of it")
 def test_two_that_missed_it_serve_nothing_while_nobody_tells_them(missed):
     scene, copy, _ = missed

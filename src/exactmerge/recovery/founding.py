@@ -14,7 +14,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, erasure, lineage, people, retention, tokens, trail
+from exactmerge.rounds import admin, ended_tokens, erasure, expiry, lineage, people, retention, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
@@ -71,6 +71,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
             apply(retention.note_left(view, node, has_any=True))
         for name in sorted(view.admins):
             apply(people.set_token(view, name, None, trail.RECOVERY, now))
+        if expiry.SEALING in view.raw:  # The history that is given up may have sealed renewals with another key.
+            apply(expiry.heed_other_seals(view, now))
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     founding = Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.word or chosen.source)

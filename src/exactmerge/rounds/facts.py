@@ -100,6 +100,7 @@ class Member(Struct, frozen=True):
     url: str
     zone: str
     memory_bytes: int | None = None  # None if it last ran a release that did not say
+    joined_at: float = 0.0  # by the node's own clock, only to order its own runs
 
 
 class Presence(Struct, frozen=True):

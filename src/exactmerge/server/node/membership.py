@@ -71,7 +71,7 @@ class Membership:
     async def join(self) -> None:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config = self._config
-        member = Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes)
+        member = Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes, host.wall())
         await persist(lambda: self._mirror.transact(lambda view: admin.start_node(view, self._name, member)), "joining")
         incarnation = self._mirror.view.incarnation(self._name)
         await persist(self._mend_folder, "opening the data folder")
