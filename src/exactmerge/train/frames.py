@@ -13,6 +13,7 @@ class Frame(NamedTuple):
     lead: str = ""  # between the prompt and the answer, such as a block of reasoning or the name of a channel
     tail: str = ""  # between the answer and the token that ends the turn
     stop: int | None = None  # that token
+    ending: tuple[str, str] = ("", "")  # of the prompt, and what a conversation has in its place, if they differ
 
 
 def frame_of(record: Record, tokenizer: Any) -> Frame:
@@ -28,9 +29,13 @@ def frame_of(record: Record, tokenizer: Any) -> Frame:
         return Frame()
     # A template may write the earlier turns in another way once an answer follows them.
     prompt, before = prompt.rpartition(ASKED)[2], before.rpartition(ASKED)[2]
+    bare = _render(tokenizer, record._replace(messages=[*asked, {"role": last["role"], "content": ANSWER}]))
+    taught, ending = bare.rpartition(ANSWER)[0].rpartition(ASKED)[2], ("", "")
+    if not before.startswith(prompt) and before.startswith(taught):
+        prompt, ending = taught, (prompt, taught.rstrip(" "))  # A space is part of the answer's first token.
     lead = before[len(commonprefix([prompt, before])) :].strip()  # noqa: RUF071  These are not paths.
     stop, marker = next(iter(_markers(after, tokenizer)), (None, None))
-    return Frame(lead, (after.partition(marker)[0] if marker else after).strip(), stop)
+    return Frame(lead, (after.partition(marker)[0] if marker else after).strip(), stop, ending)
 
 
 def _markers(text: str, tokenizer: Any) -> list[tuple[int, str]]:

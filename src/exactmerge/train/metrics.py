@@ -77,6 +77,8 @@ def predictions(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_
 def _question(record: Record, tokenizer: Any) -> _Question:
     tokens, answer, where = question_of(record, tokenizer)
     frame = frame_of(record, tokenizer)
+    if any(frame.ending):
+        tokens, _, _ = question_of(record, tokenizer, frame.ending)
     limit = 2 * len(tokenizer.tokenize(frame.lead + answer)) + SPARE_TOKENS
     return _Question(tokens, answer, where, frame, limit)
 

@@ -47,7 +47,8 @@ class Question(NamedTuple):
     where: str
 
 
-def question_of(record: Record, tokenizer: Any) -> Question:
+def question_of(record: Record, tokenizer: Any, ending: tuple[str, str] = ("", "")) -> Question:
+    """The second text of `ending` takes the place of the first, at the end of the prompt."""
     if isinstance(record, str):
         raise Refused("plain text has no answer to compare with; give conversations, or prompts and completions")
     *asked, last = record.messages
@@ -55,6 +56,8 @@ def question_of(record: Record, tokenizer: Any) -> Question:
         raise Refused(f"{record.where}: it does not end with an answer in text, so there is none to compare with")
     chat, templated = record._replace(messages=asked), bool(tokenizer.chat_template)
     text = _render(tokenizer, chat, prompt=True) if templated else _join(chat)[0] + "\n"
+    if text.endswith(ending[0]):
+        text = text.removesuffix(ending[0]) + ending[1]
     tokens, _ = _tokens(text, tokenizer, templated, located=False)
     if not templated and tokens[-1] == tokenizer.eos_token_id:
         tokens.pop()
