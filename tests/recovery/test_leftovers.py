@@ -88,11 +88,12 @@ def test_a_deletion_that_only_came_with_the_chosen_history_spares_them(one_machi
     assert scene.state()[:4] == right[:4]
 
 
-@pytest.mark.parametrize("way_back", ["recovery", "restore"])
+@pytest.mark.parametrize("way_back", ["recovery", "restore", "restore to before its enrolment"])
 def test_an_erasure_reaches_the_files_of_rounds_that_were_given_up(one_machine, way_back):
     scene = one_machine(keep_uploads=2)
     blobs = scene.data() / "blobs"
-    scene.site(NAME)
+    if "enrolment" not in way_back:
+        scene.site(NAME)
     copy = scene.copy_ledger()
     back_up(scene.admin, scene.folder / "backup")
     for _ in range(2):
@@ -108,6 +109,8 @@ def test_an_erasure_reaches_the_files_of_rounds_that_were_given_up(one_machine, 
         scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
         restore(scene.admin, scene.folder / "backup")
         down(scene.cluster.dir)
+        for path, data in list(given_up.items()):
+            given_up[scene.data() / "partial" / f"{path.name}.cut"] = data
         for path, data in given_up.items():  # as on a node that was away meanwhile
             path.write_bytes(data)
         up(scene.cluster.dir)

@@ -80,6 +80,16 @@ def name_mark(name: str, site: str) -> Put:
     return tokens.ended(LOG_ID, tokens.erased(f"{name}/{site}"))
 
 
+def any_name_mark(name: str) -> Put:
+    """A `name_mark` can be found only by the site's name, and a restore may have taken that away."""
+    return name_mark(name, "")
+
+
+def has_had_one(view: View, model: Model) -> bool:
+    """Whether any site was erased, even one that only a history which was given up had."""
+    return any_name_mark(model.name).key in view.raw or any(enrolment.erased for enrolment in model.sites.values())
+
+
 def was_erased(view: View, name: str, site: str) -> bool:
     """0.7.0 left only the model's own mark."""
     model_id = view.models[name].round.model_id if name in view.models else ""

@@ -120,7 +120,8 @@ async def _leave_log(store: Store, intent: Intent, name: str, site: str, whose: 
         """The newest line stays in the ledger, so it must be one without the name."""
         nonlocal through
         through = f"{view.trail.lines:012}"
-        marking = Transaction((_no_namesake(view, name, site),), (erasure.name_mark(name, site),))
+        marks = erasure.name_mark(name, site), erasure.any_name_mark(name)
+        marking = Transaction((_no_namesake(view, name, site),), marks)
         return admin.logged(marking, host.wall(), "erase_name", f"{name}: of {whose}")
 
     await _write(store, intent, mark)

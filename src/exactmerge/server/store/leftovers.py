@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from exactmerge.rounds import retention
+from exactmerge.rounds import erasure, retention
 from exactmerge.rounds.facts import LOG_ID, BlobId
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.traces import Traces
@@ -48,7 +48,7 @@ class Leftovers:
                 self._forks[model_id] = model.round.forks
                 self._strays[model_id] = {blob for blob in self._disk.added_at if blob.model_id in (model_id, LOG_ID)}
             strays = self._strays[model_id] = set(filter(self._is_spared, self._strays[model_id]))
-            if strays and any(enrolment.erased for enrolment in model.sites.values()):
+            if strays and erasure.has_had_one(view, model):
                 found |= strays
         return found
 

@@ -1,4 +1,4 @@
-"""Finds an erased site's files of the round under way that the ledger does not list, by what they say themselves.
+"""Finds an erased site's files of unpublished rounds that the ledger does not list, by what they say themselves.
 
 Those are uploads that were refused, cut or never answered, and the receipts of merges that were withdrawn. The sweep
 spares them until the round is over, which a programme's last round never is.
@@ -39,12 +39,13 @@ class Traces:
         return found
 
     def _unlisted(self, model: Model) -> dict[Path, BlobId]:
-        if model.version < 0 or not any(enrolment.erased for enrolment in model.sites.values()):
+        if model.version < 0 or not erasure.has_had_one(self._mirror.view, model):
             return {}
         listed, disk = self._mirror.view.blobs, self._disk
         files = {disk.path(blob): blob for blob in disk.added_at if blob not in listed}
         files |= {path: blob for path, (blob, _) in disk.cut.items() if blob not in listed}
-        return {path: blob for path, blob in files.items() if blob == model.blob(blob.hash)}
+        model_id = model.round.model_id
+        return {path: blob for path, blob in files.items() if blob.model_id == model_id and blob.round > model.version}
 
     def _sites_in(self, path: Path, blob: BlobId) -> frozenset[str]:
         def part(number: int) -> Buffer:
