@@ -83,6 +83,20 @@ def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_publish
     assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable
 
 
+def test_what_has_expired_since_a_copy_does_not_count_as_lost_after_a_recovery_from_it(one_machine):
+    scene = one_machine(keep_versions=3, keep_uploads=2)
+    scene.advance(3)
+    copy, expiring = scene.copy_ledger(), scene.blobs(1)
+    scene.advance()
+    until(lambda: expiring and not scene.blobs(1), "version 1 to expire")
+    scene.choose_copy(copy)
+    assert list(scene.admin.latest(scene.model).kept) == [0, 2, 3]
+    reader = auditor(scene.admin)
+    older, newest = (audit(reader, scene.model, number) for number in (2, 3))
+    assert older.not_recomputed and "erased" not in older.not_recomputed and not older.problems
+    assert not (newest.not_recomputed or newest.problems or scene.admin.status().blobs_unreachable)
+
+
 def test_changes_that_an_erasure_has_moved_out_of_the_ledger_are_named_as_given_up(one_machine):
     scene = one_machine()
     scene.site("first"), scene.site("second"), scene.push("poisoned")

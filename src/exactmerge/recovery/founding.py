@@ -20,7 +20,7 @@ from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.seals import sealed
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.view import View
 
 ATTEMPTS = 20
 BLOB = "blob/"
@@ -49,6 +49,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         put(Put("cluster", encode(new)))
     for later in survey.later_than(chosen):
         view.apply(list(rewritten.changes(view, later.view, survey.blobs)))
+        _delete(view, list(rewritten.let_go(view, later.view, survey.blobs)))
     views = [candidate.view for candidate in survey.candidates]
     marks = set[str]().union(*map(ended_tokens.marks, views))
     for step in ended_tokens.carry_over(view, marks, now):
@@ -58,7 +59,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         current = replace(model.round, opened_at=now) if model.round.open else model.round
         current, without = (current, "") if is_lossless else erasure.set_aside_again(view, model, current)
         if without:
-            _withdraw_merge(view, model)
+            _delete(view, admin.redirect(view, model, model.round).writes)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
         put(Put(f"model/{model.name}", encode(current if is_lossless else lineage.forked(current, now))))
     if not is_lossless:  # A revocation may be among the losses.
@@ -83,10 +84,10 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     return view
 
 
-def _withdraw_merge(view: View, model: Model) -> None:
-    for delete in (write for write in admin.redirect(view, model, model.round).writes if isinstance(write, Delete)):
-        keys = [key for key in view.raw if (key.startswith(delete.key) if delete.prefix else key == delete.key)]
-        view.apply([Change(key, None, view.revision) for key in keys])
+def _delete(view: View, writes: Sequence[Write]) -> None:
+    for delete in (write for write in writes if isinstance(write, Delete)):
+        keys = [key for key in view.raw if key.startswith(delete.key)] if delete.prefix else [delete.key]
+        view.apply([Change(key, None, view.revision) for key in keys if key in view.raw])
 
 
 def _signed(fact: Put) -> bytes:

@@ -38,6 +38,17 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
     return [v for v in model.versions if v + lag <= newest - model.versions_kept and v not in needed]
 
 
+def dispensable_versions(model: Model) -> list[int]:
+    """Those that only `keep_versions` keeps."""
+    return _expired_versions(model, lag=1 - model.versions_kept)
+
+
+def forget_version(model: Model, number: int) -> list[Delete]:
+    moved = [Delete(model.version_blob(number).key("records"))] if model.versions[number].moved_to else []
+    blobs = Delete(blob_prefix(model.round.model_id, number, "version"), prefix=True)
+    return [*moved, Delete(f"version/{model.name}/{number}"), blobs]
+
+
 def with_expired(view: View) -> list[str]:
     """The models that may have something to collect, in one pass over the blobs."""
     by_id = {model.round.model_id: model for model in view.models.values()}
@@ -82,9 +93,7 @@ def collect(view: View, name: str) -> Transaction | None:
     writes: list[Write] = [Delete(blob_prefix(model_id, number, "upload"), prefix=True) for number in uploads[:AT_ONCE]]
     for version in versions[:AT_ONCE]:
         guards += [Is(f"pin/{name}/{version}", 0), view.unchanged(f"version/{name}/{version}")]
-        if model.versions[version].moved_to:
-            writes.append(Delete(model.version_blob(version).key("records")))
-        writes += [Delete(f"version/{name}/{version}"), Delete(blob_prefix(model_id, version, "version"), prefix=True)]
+        writes += forget_version(model, version)
     return Transaction(tuple(guards), tuple(writes))
 
 
