@@ -9,6 +9,7 @@ MATRICES = 1 << 16
 SHARDS = 1 << 16
 MATRIX_ENTRIES = 1 << 30
 SCALE = 1e9
+LEAST_SCALE = 1e-20  # but for zero. With the least float32 factors, a mean's square is then still normal in float64.
 FACTOR_NORM = 1e15  # Keeps every product far inside float64's range.
 CANCELLATION = 1e4  # How far |s| |B| |A| may exceed the largest update allowed.
 RECENT_ADAPTERS = 8  # Of each site, the last so many are refused if they come again.

@@ -4,8 +4,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from exactmerge import limits
 from exactmerge.arithmetic.bounds import check_factors, check_update, norm
-from exactmerge.arithmetic.head import norm_bound
+from exactmerge.arithmetic.head import first_head, norm_bound
 from exactmerge.arithmetic.types import Factors
 from exactmerge.errors import Refused
 from tests.arithmetic import twin
@@ -80,3 +81,15 @@ def test_the_limit_falls_exactly_at_the_norm_of_the_update(seed):
     check(factors, head, 1.0001 * actual)
     with pytest.raises(Refused, match=f"{MODULE}: .*max_update"):
         check(factors, head, 0.9999 * actual)
+
+
+@pytest.mark.parametrize("side", [12, 80], ids=["dense", "stacked"])
+def test_the_least_update_that_is_accepted_is_not_merged_as_zero(side):
+    head, least = first_head(side, side, 4, 0), np.full((side, 1), np.finfo(np.float32).smallest_subnormal)
+    factors, total_weight = Factors(least, least.T, limits.LEAST_SCALE, 0), 10**6 * limits.EXAMPLES
+    check(factors, head, 1.0)
+    merged = twin.merge([(factors, 1)], head, total_weight).move(head).whole(None)
+    np.testing.assert_allclose(merged, twin.mean([(factors, 1)], head, total_weight), rtol=1e-6)
+    for scale in (1e-160, -limits.LEAST_SCALE / 2):
+        with pytest.raises(Refused, match=f"{MODULE}: the scale .* is too small"):
+            check(replace(factors, scale=scale), head, 1.0)

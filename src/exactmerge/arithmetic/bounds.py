@@ -25,6 +25,10 @@ def check_factors(
 ) -> None:
     """Refuse factors that cannot be merged. `head_norm` is the head's `norm_bound`."""
     product = abs(factors.scale)
+    if 0 < product < limits.LEAST_SCALE:
+        raise Refused(
+            f"{module}: the scale {factors.scale:g} is too small to merge exactly; the least is {limits.LEAST_SCALE:g}"
+        )
     sizes = map(math.sqrt, (movement.a, movement.b)) if movement else map(norm, (factors.a, factors.b))
     for name, size in zip(("lora_A", "lora_B"), sizes, strict=True):
         if not math.isfinite(size):
