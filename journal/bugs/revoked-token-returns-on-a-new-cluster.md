@@ -10,4 +10,4 @@
 
 **Test:** `test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluster` in `tests/ops/test_going_back.py`.
 
-**Cost:** If a part of the snapshot's own log is lost, earlier lines cannot be told from later ones. Only the lock guards such a restore. An erasure at the old model ends the token too, even if the site was meant to go on at the new one. The restore names it, and `site rotate` lets it back in.
+That fix [ended too much](restore-ends-a-namesakes-token.md) in one way, and [too little](restore-overlooks-ended-tokens-in-the-log.md) in two.

@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import time
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -13,7 +15,7 @@ from msgspec.structs import replace
 
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.client import files
-from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
+from exactmerge.client.admin.backup import back_up, prune, restore, restoring, restoring_log, snapshots, verify
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.backup.encrypted import read_key, unlocked
 from exactmerge.client.admin.backup.store import Folder
@@ -353,8 +355,7 @@ def test_a_restore_brings_back_lost_lines_of_the_log_without_an_erased_name(fede
         with pytest.raises(ExactMergeError, match="lines were lost"):
             admin.verify_log()
         assert restore(admin, source).restored == ()
-    check_against_restored_head(admin.log(), head)  # No one backup had all that was lost.
-    assert not [line for line in admin.log() if "leaver" in line.detail]
+    assert admin.verify_log(head) and not [line for line in admin.log() if "leaver" in line.detail]
     assert not back_up(admin, federation.folder / "new").gaps
 
 
@@ -518,3 +519,62 @@ def test_a_copy_that_takes_turns_with_its_original_is_reported_only_once(federat
     with pytest.raises(ExactMergeError, match="put back"):
         swap_and_back_up()
     assert all(swap_and_back_up() for _ in range(3))
+
+
+def lose_the_logs_volume(federation):
+    spoil(*copies(federation, f"log.*.{facts_of(federation.admin, look=True).log_volumes[0].hash}"))
+    with pytest.raises(ExactMergeError, match="lines were lost"):
+        federation.admin.verify_log()
+
+
+def test_a_restore_that_cannot_read_all_of_a_lost_file_leaves_its_places_to_the_repeat(federation, folder):
+    admin = federation.admin
+    admin.add_site(federation.model, "leaver")
+    fill_a_volume_of_the_log(federation)
+    back_up(admin, folder)
+    admin.erase_site(federation.model, "leaver")  # The file grows by lines that the snapshot holds itself.
+    back_up(admin, later := federation.folder / "later")
+    head = admin.verify_log().head
+    lose_the_logs_volume(federation)
+    spoil(next(folder.glob("blobs/log.*")))
+    assert restore(admin, folder).unread
+    restore(admin, later)
+    assert admin.verify_log(head)
+
+
+@pytest.mark.parametrize("has_landed", [False, True])
+def test_a_restores_late_requests_neither_give_a_file_up_nor_bring_a_name_back(
+    federation, folder, monkeypatch, has_landed
+):
+    admin, send, late = federation.admin, restoring_log._send, []
+    admin.add_site(federation.model, "leaver")
+    fill_a_volume_of_the_log(federation)
+    back_up(admin, folder)
+    lose_the_logs_volume(federation)
+    monkeypatch.setattr(restoring_log, "_send", lambda *args, **query: late.append(partial(send, *args, **query)))
+    restore(admin, folder)
+    for attempt in late * has_landed:
+        attempt()
+    admin.erase_site(federation.model, "leaver")
+    if has_landed:
+        lose_the_logs_volume(federation)
+    awaited = facts_of(admin, look=True).log_volumes[0]
+    for attempt in (*late, partial(send, admin, [])):  # 0.7.0 ends with an empty list.
+        with suppress(Refused):
+            attempt()
+    assert late and not [line for line in admin.log() if "leaver" in line.detail]
+    assert facts_of(admin, look=True).log_volumes[0] == awaited
+
+
+def test_a_snapshot_that_has_lost_a_part_of_its_log_still_heeds_a_later_revocation(federation, folder, start_cluster):
+    old, new, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
+    old.add_sites(model, ["forgiven", "revoked"])
+    old.revoke_token(model, "forgiven"), old.rotate_token(model, "forgiven")
+    fill_a_volume_of_the_log(federation)
+    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    back_up(old, folder)
+    restore(new, folder, [model])
+    new.revoke_token(model, "revoked")
+    spoil(next(folder.glob("blobs/log.*")))
+    assert restore(new, folder, ["heir"]).unread
+    assert [site.name for site in new.sites("heir") if site.revoked] == ["revoked"]

@@ -112,7 +112,7 @@ def test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model(start
 
 def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluster(federation, start_cluster):
     old, new, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
-    old.add_sites(model, ["erased", "forgiven", "namesake", "revoked"])
+    old.add_sites(model, ["erased", "forgiven", "namesake", "revoked", "rotated"])
     old.revoke_token(model, "forgiven"), old.rotate_token(model, "forgiven")
     heir = old.create_model("heir", federation.base)
     old.take_over_sites("heir", model)
@@ -120,11 +120,30 @@ def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluste
     old.delete_model("heir", heir.id)
     back_up(old, folder)
     restore(new, folder)
-    new.revoke_token(model, "revoked"), new.erase_site(model, "erased")
+    new.revoke_token(model, "revoked"), new.erase_site(model, "erased"), new.rotate_token(model, "rotated")
     new.delete_model(model, new.model_status(model).id)
     new.create_model(model, federation.base), new.add_site(model, "namesake"), new.revoke_token(model, "namesake")
     restore(new, folder, ["heir"])
-    assert [site.name for site in new.sites("heir") if site.revoked] == ["erased", "revoked"]
+    assert [site.name for site in new.sites("heir") if site.revoked] == ["erased", "revoked", "rotated"]
+
+
+@pytest.mark.parametrize("new_one", ["site", "model"])
+def test_but_it_spares_a_namesake_that_never_came_from_there(federation, new_one):
+    admin, model = federation.admin, federation.model
+    admin.add_site(model, "a")
+    heir = admin.create_model("heir", federation.base)
+    admin.take_over_sites("heir", model)
+    if new_one == "site":
+        admin.erase_site("heir", "a")
+    else:
+        admin.delete_model("heir", heir.id)
+        heir = admin.create_model("heir", federation.base)
+    admin.add_site("heir", "a")
+    back_up(admin, folder := federation.folder / "backup")
+    admin.revoke_token(model, "a")
+    admin.delete_model("heir", heir.id)
+    restore(admin, folder, ["heir"])
+    assert [site.name for site in admin.sites("heir") if not site.revoked] == ["a"]
 
 
 def test_a_backup_that_has_lost_every_snapshot_does_not_pass_for_a_new_one(federation):

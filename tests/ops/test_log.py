@@ -159,7 +159,8 @@ def test_lines_that_were_lost_with_a_disk_stop_no_restore_backup_or_erasure(star
     federation.advance()
     assert {*range(1, 500), 899} <= {line.time for line in admin.log() if line.action == "pin"}
     assert not back_up(admin, folder).gaps and admin.erase_site(model, "a")
-    with pytest.raises(ExactMergeError, match=r"from line 1 to .* all others match"):
+    first_lost = snapshots(folder)[0].backup.log[-1].number + 1
+    with pytest.raises(ExactMergeError, match=f"from line {first_lost} to .* all others match"):
         admin.verify_log()
     *lines, last = admin.log()
     with pytest.raises(ExactMergeError, match="does not match its hash"):

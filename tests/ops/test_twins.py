@@ -24,7 +24,7 @@ WITHOUT_REVISION = {
     "restore_blob": "it acts only while that model is being restored",
     "finish_restore": "it acts only while that snapshot is being restored",
     "restore_admins": "it adds only names, which stay taken",
-    "restore_log": "it names the line up to which its sender has read",
+    "restore_log": "it names the line up to which its sender has read, and any file that it saw lost",
     "note_backup": "it never replaces a later snapshot",
 }
 
@@ -135,6 +135,14 @@ def test_a_refused_take_over_stays_refused(cluster, tmp_path):
     old.admin.set_policy(old.model, seal_uploads=False)
     assert take_over().json == refusal and new.admin.sites(new.model) == []
     assert new.admin.take_over_sites(new.model, old.model).moved == 1
+
+
+def test_a_creation_that_was_refused_since_the_model_exists_stays_refused_once_that_is_deleted(federation):
+    body = {"name": federation.model, "layout": msgspec.to_builtins(layout_of(federation))}
+    create = decided(federation, "POST", "/v1/models", body)
+    assert create().status == 409
+    delete(federation)
+    assert create().status == 409
 
 
 def test_late_lines_of_a_restore_do_not_bring_an_erased_name_back(start_cluster, tmp_path):

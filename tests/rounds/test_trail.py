@@ -147,6 +147,16 @@ def test_a_head_from_after_a_restore_passes_its_own_order_and_no_other(lines, re
             chain.verify(numbered([*order, last]), head)
 
 
+def test_after_a_second_restore_that_head_doubts_only_the_new_clusters_lines(lines):
+    second, third = (chain.linked(Action(time, "add_admin", "cy", "root"), (), str) for time in (6.5, 7.5))
+    join = chain.linked(Action(7.0, chain.RESTORED, "", "bo"), (second.hash, lines[3].hash), str)
+    last = chain.linked(Action(8.0, chain.RESTORED, "", "bo"), (third.hash, join.hash), str)
+    head = chain.verify(numbered([second, *lines, join])).head
+    for order, doubted in (([second, *lines], 1), ([*lines, second], 7)):
+        with pytest.raises(ExactMergeError, match=f"from line 1 to {doubted}"):
+            chain.verify(numbered([third, *order, join, last]), head)
+
+
 def test_a_line_that_has_waited_on_a_node_brings_no_erased_name_back():
     toy = chained_toy()
     waiting = [Action(1.0 + number, "refused", f"m: GET for {quote(site)}", "ann") for number, site in enumerate("xy")]

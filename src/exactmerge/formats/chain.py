@@ -159,7 +159,8 @@ def verify(lines: Iterable[Action], head: str | None = None) -> Verified:
         raise _broken(f"lines before line {places[last]} were moved or put in since that head")
     if (others := () if vouched else _beside(last, order, seen)) and last_false_join > places[last]:
         raise _broken(f"line {others[0]} was put in before the line with the hash {last}")
-    moved = range(1, places[last] + 1) if stated_order and not vouched else ()
+    followed = [order[place - 1] for place in sorted({*range(1, places[last] + 1)}.difference(others))]
+    moved = range(1, places[last] + 1) if stated_order and head != _head_of(followed, seen) else ()
     if doubtful := sorted({*others, *moved, *(place for place in found.late if place > vouched)}):
         raise ExactMergeError(
             f"all hashes hold, but your head does not vouch for {len(doubtful):,} lines or their order, from line "

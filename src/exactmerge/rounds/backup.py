@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Action, Digest, Policy
-from exactmerge.formats.chain import LOST, RESTORED, identity
+from exactmerge.formats.chain import RESTORED, identity, lost
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
@@ -463,13 +463,18 @@ def lacking_lines(lines: Iterable[Action], known: Container[object]) -> Iterator
             yield line
 
 
-def in_gaps(lines: Iterable[Action], log: Sequence[Action]) -> list[Action]:
-    """Those that the log has lost. A number alone could be another ledger's, so a later line must follow each."""
-    gaps = {line.number for line in log if line.action == LOST}
+def in_gaps(lines: Iterable[Action], log: Sequence[Action], earlier: Iterable[Action]) -> list[Action]:
+    """Those that the log has lost.
+
+    A number alone could be another ledger's. So each is among this ledger's `earlier` lines, or a later one follows it.
+    """
+    gaps = {line.number for line in log if line == lost(line.number)}
+    certain = {line.number: line.hash for line in earlier if line.number in gaps and line.hash}
     owed = {each for line in log for each in line.previous}
     found, hashes = list[Action](), {line.hash for line in log}
     for line in sorted((line for line in lines if line.number in gaps), key=lambda line: -line.number):
-        if line.hash in owed and line.hash not in hashes:
+        belongs = certain[line.number] == line.hash if line.number in certain else line.hash in owed
+        if belongs and line.hash not in hashes:
             found.append(line)
             hashes.add(line.hash)
             owed.update(line.previous)
@@ -481,8 +486,7 @@ def add_lines(view: View, lines: Sequence[Action], now: float, after: int | None
 
     The caller has looked for them up to the line `after`. Of the later ones, only those in the ledger can be seen here.
     """
-    if after is not None and view.trail.lines - len(view.log) > after:
-        raise Refused(f"the log has grown far past line {after}; read on, and send what it still lacks", "stale")
+    trail.check_read(view, after)
     known = marks_of(view.log.values())
     if not (lacking := [trail.Actor(ROOT).sign(line) for line in lacking_lines(lines, known)]):
         return None

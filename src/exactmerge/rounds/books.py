@@ -90,11 +90,10 @@ def stand_ins(view: View, title: Title, volume: Volume) -> list[Row]:
 
 
 def filled(rows: list[Row], lines: Mapping[int, Action]) -> list[Row]:
-    """With these lines in the place of all stand-ins, or of none: to fill only some would give the others up."""
+    """With these lines in the place of their stand-ins."""
     gaps = {key for key, value in rows if decode(bytes(value), Action, "a line of the log") == chain.lost(int(key))}
-    if not all(int(key) in lines for key in gaps):
-        return rows
-    return [(key, msgspec.Raw(encode(lines[int(key)])) if key in gaps else value) for key, value in rows]
+    found = {key: msgspec.Raw(encode(lines[int(key)])) for key in gaps if int(key) in lines}
+    return [(key, found.get(key, value)) for key, value in rows]
 
 
 def place(view: View, title: Title) -> tuple[str, int]:

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from exactmerge.errors import Refused
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
@@ -36,6 +37,12 @@ NODE, RECOVERY, SITE, UNKNOWN = "(node)", "(recovery)", "(site)", "(unknown)"
 def adding(lines: Iterable[Action]) -> Transaction | None:
     writes = tuple(Put(LOG + secrets.token_hex(8), encode(line)) for line in lines)
     return Transaction((), writes) if writes else None
+
+
+def check_read(view: View, after: int | None) -> None:
+    """That all lines past this one are still in the ledger. An erasure moves them out, so none has ended since."""
+    if after is not None and view.trail.lines - len(view.log) > after:
+        raise Refused(f"the log has grown far past line {after}; read on, and send what it still lacks", "stale")
 
 
 def line_in(write: Write) -> Action | None:

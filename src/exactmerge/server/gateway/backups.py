@@ -143,23 +143,22 @@ async def finish_restore(call: Call) -> None:
 
 class LinesQuery(Struct):
     after: Number | None = None  # the caller has found none of these lines up to this one
-    gaps: bool = False  # they go where the log has lost the lines of their numbers
+    file: Number | None = None  # the round of a file of the log: they replace lines that it has lost, by number
 
 
 @routes.add("POST", "/v1/restore/log", Access.OWNER, query=LinesQuery, body=list[Action])
 async def restore_log(call: Call) -> None:
-    """Add a backup's lines to the admin log. An empty list ends them, and gives up any file of the log that is lost."""
+    """Add a backup's lines to the admin log. With `file`, those that it has lost and the list lacks are given up."""
     asked, log = call.query(LinesQuery), await _facts(call, list[Action])
-    if asked.gaps:
-        note = Action(host.wall(), "fill_log", f"{len(log)} lost lines are offered from a backup")
-        await call.services.mirror.transact(lambda _: trail.adding([note]))
-        await binding.fill_lost_lines(call.services.store, {line.number: line for line in log})
-    elif log:
+    if asked.file is None:
         for lines in backup.batches_of_lines(log):
             adding = partial(backup.add_lines, lines=lines, now=host.wall(), after=asked.after)
             await call.services.mirror.transact(adding)
-    else:
-        await binding.give_up_lost_lines(call.services.store)
+        return
+    if log:
+        note = Action(host.wall(), "fill_log", f"{len(log)} lost lines are offered from a backup")
+        await call.services.mirror.transact(lambda _: trail.adding([note]))
+    await binding.fill_lost_lines(call.services.store, asked.file, {line.number: line for line in log}, asked.after)
 
 
 @routes.add("POST", "/v1/restore/admins", Access.OWNER, body=list[AdminStatus])

@@ -5,10 +5,10 @@ from typing import TypeVar
 
 import msgspec
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import books, placement, rules
+from exactmerge.rounds import books, placement, rules, trail
 from exactmerge.rounds.books import Row, Title
 from exactmerge.rounds.facts import Volume
 from exactmerge.rounds.ledger import Transaction
@@ -91,19 +91,16 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
             await _write(store, title, index, volume, changed, ())
 
 
-async def fill_lost_lines(store: Store, lines: Mapping[int, Action]) -> None:
+async def fill_lost_lines(store: Store, of_round: int, lines: Mapping[int, Action], after: int | None) -> None:
+    """Puts these into the log's volume of that round, and gives up the other lines that it has lost."""
     for index, volume in enumerate(books.volumes(store.mirror.view, books.LOG)):
-        if any(number in lines for number in range(int(volume.first), int(volume.last) + 1)):
+        if volume.round == of_round:
             found = await _read(store, books.LOG, index, volume)
-            if (whole := books.filled(found, lines)) != found:
-                await _write(store, books.LOG, index, volume, whole, ())
-
-
-async def give_up_lost_lines(store: Store) -> None:
-    """Until then a disk may return with them, and each backup fails for want of them."""
-    for index, volume in enumerate(books.volumes(store.mirror.view, books.LOG)):
-        if stand_ins := books.stand_ins(store.mirror.view, books.LOG, volume):
-            await _write(store, books.LOG, index, volume, stand_ins, ())
+            trail.check_read(store.mirror.view, after)  # Lines that leave the ledger from now on fail the write.
+            if (mended := books.filled(found, lines)) != found or books.is_lost(store.mirror.view, books.LOG, volume):
+                await _write(store, books.LOG, index, volume, mended, ())
+            return
+    raise Refused(f"the log has no file of round {of_round} any more; read it again", "stale")
 
 
 async def keep_bound(store: Store) -> None:

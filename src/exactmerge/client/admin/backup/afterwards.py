@@ -1,9 +1,9 @@
-"""What later logs show of a snapshot's sites: who was erased since, and whose token was revoked.
+"""What later logs show of a snapshot's sites: who was erased since, and whose token was revoked or replaced.
 
 Only the log outlives both a model and its cluster, and an erasure changes no line's hash.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedModel, lacking_lines, marks_of
+from exactmerge.rounds.facts import Moved
 
 Sites = set[tuple[str, str]]  # each with its model's name first
 
@@ -21,26 +22,50 @@ def _texts(line: Action) -> set[str]:
     return {found[0] for found in chain.QUOTED.finditer(line.detail)}
 
 
+def _is_namesake(model: SavedModel, site: str, moved: Moved | None) -> bool:
+    """Whether the site with that token was enrolled anew here, after an erasure."""
+    return (moved is None or moved.made_for == model.name) and tokens.any_in(model.ended, [tokens.erased(site)])
+
+
+def _has_moved(site: str, source: SavedModel, target: SavedModel) -> bool:
+    """A later model may have the name of the one that took it over."""
+    is_heir = tokens.any_in(source.ended, [tokens.TAKEN_OVER + target.id])
+    return is_heir and site in source.sites and source.sites[site].moved_to == target.name
+
+
 def _homes(backup: Backup, model: SavedModel, site: str) -> list[str]:
-    """The model's name, and those of the models that the site's token has come through."""
-    found = [model.name]
-    moves = {each.name: each.sites[site].moved_to for each in backup.models if site in each.sites}
-    for name in found:  # It grows.
-        found += [source for source, target in moves.items() if target == name and source not in found]
-    return found
+    """The model's name, and those of the models that the site has come through."""
+    found = [model]
+    for home in found:  # It grows.
+        if not _is_namesake(home, site, model.sites[site].moved):
+            ids = {each.id for each in found}
+            found += [each for each in backup.models if each.id not in ids and _has_moved(site, each, home)]
+    return [home.name for home in found]
+
+
+def _following(last: Action, lines: Iterable[Action]) -> Iterator[Action]:
+    """Even by way of others."""
+    hashes = {last.hash}
+    for line in lines:
+        if not hashes.isdisjoint(line.previous):
+            hashes.add(line.hash)
+            yield line
+
+
+def _since(log: list[Action], later: list[Action]) -> Iterable[Action]:
+    """The lines that came after the snapshot of `log`. If that has gaps, to be missing from it is not enough."""
+    if log and sum(line.action != chain.LOST for line in log) != log[-1].number:
+        return _following(log[-1], later)
+    taken = next((line.hash for line in reversed(log) if line.action == "backup"), None)
+    return lacking_lines(later, marks_of(log)) if any(line.hash == taken for line in later) else ()
 
 
 class Afterwards:
     def __init__(self, logs: Iterable[Iterable[Action]]) -> None:
+        self._logs = list(map(list, logs))
         self._amended = dict[str, list[Action]]()  # by hash
-        self._logs = list[list[Action]]()
-        for log in logs:
-            self._logs.append(kept := list[Action]())
-            for line in log:
-                if chain.ERASED in line.detail:
-                    self._amended.setdefault(line.hash, []).append(line)
-                if line.action in ("backup", "create_model", "revoke_token"):
-                    kept.append(line)
+        for line in (line for log in self._logs for line in log if chain.ERASED in line.detail):
+            self._amended.setdefault(line.hash, []).append(line)
 
     def _erased(self, log: list[Action], sites: dict[str, str]) -> Sites:
         """The last line on a site decides, since an earlier may be of a namesake."""
@@ -53,18 +78,14 @@ class Afterwards:
         return set(filter(is_erased.get, is_erased))
 
     def _revoked(self, log: list[Action], sites: dict[str, str]) -> Sites:
-        """A line is later if the snapshot's log is whole and lacks it, and its own log has that snapshot's line."""
-        if not log or sum(line.action != chain.LOST for line in log) != log[-1].number:
-            return set()
-        taken = next((line.hash for line in reversed(log) if line.action == "backup"), None)
-        found, known = Sites(), marks_of(log)
-        for later in (each for each in self._logs if any(line.hash == taken for line in each)):
+        found = Sites()
+        for later in self._logs:
             reused = set[str]()
-            for line in lacking_lines(later, known):
+            for line in _since(log, later):
                 name, _, text = line.detail.partition(": ")
                 if line.action == "create_model":
                     reused.add(name)
-                elif text in sites and name not in reused:
+                elif line.action in ("revoke_token", "rotate_token") and text in sites and name not in reused:
                     found.add((name, sites[text]))
         return found
 

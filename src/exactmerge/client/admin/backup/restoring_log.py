@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.admin.backup.archive import Blobs
 from exactmerge.client.admin.backup.finding import lines_in
+from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.admin.oversight import Oversight
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Refused, quote
@@ -16,7 +17,7 @@ from exactmerge.formats.api import Action
 from exactmerge.rounds import salvage, tokens
 from exactmerge.rounds.backup import Backup, batches_of_lines, in_gaps, lacking_lines, marks_of
 from exactmerge.rounds.facts import LOG_ID, BlobId
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.snapshots import Snapshot, includes
 
 WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
 
@@ -80,6 +81,16 @@ def _append(admin: Oversight, lines: Iterable[Action], own: Sequence[Action]) ->
             read += len(news)
 
 
+def _fill(admin: Oversight, lines: Iterable[Action], own: Sequence[Action], cluster: Backup, gives_up: bool) -> None:
+    """To write a part of a lost file gives up the rest of it, which a disk might yet bring back."""
+    found, places = {line.number: line for line in lines}, iter(own)
+    for volume in cluster.log_volumes:
+        gaps = [line.number for line in islice(places, volume.rows) if line == chain.lost(line.number)]
+        offered = [found[number] for number in gaps if number in found]
+        if gaps and (gives_up or len(offered) == len(gaps)):
+            _send(admin, offered, file=volume.round, after=len(own))
+
+
 def put_back_log(
     admin: Oversight, blobs: Blobs, taken: Backup, every: Sequence[Snapshot], cluster: Backup
 ) -> list[str]:
@@ -87,8 +98,9 @@ def put_back_log(
 
     Returns the blobs that could not be read. Only if there are none does the cluster give up what is still lost.
     """
-    own, unread = list(admin.log_lines()), list[str]()
-    has_lost = any(line.action == chain.LOST for line in own)
+    own, unread, found = list(admin.log_lines()), list[str](), list[Action]()
+    if has_lost := any(line.action == chain.LOST for line in own):
+        cluster = facts_of(admin, look=True)  # With each file and each erasure of those lines.
     fillers = salvage.before([taken] * bool(taken.gaps) + [cluster] * has_lost, every)
     sources = [taken, *(_without_damaged(each, blobs) for each in fillers)]
     later = lines_of(blobs, salvage.last_after(taken, every), [])
@@ -100,12 +112,17 @@ def put_back_log(
     def cleaned(lines: Iterable[Action]) -> Iterator[Action]:
         return (_without_erased(amended.get(line.hash, line), erased) for line in lines)
 
-    if has_lost and (found := in_gaps(lines_of(blobs, sources, []), own)):
-        _send(admin, list(cleaned(found)), gaps="true")
-        own = list(admin.log_lines())
-    _append(admin, cleaned(lines_of(blobs, sources, unread)), own)
-    for blob in unread:
+    if has_lost:
+        earlier = lines_of(blobs, [each for each in sources if includes(cluster, each)], unread)
+        found = in_gaps(lines_of(blobs, sources, unread), own, earlier)
+        try:
+            _fill(admin, cleaned(found), own, cluster, gives_up=not unread)
+        except Refused as refusal:
+            if refusal.code != "stale":
+                raise
+            return put_back_log(admin, blobs, taken, every, cluster)
+    placed = {line.hash for line in found}
+    _append(admin, cleaned(line for line in lines_of(blobs, sources, unread) if line.hash not in placed), own)
+    for blob in (unread := list(dict.fromkeys(unread))):
         log.warning("the backup's blob %s cannot be read, so its lines of the log are not restored", blob)
-    if has_lost and not unread:
-        _send(admin, [])
     return unread
