@@ -11,6 +11,7 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
+from exactmerge.formats.documents import encode
 from tests.client.federation import WEIGHTS, Federation
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
@@ -122,3 +123,23 @@ def test_an_active_site_keeps_its_token_through_an_outage_longer_than_the_lifeti
     programme.go_to(40)
     node.resume()
     assert programme.me(programme.tokens["a"]).status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each caller would have all scores read")
+def test_the_status_names_the_best_version_by_every_acknowledged_score(federation):
+    admin, model, site = federation.admin, federation.model, federation.site()
+    admin.set_policy(model, best="loss")
+    federation.advance(2)
+    for turn, version in enumerate([1, 2] * 50):
+        site.report(version, {"loss": 100 - turn}, 1)
+        assert admin.model_status(model).best == version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client of 0.7.0 does not say how far it has read")
+def test_late_lines_from_an_older_clients_restore_bring_no_erased_name_back(federation):
+    admin, cluster = federation.admin, federation.cluster
+    admin.add_site(federation.model, "leaver")
+    lines = encode(admin.log())
+    admin.erase_site(federation.model, "leaver")
+    request(cluster.url, "POST", "/v1/restore/log", cluster.admin_token, lines)
+    assert not any("leaver" in line.detail for line in admin.log())

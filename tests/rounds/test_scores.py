@@ -3,11 +3,12 @@
 import asyncio
 import itertools
 import random
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds import admin, backup, erasure, exposure, placement, retention
 from exactmerge.rounds.facts import Volume
 from exactmerge.rounds.scores import asking, filing, ranking
@@ -427,3 +428,17 @@ def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
     assert asyncio.run(send((1, 0.2), (2, 0.2), (3, 0.2))) == ["Unavailable", "NoneType", "NoneType"]
     assert len(toy.view().rows) == len(view.rows) + 2  # The others still share a row.
     assert asyncio.run(send((4, 0.8), (4, 0.2))) == ["NoneType", "Unavailable"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guard on all rows makes a crowd lose its races")
+def test_only_one_of_them_lands_though_the_second_node_has_not_seen_the_first():
+    view = (toy := Toy()).view()
+
+    async def transact(decide, *_, **__):
+        assert any((transaction := decide(each)) is None or toy.commit(transaction) for each in (view, toy.view()))
+
+    for measured_at, value in ((1, 0.2), (600, 0.8)):
+        desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
+        with suppress(Unavailable):
+            asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), view.revision))
+    assert len(toy.view().rows) == len(view.rows) + 1
