@@ -69,3 +69,27 @@ def test_words_that_are_added_to_an_unended_last_line_edit_its_record(tmp_path):
     path.write_text("fever\nsepsis was ruled out")
     with pytest.raises(Withdrawn):
         check()
+
+
+def test_a_line_that_is_being_written_waits_until_it_ends_or_the_file_rests(tmp_path):
+    def read(text):
+        path.write_text(text)
+        notes.take(notes.changed())
+        return notes.records
+
+    notes = Source(path := tmp_path / "notes.txt")
+    assert read("fever\nsep") == ["fever", "sep"]
+    assert read("fever\nsepsis\nra") == ["fever", "sepsis"]
+    path.write_text(longer := "fever\nsepsis\nrash\ncough")
+    notes.guard()()
+    assert read(longer) == ["fever", "sepsis", "rash"]
+    assert read(longer) == ["fever", "sepsis", "rash", "cough"]
+    assert read(longer + "s\n") == ["fever", "sepsis", "rash", "coughs"]
+
+
+def test_a_learner_can_follow_its_advice_on_a_field_of_the_held_out_file(federation, tmp_path):
+    (path := tmp_path / "held.jsonl").write_text('{"text": "a fever and a cough", "token_count": 5}\n')
+    with pytest.raises(Refused, match=r"with ignore=\['token_count'\]$"):
+        federation.learner("site", rank=2, held_out=path)
+    learner = federation.learner("site", rank=2, held_out=path, ignore=["token_count"])
+    assert next(learner.rounds()).score["loss"] > 0

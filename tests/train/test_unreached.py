@@ -66,3 +66,22 @@ def test_neither_a_closures_step_nor_an_unknown_optimizers_noise_is_undone(feder
     round = next((learner := federation.learner("site", rank=2)).rounds())
     kind(learner.live.trained(), 1e-3).step(lambda: round.model(input_ids=TOKENS, labels=TOKENS).loss.backward())
     assert all(b.any() for b, _, _ in learner.live.factors().values())
+
+
+@pytest.mark.parametrize("steps_before", [0, 1])
+@pytest.mark.parametrize("when", ["pre", "post"])
+def test_noise_from_an_optimizers_own_hook_stays(federation, when, steps_before):
+    def add_noise(*_):
+        for each in parameters:
+            (each.grad if when == "pre" else each.data).add_(1e-3 * torch.randn_like(each))
+
+    next((learner := federation.learner("site", rank=2)).rounds())
+    optimizer = torch.optim.AdamW(parameters := learner.live.trained(), 1e-3)
+    for parameter in parameters:
+        parameter.grad = torch.zeros_like(parameter)
+    for _ in range(steps_before):
+        optimizer.step()
+    before = [each.clone() for each in parameters]
+    getattr(optimizer, f"register_step_{when}_hook")(add_noise)
+    optimizer.step()
+    assert not any(map(torch.equal, before, parameters))

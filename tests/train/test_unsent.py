@@ -13,7 +13,7 @@ from exactmerge.arithmetic.carry import SHARE
 from exactmerge.train import Round, carrier, watch
 from exactmerge.train.schedule import Schedule
 from tests.train.federation import gap, take_version
-from tests.train.test_overlap import held, step
+from tests.train.test_overlap import held, push_for, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
 MODULE = "model.layers.0.self_attn.q_proj"
@@ -240,3 +240,60 @@ def test_a_round_that_begins_again_finds_no_checkpoint_of_the_last_version(feder
         round.push(len(data))
         rounds.append(round)
     assert [(round.number, round.counted) for round in rounds] == [(1, True), (2, False), (2, True)]
+
+
+def test_a_state_that_adjust_loads_is_not_taken_for_the_pushed_one(federation):
+    def adjust(_):
+        if best:
+            set_peft_model_state_dict(learner.model, dict(best))
+
+    federation.admin.set_policy(federation.model, close_at=1)
+    learner, best = federation.learner("site", rank=4), {}
+    step(first := next(turns := learner.rounds(2, overlap=True, adjust=adjust)))
+    best |= {key: value.clone() for key, value in get_peft_model_state_dict(first.model).items()}
+    step(first, 1)
+    first.push(1)
+    assert not (second := next(turns)).is_ahead
+    assert gap(second.model, federation.learner("plain", rank=4).model) == 0
+
+
+def after_a_late_round(federation):
+    step(first := next(turns := federation.learner("site", rank=4).rounds(2, overlap=True)))
+    push_for(federation.learner("other", rank=4))
+    federation.close()
+    first.push(100)
+    step(second := next(turns), 1)
+    take_version(second)
+    return second, turns
+
+
+def test_a_trainer_finds_no_checkpoint_with_late_work_that_was_dropped(federation, tmp_path):
+    def train(round):
+        arguments = TrainingArguments(out, per_device_train_batch_size=1, use_cpu=True, save_steps=1)
+        trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
+        trainer.train(resume_from_checkpoint=any(out.glob("checkpoint-*")))
+        return round.push(len(data))
+
+    data, out = [{"input_ids": each, "labels": each} for each in torch.arange(2, 14).view(3, 4)], tmp_path / "out"
+    second, turns = after_a_late_round(federation)
+    assert train(second) is None and not any(out.glob("checkpoint-*"))
+    assert train(next(turns)).examples == 3 and any(out.glob("checkpoint-*"))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_saved_state_does_not_bring_back_late_work_that_was_dropped(federation, restarts):
+    second, turns = after_a_late_round(federation)
+    state = {key: value.clone() for key, value in get_peft_model_state_dict(second.model).items()}
+    second.progress = 1.0
+    assert second.push(3) is None and second.is_put_off
+    if restarts:
+        turns.close()
+        turns = federation.learner("site", rank=4).rounds(1, overlap=True)
+    set_peft_model_state_dict((again := next(turns)).model, state)
+    step(again, 2)
+    again.keep()
+    turns.close()
+    restarted = next(federation.learner("site", rank=4).rounds(1, overlap=True))
+    assert gap(restarted.model, federation.learner("plain", rank=4).model) == 0
+    with pytest.raises(Refused, match="late work"):
+        again.push(3, assume_start=True)

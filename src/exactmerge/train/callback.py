@@ -27,6 +27,9 @@ class Timed(Protocol):
     @property
     def is_ahead(self) -> bool: ...
 
+    @property
+    def holds_late_work(self) -> bool: ...
+
     def time_is_up(self) -> bool: ...
 
 
@@ -104,6 +107,8 @@ class RoundCallback(TrainerCallback):
     def _hold_back(self, args: Any, control: TrainerControl) -> None:
         if (round := self._under_way()) and (round.is_ahead or round.is_put_off):
             control.should_save = False  # It would be of the last version, so this round could never resume it.
+        if round and round.holds_late_work and not args.load_best_model_at_end:
+            control.should_save = False  # The push may drop that work, and the round then begins again.
         # Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one.
         if self._late and not args.load_best_model_at_end:
             control.should_evaluate = False

@@ -14,7 +14,8 @@ class Learner(Member[Round]):
     merged model is frozen and each round trains a new adapter. `load` makes the model from a folder, if the default
     `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss.
     `evaluate` is a function from the model to its metrics. Both are filed as the score of each version. With
-    `exact`, uploads are never rounded, whatever the model's `upload_tolerance`.
+    `exact`, uploads are never rounded, whatever the model's `upload_tolerance`. `ignore` names fields of the
+    held-out file to leave out.
     """
 
     def rounds(

@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import re
 import shutil
 import time
 import weakref
@@ -35,7 +36,7 @@ from exactmerge.train.live import LiveModel, Lora
 from exactmerge.train.loading import Load, load_tokenizer, loader_for, without_code
 from exactmerge.train.metrics import evaluating
 from exactmerge.train.patience import patiently
-from exactmerge.train.records import read_records
+from exactmerge.train.records import Record, read_records
 from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.scorer import Evaluate, Measured, Scorer
 from exactmerge.train.trip import Trip
@@ -84,6 +85,7 @@ class Member(Generic[R]):
         send_losses: bool = True,
         exact: bool = False,
         evaluate: Evaluate | None = None,
+        ignore: Collection[str] = (),
     ) -> None:
         if not (evaluate is None or callable(evaluate)):
             raise Refused("`evaluate` takes a function from the model to its metrics; a file goes in `held_out`")
@@ -100,7 +102,7 @@ class Member(Generic[R]):
         self._round: weakref.ref[R] | None = None  # A cycle would keep the model in memory.
         records = None
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
-            records = self.group.lead("Learner", functools.partial(read_records, Path(held_out).expanduser()))
+            records = self.group.lead("Learner", functools.partial(_read_held_out, Path(held_out), ignore))
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
         self.live = self._load_model(loader_for(self.layout, load))
         self.carrier = Carrier(site, self.live, self.group)
@@ -304,3 +306,10 @@ class Member(Generic[R]):
         for weights in self._files.glob("*.safetensors") if self.group.leads else ():
             weights.unlink()
         return made[0]
+
+
+def _read_held_out(path: Path, ignore: Collection[str]) -> list[Record]:
+    try:
+        return read_records(path.expanduser(), ignore=ignore)
+    except Refused as refusal:
+        raise Refused(re.sub(r"--ignore (.+)", r"ignore=[\1]", str(refusal)), refusal.code) from None

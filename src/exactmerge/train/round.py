@@ -18,7 +18,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
-from exactmerge.train import frozen, moments, unreached
+from exactmerge.train import dropped, frozen, moments, unreached
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
 from exactmerge.train.deadline import Deadline
@@ -112,6 +112,10 @@ class Round:
     def is_ahead(self) -> bool:
         """Whether the model is still at the version before this round's, with the site's last push in it."""
         return self._awaited is not None
+
+    @property
+    def holds_late_work(self) -> bool:
+        return self._carried is not None and self._carried.claim != Claim()
 
     @property
     def resumed(self) -> float:
@@ -224,9 +228,13 @@ class Round:
         rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
+        if learner.group.lead("push", lambda: dropped.has(learner.site.workspace.folder, verdict.training)):
+            self._carry_nothing()
+            raise Refused(dropped.RESUMED, "wrong_start")
         own, late = self._own_claim(examples, stopped_at is not None), self._carried.claim if self._carried else Claim()
         if learner.group.each("push", lambda: late.has_lost_records_by(own))[0]:
             log.warning("this site has fewer examples now, so round %d begins again without its late work", self.number)
+            learner.group.lead("push", lambda: dropped.note(learner.site.workspace.folder, self._stamp))
             self._carry_nothing()
             self.is_put_off = True
             return None
@@ -353,7 +361,8 @@ class Round:
             raise
 
     def _may_be_carried(self) -> bool:
-        if self._losses.private or self._learner.verifier.verdict().state != "verified":
+        verdict, work = self._learner.verifier.verdict(), self._learner.site.workspace.folder
+        if self._losses.private or verdict.state != "verified" or dropped.has(work, verdict.training):
             return False
         if self.is_ahead and self._learner.verifier.was_set():
             return False  # A state from before the last push would take back steps that have counted.

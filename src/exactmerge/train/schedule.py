@@ -73,7 +73,7 @@ class Schedule:
         if not (last and learner.trip and last.left_the_model()):
             return None
         self._adjust(dict(last.settings))
-        if not (learner.trip and learner.go_on()):  # Adjusting may have ended the trip.
+        if not (learner.trip and last.left_the_model() and learner.go_on()):  # Adjusting may have changed either.
             return None
         learner.declare_start()  # Only a verified push has a trip, and the model is still as it was pushed.
         return learner.note_round(Round(learner, last.number + 1, last.settings, self._until, learner.trip))

@@ -22,16 +22,24 @@ class Source:
         self._digest: bytes | None = None
         self._size = 0  # once it had been read
         self._hashes = b""
+        self._left_out_a_line = False
         self.records: list[Record] = []
 
     def changed(self) -> list[Record] | None:
         """The records as they are now, unless they are those in `records`. Only one process of a site may ask."""
         before, self._digest = self._digest, self._look()
-        if self.records and (self._is_pipe or (self._digest is not None and self._digest == before)):
+        is_same = self._is_pipe or (self._digest is not None and self._digest == before)
+        if self.records and is_same and not self._left_out_a_line:
             return None
+        ended_at = self._size_if_ended()
         records = read_records(self.path, self._field, self._ignore)
         with suppress(OSError):
             self._size = self.path.stat().st_size
+        is_being_written = not is_same and (self._left_out_a_line or _continues_the_last(self.records, records))
+        self._left_out_a_line = is_being_written and ended_at != self._size and len(records) > 1
+        if self._left_out_a_line:  # Or the rest of it would count as an edit, in each round again.
+            log.warning("the last line of %s may be half written, so it waits for a later round", self.path)
+            records.pop()
         return records
 
     def take(self, records: list[Record] | None) -> bool:
@@ -65,6 +73,16 @@ class Source:
 
         return check
 
+    def _size_if_ended(self) -> int | None:
+        """None unless the file ends with a line break."""
+        if self._digest is None:
+            return None
+        with suppress(OSError), self.path.open("rb") as file:
+            file.seek(-1, os.SEEK_END)
+            if file.read(1) in (b"\n", b"\r"):
+                return file.tell()
+        return None
+
     def _look(self) -> bytes | None:
         """None for a file that `read_records` will refuse, or for a pipe."""
         try:
@@ -74,6 +92,13 @@ class Source:
                 return hashlib.file_digest(file, "sha256").digest()
         except OSError:
             return None
+
+
+def _continues_the_last(old: list[Record], new: list[Record]) -> bool:
+    if not 0 < len(old) <= len(new):
+        return False
+    was, now = old[-1], new[len(old) - 1]
+    return isinstance(was, str) and isinstance(now, str) and now != was and now.startswith(was)
 
 
 def _has_all(held: bytes, wanted: bytes) -> bool:

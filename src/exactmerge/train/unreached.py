@@ -51,6 +51,7 @@ class _Step(NamedTuple):
 
 _stacks: MutableMapping[torch.Tensor, _Stack] = WeakIdKeyDictionary()  # by each of their parameters
 _steps: MutableMapping[Optimizer, _Step] = weakref.WeakKeyDictionary()
+_hook_ids: MutableMapping[Optimizer, tuple[int, int]] = weakref.WeakKeyDictionary()
 
 
 def hold_still(live: LiveModel) -> None:
@@ -63,7 +64,7 @@ def hold_still(live: LiveModel) -> None:
 
 @functools.cache
 def _follow_steps() -> None:
-    register_optimizer_step_pre_hook(_uncompiled(_before_step))
+    register_optimizer_step_pre_hook(_uncompiled(_enclose_step))
 
 
 def _uncompiled(hook: Any) -> Any:
@@ -71,11 +72,22 @@ def _uncompiled(hook: Any) -> Any:
     return disable(hook)
 
 
-def _before_step(optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+def _enclose_step(optimizer: Optimizer, *_: Any) -> None:
+    """Between hooks that run inside all others, since those may add noise too."""
     if not moments.is_known(optimizer):  # It may add noise for privacy, which must stay.
         return
-    if optimizer not in _steps:  # An optimizer's own hooks run before the verifier's.
-        optimizer.register_step_post_hook(_uncompiled(_after_step))
+    if optimizer not in _hook_ids:
+        _hook_ids[optimizer] = (
+            optimizer.register_step_pre_hook(_uncompiled(_before_step)).id,
+            optimizer.register_step_post_hook(_uncompiled(_after_step)).id,
+        )
+    before, after = _hook_ids[optimizer]
+    hooked: Any = optimizer  # torch has no public way to order these.
+    hooked._optimizer_step_pre_hooks.move_to_end(before)
+    hooked._optimizer_step_post_hooks.move_to_end(after, last=False)
+
+
+def _before_step(optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
     step = _steps[optimizer] = _Step({}, any(map(callable, (*arguments[1:], *options.values()))))
     for stack in set(_waiting_in(optimizer)):
         if not step.has_closure:
@@ -90,7 +102,7 @@ def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
 
 
 def _after_step(optimizer: Optimizer, *_: Any) -> None:
-    before, has_closure = _steps[optimizer]
+    before, has_closure = _steps.pop(optimizer, _Step({}, False))
     while before:
         stack, values = before.popitem()
         if has_closure:

@@ -1,6 +1,7 @@
 """Carries a saved adapter that missed its round into the next pull."""
 
 import json
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -33,6 +34,9 @@ from exactmerge.formats.review import asked_epsilon
 from exactmerge.limits import ADAPTER_CONFIG_BYTES
 from exactmerge.verify import judging, proofs
 
+# What PEFT and a Trainer put into a folder before the adapter's weights.
+BEFORE_WEIGHTS = re.compile(r"README\.md|\.tmp.*|(tmp-)?checkpoint-\d+|runs")
+
 
 def checked_folder(path: str | Path) -> Path:
     """Before a pull waits for its version."""
@@ -48,7 +52,7 @@ def _is_cut_short(folder: Path) -> bool:
     weights, config = folder / starting.ADAPTER_WEIGHTS, folder / starting.ADAPTER_CONFIG
     if not weights.exists():
         with disk_errors(folder, "the work to carry"):
-            return all(path.name == "README.md" or path.name.startswith(".tmp") for path in folder.iterdir())
+            return all(BEFORE_WEIGHTS.fullmatch(path.name) for path in folder.iterdir())
     if not config.exists():
         return True
     with open_file(weights) as tensors, open_file(config) as options:

@@ -92,7 +92,10 @@ class Outbox:
         except Refused as error:
             raise Unjudged(f"its records cannot be checked, since {error}") from None
         if has_all is None:
-            raise Unjudged("its file has changed. `exactmerge train` sends it again, unless records were removed")
+            raise Unjudged(
+                "its file has changed, or `train` was given another. `exactmerge train` sends it again, given a file "
+                "with all its records"
+            )
         if not has_all:
             if basis.is_in_its_file():  # `train` has another file by now, and other commands would go by the old one.
                 write_whole(self._basis_path(model_id, round, site), [encode(replace(basis, digest=None))], mode=0o600)
