@@ -85,3 +85,16 @@ def test_noise_from_an_optimizers_own_hook_stays(federation, when, steps_before)
     getattr(optimizer, f"register_step_{when}_hook")(add_noise)
     optimizer.step()
     assert not any(map(torch.equal, before, parameters))
+
+
+def test_a_compiled_step_holds_a_matrix_until_its_first_gradient(federation):
+    next((learner := federation.learner("site", rank=2)).rounds())
+    optimizer, moved = torch.optim.SGD(parameters := learner.live.trained()[:2], 1e-3, weight_decay=1.0), []
+    step = torch.compile(lambda: optimizer.step(), backend="eager")
+    for gradient in (0, 0, 1, 0):
+        before = parameters[1].clone()
+        for parameter in parameters:
+            parameter.grad = torch.full_like(parameter, gradient)
+        step()
+        moved.append(not before.equal(parameters[1]))
+    assert moved == [False, False, True, True]
