@@ -122,3 +122,23 @@ def test_an_erasure_reaches_the_files_of_rounds_that_were_given_up(one_machine, 
     if way_back == "recovery":
         scene.recover("--from", scene.candidate(2))
         assert scene.state()[2] == (0, []) and scene.admin.latest(scene.model).version == 2
+
+
+def test_a_prune_takes_the_files_of_a_site_that_only_the_history_which_was_left_had(one_machine):
+    scene = one_machine(keep_uploads=2)
+    blobs, copy = scene.data() / "blobs", scene.copy_ledger()
+    scene.push(NAME)
+    scene.close()
+    scene.choose_copy(copy)
+    scene.wait_for('"ready"')
+    given_up, before = [blobs / name for name, data in files_in(blobs).items() if NAME.encode() in data], scene.state()
+    assert len(given_up) >= 2
+    with pytest.raises(Refused, match="no site"):
+        scene.admin.erase_site(scene.model, NAME)
+    scene.recover("--prune", "--id", scene.recover("--prune", code=3)["message"].split()[-1])
+    until(lambda: not any(path.exists() for path in given_up), "the prune to reach them")
+    until(lambda: not any(scene.data().glob("*pruned*")), "their list to go")
+    scene.wait_for('"ready"')
+    assert scene.state()[:4] == before[:4]
+    scene.unlock()
+    scene.advance()

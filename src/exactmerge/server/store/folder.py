@@ -6,6 +6,7 @@ note.log            its sequels, end to end. A crash may have torn the last.
 left/ID/            what the node had when it moved to the ledger with this id, if that may lack any of it:
 left/ID/note.*      its note,
 left/ID/BLOB        and a hard link to each blob, which so outlasts whatever the new ledger lets go
+pruned.json         the names of those blobs, from a prune until the unused ones have left `blobs/` too
 
 Each document is one line of JSON, and a second with its digest and any padding.
 """
@@ -31,7 +32,7 @@ from exactmerge.server.files import File, Files
 T = TypeVar("T")
 
 WITNESS, NOTE, LEFT, OLD_NOTE = "witness.json", "note.json", "left", "models.json"
-SEQUELS = "note.log"
+SEQUELS, PRUNED = "note.log", "pruned.json"
 CURRENT = "current"  # in place of a ledger's id, for the note that is not under `left/`
 
 log = logging.getLogger(__name__)
@@ -189,14 +190,24 @@ class Folder:
         return sizes
 
     def prune(self) -> None:
-        self._files.remove_folder(self.path / LEFT)
+        """The sweep spares the blobs of rounds that the model has not reached again, so the node is left a list."""
+        names = {name for which in self.left() for name in self._names(self.path / LEFT / which)}
+        self._files.remove_folder(self.path / LEFT)  # First, since the disk may be full.
+        if names := names.intersection(self._names(self.path / "blobs")):
+            self.save(PRUNED, sorted(names | self.pruned()))
         if self._files.exists(self.path / LEFT):
             raise Refused(f"{self.path / LEFT} could not be deleted")
+
+    def pruned(self) -> set[str]:
+        return self.load(PRUNED, set[str]) or set()
+
+    def discard(self, name: str) -> None:
+        for each in (f".{name}.spare", name):
+            self._files.remove(self.path / each)
 
     def retire_old_note(self, old: OldNote, blobs: Iterable[str]) -> None:
         if old.left or old.rivals:
             note = Note.of(old.view())
             self.save(f"{LEFT}/{note.seen.ledger}/{NOTE}", note)
             self.leave(note.seen.ledger, blobs)
-        for name in (f".{OLD_NOTE}.spare", OLD_NOTE):
-            self._files.remove(self.path / name)
+        self.discard(OLD_NOTE)

@@ -123,7 +123,7 @@ class Upkeep:
 
     async def _reclaim(self) -> None:
         """On a full disk, what the round under way does not name, such as the merge from before an exclusion. After an
-        erasure, what is left of rounds that were given up.
+        erasure or a prune, what is left of rounds that were given up.
 
         A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
         """
@@ -138,7 +138,7 @@ class Upkeep:
         dropped = {blob: at for blob in unwanted if now - (at := disk.added_at[blob]) > RETURN_S}
         if not dropped:
             return
-        cause = "the disk is full" if disk.is_full else "a site was erased"
+        cause = "the disk is full" if disk.is_full else "a site was erased or a history pruned"
         log.warning("%s, so this node joins again without %d blobs that no round needs", cause, len(dropped))
         holdings.incarnation = 0
         while not holdings.incarnation:
