@@ -16,3 +16,4 @@ head is rightly left behind.
 **Cost.** Sites must freeze the steps.
 
 **Still open.** curl sends two files and cannot show it. Nor is a pickle that a trainer saves beside the adapter looked into.
+The verifier [later](embedder-step-verified.md) came to stop such a run, however it is saved or sent.

@@ -25,7 +25,7 @@ both the cluster and the backup can tell them apart. To restore every site as re
 cover that case. It now names empty disks.
 
 **Test.** `tests/rounds/test_restoring.py`: `test_a_token_that_this_cluster_has_ended_stays_dead_through_any_restore`
-and the two after it, and `test_a_revoked_token_stays_dead_after_a_restore_on_empty_disks`, which is expected to fail.
+and the two after it, and `test_confirming_a_restore_on_empty_disks_revives_no_token_that_was_revoked_after_it` in `tests/ops/test_takeover.py`, which is expected to fail.
 `tests/ops/test_backup_faults.py`: `test_a_revoked_token_stays_dead_when_its_model_is_restored_in_place`.
 
 **Cost.** About 70 bytes of ledger, for ever, for each token that was ended. A site whose token was replaced after the

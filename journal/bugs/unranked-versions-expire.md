@@ -8,6 +8,6 @@
 
 **Fix:** No version expires unranked. Once two are, every node tries. A node whose reading another ranking has overtaken reads again. A file of scores that no node holds any more is passed over, or it would stop all expiry.
 
-**Test:** `test_no_version_expires_before_it_has_been_ranked` and `test_any_node_ranks_once_the_first_in_turn_has_fallen_behind` in `tests/rounds/test_scores.py`, and `test_versions_are_ranked_and_expire_though_a_file_of_scores_is_lost` in `tests/ops/test_scores.py`.
+**Test:** `test_no_version_expires_before_it_has_been_ranked` and `test_any_node_ranks_the_scores_that_the_first_in_turn_has_not` in `tests/rounds/test_scores.py`, and `test_versions_are_ranked_and_expire_though_a_file_of_scores_is_lost` in `tests/ops/test_scores.py`.
 
 **Cost:** Versions pile up while all the holders of a file of scores are down.

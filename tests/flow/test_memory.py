@@ -49,6 +49,14 @@ def test_a_full_size_node_keeps_every_head_and_finishes_four_matrices_at_once(to
     assert not any(Heads(plan.heads).unkept_bytes(FULL_SIZE))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="heads are kept only in memory, or read for each upload")
+def test_each_of_four_such_nodes_keeps_the_heads_of_many_experts_beside_its_sums():
+    matrices = (Matrix("key", "module", "linear", "BF16", 768, 2048),) * 18_432
+    layout, plan = Layout((), (), matrices, max_rank=64).sharded(), MemoryPlan(16_384 * MIB)
+    heads = sum(memory.head_bytes(layout, matrix) for matrix in range(len(matrices)))
+    assert heads <= plan.heads + max(0, plan.sums - memory.sum_bytes(layout.shards, is_dense=False) // 4)
+
+
 @pytest.mark.parametrize(("shape", "count"), [((128, 512), 20_000), ((262_144, 5376), 1), ((65_536, 72), 1)])
 @pytest.mark.parametrize("rank", [8, 64])
 def test_a_node_that_is_not_too_small_for_a_model_has_room_for_the_sums_of_every_shard(shape, count, rank):

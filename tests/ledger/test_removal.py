@@ -1,10 +1,15 @@
 """A real member gives up its vote only to rejoin. It keeps its seat, and meanwhile the others need not wait for it."""
 
+import asyncio
 import time
+from contextlib import aclosing
 
 import pytest
 
 from exactmerge.deploy.member.upkeep import UPKEEP_S
+from exactmerge.errors import Refused
+from exactmerge.recovery.etcd import EtcdHome
+from exactmerge.recovery.survey import Survey
 from tests.ledger.members import CRASHING, Scene, eventually, pause, read_log
 
 # Runs the command. Before it asks for the learner's place it makes the named file, and waits until that is gone.
@@ -74,6 +79,23 @@ def test_a_seat_without_a_vote_does_not_help_to_retire_the_ledger(scene):
     scene.start(1)
     scene.await_answers(1)
     assert scene.ask(0, "retire", ledger)
+
+
+def test_nor_does_a_recovery_begin_on_it_and_one_voter(scene, monkeypatch):
+    async def check():
+        async with aclosing(EtcdHome(scene.config(0))) as home:
+            await home.survey(survey := Survey())
+            home.check(survey, lost=())
+
+    monkeypatch.setattr(Survey, "may_run_elsewhere", False)  # As for a ledger that nodes have used
+    scene.kill(1)
+    scene.start(2)
+    scene.await_answers(0, 2)
+    with pytest.raises(Refused, match="too few voting members"):
+        asyncio.run(check())
+    scene.start(1)
+    scene.check_whole()
+    asyncio.run(check())
 
 
 @pytest.mark.parametrize("step", ["after_member_wiped", "after_member_added", "before_member_promoted"])

@@ -7,6 +7,7 @@ from exactmerge.rounds import report, rules
 from exactmerge.rounds.ledger import Change
 from tests.rounds.test_exposure import roll_back, upload
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
+from tests.rounds.test_scores import Programme
 from tests.rounds.test_seals import closed_round
 from tests.rounds.toy import Toy
 
@@ -55,3 +56,12 @@ def test_a_round_goes_on_by_itself_after_a_node_has_merged_with_a_wrong_weight()
     if merged_again := toy.recording(1, "mended"):
         assert toy.commit(merged_again)
     assert toy.commit(toy.publishing())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="when it expired, every score said that it was beaten")
+def test_a_corrected_score_brings_back_the_version_that_it_had_beaten():
+    programme = Programme()
+    programme.go(2, 1, 0.9, 0.8, 0.7, 0.6, 9, 9, 9, 9)
+    for version in range(2, 7):
+        model = programme.score(version, x=5, y=6, z=15)
+    assert model.best == 1

@@ -91,6 +91,15 @@ def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(cluster, t
     assert (change_by(own.folder) - exact).norm() > allowed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the residual, which no site may read, is that fine")
+def test_a_sites_adapter_for_the_whole_change_has_none_of_the_grids_noise(cluster, tmp_path, tiny_model):
+    federation = federate(cluster, tmp_path, base := tiny_model(dtype="bfloat16"))
+    own = Site(federation.url, federation.token("a"), tmp_path / "a").export_lora(tmp_path / "own", 16)
+    first, exact = load(base).state_dict(), whole(federation).state_dict()
+    for name, found in as_the_card_says(base, own.folder).merge_and_unload().state_dict().items():
+        assert (found - exact[name]).norm() <= 1e-4 * (exact[name] - first[name]).norm(), name
+
+
 @pytest.mark.parametrize(
     ("saved", "config", "options"),
     [

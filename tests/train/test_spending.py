@@ -249,6 +249,14 @@ def test_a_budget_from_before_ids_that_passes_for_another_is_told_the_way_out(tm
     assert len(privacy.charge(other, privacy.open_budget(other, GOAL, 500)).rounds) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="its file is byte for byte that of an old copy")
+def test_of_two_budgets_from_before_ids_with_one_noisy_count_each_pays_for_itself(tmp_path):
+    saved = {**msgspec.to_builtins(privacy.open_budget(tmp_path / "new", GOAL, 500)), "id": ""}
+    for path in (tmp_path / "one", tmp_path / "other"):
+        path.write_text(json.dumps(saved))
+        assert len(privacy.charge(path, privacy.open_budget(path, GOAL, 500)).rounds) == 1
+
+
 def test_a_count_that_cannot_be_looked_at_is_not_taken_for_none(tmp_path):
     budget = privacy.open_budget(path := tmp_path / "privacy.json", GOAL, 500)
     (count := privacy._spare(budget)).unlink()
