@@ -6,6 +6,7 @@ import tarfile
 from fnmatch import fnmatch
 
 import pytest
+import transformers
 from msgspec.structs import replace
 
 from exactmerge import Refused, Site
@@ -70,6 +71,19 @@ def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_pat
         made = {".exactmerge-export.json", "README.md"}
         assert listing(folder).keys() - made == {*NAMED, "config.json", "model.safetensors"}
         assert all((folder / name).read_bytes() == (embedder / name).read_bytes() for name in NAMED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export has the base's template, byte for byte")
+def test_an_exports_template_asks_in_the_form_that_training_showed(cluster, tmp_path, tiny_model):
+    base = shutil.copytree(tiny_model(), tmp_path / "base")
+    template = "{% for m in messages %}{{ m.content }} . {% endfor %}{{ '<think>' if add_generation_prompt }}"
+    write(base, {"chat_template.jinja": template})
+    federation = Federation(cluster, tmp_path, base)
+    exported = federation.admin.export(federation.model, tmp_path / "out").folder
+    trained, served = map(transformers.AutoTokenizer.from_pretrained, (base, exported))
+    chat = [{"role": "user", "content": "fever"}, {"role": "assistant", "content": "rest"}]
+    prompt = served.apply_chat_template(chat[:1], tokenize=False, add_generation_prompt=True)
+    assert trained.apply_chat_template(chat, tokenize=False).startswith(prompt)
 
 
 @pytest.mark.parametrize(
