@@ -31,6 +31,9 @@ class Programme:
 
     def score(self, version, **values):
         self.sheets[version] = sheet(version, **values)
+        return self.settle()
+
+    def settle(self):
         for rule in (self.ranking, self.collecting):
             if transaction := rule():
                 assert self.toy.commit(transaction)
@@ -246,6 +249,83 @@ def test_no_deleted_version_is_better_than_the_best_and_scored_by_as_many(seed):
             assert toy.commit(change)
         if collecting := programme.collecting():
             assert toy.commit(collecting)
+
+
+def score_every_fifth(programme, loss):
+    """All six sites score version 1, and three of them every fifth version."""
+    for version in range(1, 30):
+        programme.toy.round()
+        if version == 1 or version % 5 == 0:
+            programme.score(version, **dict.fromkeys("uvwxyz" if version == 1 else "xyz", loss(version)))
+        yield programme.settle()
+
+
+def test_one_old_version_does_not_set_the_bar_for_a_programme_that_is_seldom_scored():
+    programme = Programme(sites="uvwxyz", keep_versions=8)
+    bests = [model.best for model in score_every_fifth(programme, lambda version: -version)]
+    assert bests[9:] == [version - version % 5 for version in range(10, 30)]
+
+
+def test_a_plateau_ends_a_programme_that_is_seldom_scored():
+    programme = Programme(sites="uvwxyz", keep_versions=8, plateau=3)
+    models = score_every_fifth(programme, lambda version: abs(version - 10))
+    assert next(((model.best, model.version) for model in models if model.has_ended), None) == (10, 27)
+
+
+@pytest.mark.parametrize("do_agree", [True, False])
+@pytest.mark.parametrize("seed", range(15))
+def test_only_a_score_changes_the_best_however_long_versions_are_kept(seed, do_agree):
+    """Sites that disagree make comparisons go in circles. Their scores come before the version is old."""
+    chance, sites = random.Random(seed), "stuvwxyz"[seed % 5 :]
+    brief, lasting = both = Programme(sites=sites), Programme(sites=sites, keep_versions=50)
+    scored, coming, present, best = {}, [], sites, None
+    for version in range(1, 31):
+        for programme in both:
+            programme.toy.round()
+        if change := admin.set_policy(brief.toy.view(), "m", {"keep_versions": chance.randint(2, 5)}, 0):
+            assert brief.toy.commit(change)
+        if chance.random() < 0.1:
+            brief.toy.put(f"pin/m/{version}", 1)
+        assert brief.settle().best == brief.settle().best == best  # The first may delete some.
+        if chance.random() < 0.5:
+            present = chance.sample(sites, chance.randint(1, len(sites)))
+        if version % (1 + seed % 3) == 0:
+            loss, delays = chance.random(), (0, 0, 1, 3 * do_agree)
+            for site in present:
+                coming.append((version + chance.choice(delays), version, site, loss if do_agree else chance.random()))
+        chance.shuffle(coming)
+        for due, number, site, loss in coming:
+            if due == version and number in brief.toy.model().versions:
+                scored.setdefault(number, {})[site] = loss
+                best = lasting.score(number, **scored[number]).best
+                assert brief.score(number, **scored[number]).best == best
+    assert scored.keys() - brief.toy.model().versions.keys()
+
+
+def test_a_version_stays_while_only_it_links_the_best_to_an_older_one():
+    """Each version is better at every site, but sites with harder records take the place of the first ones."""
+    fleet = "klmnopqrstuvwxyz"
+    programme = Programme(sites=fleet)
+    for version in range(1, 13):
+        programme.toy.round()
+        sites = fleet[:5] if version == 1 else fleet[version : version + 4]
+        assert programme.score(version, **{site: ord(site) - version / 10 for site in sites}).best == version
+
+
+def test_the_scores_of_erased_sites_leave_no_bar_that_nothing_reaches():
+    programme = Programme(sites="uvwxyz")
+    for version in range(1, 13):
+        programme.toy.round()
+        model = programme.score(version, **dict.fromkeys("uvwxyz", version))
+    programme.sheets = {version: sheet(version, x=version, y=version) for version in model.versions if version}
+    assert programme.settle().best == 1
+
+
+@pytest.mark.xfail(strict=True, reason="any version may be the best after a correction, and not all can be kept")
+def test_a_corrected_score_gives_the_lead_to_a_version_that_has_expired():
+    programme = Programme()
+    programme.go(2, 1, 3, 3, 3)
+    assert programme.score(2, x=9, y=10, z=19).best == 1
 
 
 def test_a_version_whose_scores_are_still_coming_costs_no_other_its_place():

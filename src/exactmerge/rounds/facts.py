@@ -330,6 +330,7 @@ class Ranking(Struct, frozen=True):
     awaited: tuple[int, ...] = ()  # the versions of which more scores may be on their way
     uncompared: tuple[int, ...] = ()  # the versions since the best that too few of its sites have scored
     beaten: tuple[int, ...] = ()  # the scored versions that may expire
+    turnout: dict[int, int] = {}  # how many sites scored each of the newest scored versions, kept or not
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

@@ -3,7 +3,8 @@
 Scores can come late, so the kept versions are always ranked afresh. See journal/scores.md.
 """
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache, reduce
 from statistics import median_high
 
 from msgspec.structs import replace
@@ -20,6 +21,7 @@ from exactmerge.rounds.view import Model, View
 
 TIE = 1e-12  # of the largest value: means that differ by less differ only by their rounding
 UNBEATEN = 3  # the most former bests that are kept
+USUAL_OF = 9  # the newest scored versions, whose median is the usual number of sites
 BAR_BITS = 4  # so there are 8 bars between a number of sites and its double, and each may keep one version
 
 
@@ -30,36 +32,59 @@ def _beats(goal: Goal, new: Column, old: Column) -> bool:
     return goal.gain(mean(before), mean(after)) > TIE * max(abs(each.value) for each in (*before, *after))
 
 
-def _best_of(goal: Goal, columns: Mapping[int, Column], numbers: Iterable[int]) -> int | None:
-    best = None
-    for number in sorted(numbers):
-        if best is None or _beats(goal, columns[number], columns[best]):
-            best = number
-    return best
-
-
 def _bar(sites: int) -> int:
     """The least number of sites, from this one on, that a version may need in order not to be passed over."""
-    return sites + -sites % (1 << max(0, sites.bit_length() - BAR_BITS))
+    return sites + -sites % _bar_step(sites)
 
 
-def _enough(columns: Mapping[int, Column], expiring: Collection[int]) -> int:
-    """Only one old version has a say in what is usual, since the others may be kept for having few scores."""
-    counts = [len(column) for number, column in columns.items() if number not in expiring]
-    counts += sorted(len(columns[number]) for number in expiring)[-1:]
-    return _bar(median_high(counts or [0]) // 2 + 1)
+def _bar_step(sites: int) -> int:
+    return 1 << max(0, sites.bit_length() - BAR_BITS)
 
 
-def _beaten(goal: Goal, columns: Mapping[int, Column], numbers: Collection[int], fleet: int) -> set[int]:
-    """Those that are the best of these at no bar. It falls and rises with the sites that take part."""
-    beaten, bar = set(numbers), 0
-    while bar <= fleet // 2:
-        bar = _bar(bar + 1)
-        running = [number for number in numbers if len(columns[number]) >= bar]
-        if bar == 1 or len(running) < len(numbers):
-            beaten -= {_best_of(goal, columns, running)}
-        numbers = running
-    return beaten
+def _turnout(model: Model, known: Ranking, columns: Mapping[int, Column]) -> dict[int, int]:
+    """Deleted versions count too, so that what is kept has no say in what is usual."""
+    counts = {number: count for number, count in known.turnout.items() if number not in model.versions}
+    counts |= {number: len(column) for number, column in columns.items()}
+    return dict(sorted(counts.items())[-USUAL_OF:])
+
+
+def _enough(turnout: Mapping[int, int], columns: Mapping[int, Column]) -> int:
+    widest = max(map(len, columns.values()), default=0)  # A deleted version's count may include erased sites.
+    return _bar(min(median_high(turnout.values() or [0]), widest) // 2 + 1)
+
+
+class _Contest:
+    """From the oldest on, each version that enough sites scored takes the lead if it beats the leader."""
+
+    def __init__(self, goal: Goal, columns: Mapping[int, Column]) -> None:
+        @cache
+        def lead(leader: int | None, number: int) -> int | None:
+            return number if leader is None or _beats(goal, columns[number], columns[leader]) else leader
+
+        self._lead, self._counts = lead, {number: len(column) for number, column in columns.items()}
+
+    def best_of(self, numbers: Iterable[int]) -> int | None:
+        return reduce(self._lead, sorted(numbers), None)
+
+    def _decides(self, number: int, ascending: Iterable[int], bar: int) -> bool:
+        """Whether another would win without it. That may be so of a loser: comparisons can go in a circle."""
+        leader = other = None
+        for each in ascending:
+            if self._counts[each] >= bar:
+                leader, other = self._lead(leader, each), other if each == number else self._lead(other, each)
+            if each >= number and leader == other:
+                return False
+        return True
+
+    def beaten(self, numbers: Iterable[int], *fields: Iterable[int]) -> Iterator[int]:
+        """Those that can go, oldest first, and leave each field its winner at every bar."""
+        bars = {count - count % _bar_step(count) for count in self._counts.values()}
+        left = [sorted(field) for field in fields]
+        for number in sorted(numbers):
+            if not any(self._decides(number, field, bar) for field in left for bar in bars):
+                for field in left:
+                    field.remove(number)
+                yield number
 
 
 class _Evidence:
@@ -71,7 +96,6 @@ class _Evidence:
         # Once some version's scores are all in, they show which of the sites score at all.
         scoring = set[str]().union(*columns.values()) if any(map(self._is_settled, columns)) else model.joined
         self._usual = self._valid & scoring
-        self.fleet = len(self._valid.union(*columns.values()))
 
     def _is_settled(self, number: int) -> bool:
         return self._first_scored[number] + SETTLED <= self._model.version
@@ -95,12 +119,14 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
     known = was if was.by == model.policy.best else Ranking()
     first_scored = {number: known.first_scored.get(number, newest) for number in columns}
     evidence = _Evidence(model, columns, first_scored)
+    aged = {number for number in columns if number <= newest - model.versions_kept}
     # A version that is kept anyway must cost no other its place, since later scores may end its lead.
-    expiring = {number for number in columns.keys() - {0, *model.pins} if number <= newest - model.versions_kept}
-    enough = _enough(columns, expiring)
+    expiring = aged - {0, *model.pins}
+    turnout, contest = _turnout(model, known, columns), _Contest(goal, columns)
+    enough = _enough(turnout, columns)
     running = {number for number, column in columns.items() if len(column) >= enough}
-    best = _best_of(goal, columns, running)
-    spared = _best_of(goal, columns, running & expiring)
+    best = contest.best_of(running)
+    spared = contest.best_of(running & expiring)
 
     def are_alike(one: int, other: int | None) -> bool:
         return other in running and one in running and len(columns[one].keys() & columns[other].keys()) >= enough
@@ -113,6 +139,8 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
         judged.update(number for number in compared if model.versions[number].restores is None)
     displaced = (old for old, new in ((known.spared, spared), (was.best, best)) if old and old != new)
     out = [old for old in displaced if known is not was or not are_alike(old, best)]
+    unbeaten = tuple(number for number in dict.fromkeys((*was.unbeaten, *out)) if number != best)[-UNBEATEN:]
+    settled = expiring.difference(awaited)
     return replace(
         was,
         by=model.policy.best,
@@ -120,11 +148,12 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
         best=best,
         spared=spared,
         stale=tuple(sorted(number for number in judged if number > was.counts_after))[-PLATEAU:],
-        unbeaten=tuple(number for number in dict.fromkeys((*was.unbeaten, *out)) if number != best)[-UNBEATEN:],
+        unbeaten=unbeaten,
         first_scored=first_scored,
         awaited=awaited,
         uncompared=tuple(number for number in since if not are_alike(number, best)),
-        beaten=tuple(sorted(_beaten(goal, columns, expiring.difference(awaited), evidence.fleet))),
+        beaten=tuple(contest.beaten(settled.difference(unbeaten, [spared]), settled, aged)),
+        turnout=turnout,
     )
 
 
