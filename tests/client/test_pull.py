@@ -368,3 +368,14 @@ async def test_a_site_works_inside_a_running_loop(federation):
 def test_the_admin_token_cannot_pull(cluster, tmp_path):
     with pytest.raises(Refused, match="site's token"):
         Site(cluster.url, cluster.admin_token, tmp_path).pull()
+
+
+def test_no_flipped_bit_gives_a_workspace_another_history(federation):
+    site = federation.site()
+    site.pull(rank=4)
+    path, history = site.workspace.folder / ".exactmerge/history.json", site.workspace.history()
+    whole = path.read_bytes()
+    assert history.seen_manifest
+    for at, byte in enumerate(whole):
+        path.write_bytes(whole[:at] + bytes([byte ^ 1]) + whole[at + 1 :])
+        assert site.workspace.history() in (history, type(history)())

@@ -102,3 +102,16 @@ def test_a_request_that_lacked_its_revision_leaves_no_outcome():
     toy = Toy()
     with pytest.raises(Refused, match="revision"):
         intents.once(toy.view(), Intent("m", "round/", toy.revision, "key"), lacking)
+
+
+def test_an_enrolment_whose_twin_has_landed_is_not_called_stale():
+    def enrol(site):
+        return intents.in_time(toy.view(), old, lambda view: admin.add_sites(view, "m", {site: Enrolment(site)}, 0))
+
+    toy = Toy()
+    old = Intent("m", "site/", toy.revision, "old")
+    assert toy.commit(enrol("landed"))
+    assert toy.commit(intents.once(toy.view(), Intent("m", "site/y/", toy.revision, "other"), lambda view: None))
+    assert enrol("landed") is None
+    with pytest.raises(Refused, match="came first"):
+        enrol("late")

@@ -22,14 +22,15 @@ from exactmerge.client.units import size_text
 from exactmerge.durable import sync as sync
 from exactmerge.durable import sync_tree as sync_tree
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.documents import Document, decode
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.documents import Document, decode, encode
+from exactmerge.formats.pack import Buffer, digest
 
 D = TypeVar("D", bound=Document)
 # Each file below a folder, with its size and the time of its last change.
 Listing = dict[str, tuple[int, int]]
 DRAFT = ".draft"
 SYNC_EVERY_S = 0.2
+CHECKED = b'{"checksum":"'  # begins a document whose first field covers the rest
 
 _locks: set[io.FileIO] = set()
 _forking = threading.Lock()  # No fork comes between opening a lock and noting it.
@@ -112,9 +113,20 @@ def read_whole(path: str | Path, empty: Empty = np.empty) -> memoryview:
 def read_document(path: Path, kind: type[D]) -> D | None:
     """None if it is missing or damaged."""
     try:
-        return decode(path.read_bytes(), kind, str(path))
+        data = path.read_bytes()
+        is_damaged = data.startswith(CHECKED) and data != _checked(data.partition(b",")[2])
+        return None if is_damaged else decode(data, kind, str(path))
     except (FileNotFoundError, NotADirectoryError, Refused):
         return None
+
+
+def write_checked(path: Path, document: Document) -> None:
+    """So that `read_document` also notices damage that leaves valid JSON."""
+    write_whole(path, [_checked(encode(document)[1:])])
+
+
+def _checked(rest: bytes) -> bytes:
+    return CHECKED + digest(rest).encode() + b'",' + rest
 
 
 def write_whole(path: Path, buffers: Iterable[Buffer], durable: bool = True, mode: int = 0o666) -> None:

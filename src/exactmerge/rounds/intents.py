@@ -7,6 +7,7 @@ A request that states none may be of any age. It is made only where there is not
 """
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 from exactmerge.errors import Refused
@@ -98,7 +99,11 @@ def _nothing_since(view: View, intent: Intent) -> Guard:
 
 def in_time(view: View, intent: Intent, decide: Decide) -> Transaction | None:
     """For a change that leaves no outcome, since a repeat of it can undo nothing."""
-    guards = (*(same_model(view, intent) if intent.needs_model else ()), _nothing_since(view, intent))
+    of_model = same_model(view, intent) if intent.needs_model else ()
+    with suppress(Refused):
+        if is_overtaken(view, intent) and decide(view) is None:  # A twin has made it.
+            return None
+    guards = (*of_model, _nothing_since(view, intent))
     transaction = decide(view)
     return transaction and Transaction((*transaction.guards, *guards), transaction.writes)
 

@@ -74,7 +74,7 @@ class Workspace:
         with files.locked(self._private / "history.lock"):
             before = self.history(origin)
             if (after := change(before)) != before:
-                files.write_whole(self._history_file(origin), [encode(after)])
+                files.write_checked(self._history_file(origin), after)
 
     def turn_to(self, origin: str, model_id: str) -> None:
         """Make this the folder's model. What another one has shown and been sent is kept for its return."""
@@ -92,8 +92,8 @@ class Workspace:
                 turned = replace(turned, pulls=())
             if last.origin is not None:
                 log.warning("%s was used for another model or cluster; starting afresh", self.folder)
-                files.write_whole(self._private / f"history.{last.origin}.json", [encode(last)])
-            files.write_whole(self._history_file(None), [encode(turned)])
+                files.write_checked(self._private / f"history.{last.origin}.json", last)
+            files.write_checked(self._history_file(None), turned)
 
     def moved_to(self, token: str) -> str | None:
         """The model that was last found to have taken the token over."""
