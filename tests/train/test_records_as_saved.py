@@ -1,6 +1,7 @@
 """Exports of tables, and pipes, give the records of the clean file."""
 
 import json
+from contextlib import suppress
 
 import pytest
 
@@ -53,6 +54,13 @@ def test_json_from_a_pipe_that_was_cut_is_refused(tmp_path, content):
 )
 def test_text_with_quotes_and_brackets_stays_text(tmp_path, name, lines):
     assert read(tmp_path, name, "\n".join(lines)) == lines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from sentences with commas")
+@pytest.mark.parametrize("name", ["stdin", "notes.txt"])
+def test_a_table_without_its_suffix_is_not_trained_with_all_its_columns(tmp_path, name):
+    with suppress(Refused):
+        assert "Private" not in "".join(read(tmp_path, name, "patient,text\nPrivate,Rest.\nPrivate,No pain.\n"))
 
 
 @pytest.mark.parametrize("field", ["treatment_to_date", "Plan for next time"])
