@@ -1,6 +1,6 @@
 # What the fixes after 0.7.0 have not settled
 
-The README lists the open bugs. This lists what is unfinished, unchecked or only suspected.
+The README lists the open bugs. This lists what is unfinished, unchecked or only suspected. The files `leads-of-*.md` have each subject's leads, tried and untried.
 
 ## Breaking the fixes
 
@@ -15,27 +15,35 @@ Four more such tests, of the next fixes, found 24 faults. Two things stood out:
 - **A new guard must hold on every route.** A site checked a replaced ledger only in `/latest`, and a lost seal only in one of three ways to send.
 - **A probe is a user's pass too.** The verifier's extra passes fired the scripts' own hooks, and its search [broke another thread](bugs/search-breaks-a-pull.md).
 
-Nobody has checked the new set-up of the story `version_made_anew_after_a_restore`, whose sites now lose their uploads first.
+Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for those found 24 more. About half of the 24 came from the fixes:
+
+- **Keeping more changes a rule that counts what is kept.** [Sparing a contender](keeping-contenders.md) made a long-beaten version the best.
+- **Evidence that a client carries needs an end.** [An old word](bugs/withdrawn-word-stops-the-cluster.md) could stop every node.
+- **A fault test that had to change pointed to a regression.** It is as strict again as it was.
+
+## Checks of the whole
+
+- The clients' record on `f73436ac` had 16,633 pushes, 9,402 scores and 409 faults on both ledgers, with restores, erasures, take-overs, TLS and wrong clocks. No version was inexact, and nothing counted twice. Its checker met two losses, which are mended.
+- Of the 57 earlier cases, 55 pass on `f73436ac`. `rows_of_new_tokens` asks for a feature. `only_first_shard_loaded` is a wrong start under `--allow-unverified`, and fails on 0.7.0 too.
+- Nothing has run on CUDA. The verifier's probe now uses a dispatch mode, which needs that run most.
 
 ## Gaps that have no test
 
-- A patch of a sharded model, another trainer's resent upload, a proxy that drops `Range`, and several nginx URLs.
-- When every copy of an accepted upload is lost, `train` sends it again though records have left its file. The manual promises that resend.
-- Lines of the log that are reordered before a real restore are named, and pass.
 - `recover` counts, and does not name, lines of the log that only nodes of 0.7.0 hold. A ledger that 0.7.0 recovered past an erasure lists that upload until it expires.
-- A prune reports success, though a node that missed the recovery keeps its `blobs/`, with erased uploads.
-- A node that has not started since a recovery can be forgotten with no word on its `left/`.
-- A loop of the user's own that carries work after its data shrank claims the larger number.
+- A node that is draining, or is killed inside a prune, may keep files of given-up rounds until the model passes them.
+- A counted form without a stamp is refused when it is repeated from a workspace after a later upload, or once its start has expired.
+- A checkpoint with dropped late work is not noticed if it is pushed by hand.
+- A reader of about 1 KB/s behind nginx is still cut.
+- An erased name in the nodes' own logs, the timing of a private push, and 20,000 TLS sites at one node.
+- In a host-by-host upgrade from the unreleased `f73436ac`, the first upgraded node is not ready until the second is, and an older node refuses a new renewal. Upgrades from releases have neither fault.
+- `test_a_file_that_is_rolled_back_under_running_nodes_...` now patches the node that only sets its scene, since a lone node no longer serves. Its assertions are unchanged.
+- Six tests of the ledger run under a leader that cannot change.
 
 ## Leads
 
 - The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162. `test_one_of_many_racing_writers_wins[etcd]` timed out once, with 200 runnable threads on 32 cores.
-- Logits agreed for 211 pairs of architecture and options, and another 224 gave no result. Nothing ran on CUDA or DeepSpeed.
-- The limits of the verifier's probe, 2% and 10%, come from random models only.
-- The clients' record had 941 exact means and 3,445 receipts. Seven receipts were lost to a returning node's fork, which is mended. Three more were flagged, probably by a fault of the harness, and are untraced.
-- One run of `tests.independent` with 11 faults called two uploads lost. The likely cause is a copy that the harness had not synced. Only four of those faults were run again.
-- Between `recover --from snapshot:ID` and the `restore`, sites seem to be refused as `unauthorized`.
-- Not timed: hashing the base at each pull, decoding extras on one core, and asking the other nodes at a start.
-- A node that missed a recovery, and restarts between the prune and `nodes forget`, needs another prune, by reading.
-- A restart of 12 nodes with 30,000 sites took 37 s of CPU and 300 MB at a node, against 21 s and 176 MB in 0.7.0. Each may decode its notes for every starting peer.
-- A download at 6 KB/s through a window of 16 KiB was reset after about 60 s, as it is by 0.7.0. The manual says that a slow transfer is not cut. That is untraced, and has no test.
+- In one run of five, one of 19,000 scores at a single busy node got another answer than 204. That run did not record which.
+- An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. Both are blamed on their harnesses, without full proof.
+- A kept Trainer under ZeRO-2 crashed once, and a site once ended with SIGSEGV at a SIGTERM. Neither is traced.
+- Each change of the best version drops expired ones from the plateau's count, so a bar that keeps moving could put off the end. That was only read.
+- Not timed: hashing the base at each pull, decoding extras on one core, looking at the gradients in each step, and a restart of 12 nodes with 30,000 sites since peers stopped decoding their notes for it.

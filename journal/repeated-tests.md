@@ -15,7 +15,8 @@ We wanted 50 passes in a row of each. They ran on frozen copies of the code, bes
 | `test_a_push_through_a_proxy_leaves_a_node_that_freezes` | 66 of 67, with the last 50 in a row. Its set-up had mangled a port that began with 443 |
 | `test_admins_changes_keep_their_promises_under_every_kind_of_fault` | 30 of 32. Twice [a slow site lost every race](bugs/quick-sites-shut-a-slow-one-out.md), which can happen again |
 
-The last takes four minutes, so it did not get its 50 runs. With the change of its workload that we took back, it passed 24 of 24.
+With the change of its workload that we took back, the last passed 24 of 24. Unchanged, it later passed 50 of 50 on `f73436ac`, with 17 to 62 runnable threads.
+So did the simulator's tests of the heirs and of the crowd with an outage, on their own seeds.
 
 The failover, the sole member and the deadline are [about real time](races.md#what-is-left). We changed nothing for them, and a stall of 3 s can still fail them.
 
