@@ -184,6 +184,14 @@ def test_noise_may_ask_the_peft_model_whether_it_trains():
     assert pull.outcome(model) == "verified" and model.training
 
 
+def test_noise_keeps_the_proof_beside_an_iterator_that_has_an_attributes_name(monkeypatch):
+    monkeypatch.setitem(globals(), "data", itertools.count())
+    pull = Pulled(LLAMA)
+    table = (model := pull.load()).get_input_embeddings()
+    table.register_forward_hook(lambda layer, _, output: output + layer.training * torch.randn_like(output.data))
+    assert pull.outcome(model) == "verified"
+
+
 def test_a_hook_that_gathers_outputs_keeps_none_of_the_probes():
     def gather(_, __, output):
         seen["norm"].append(output)

@@ -1,6 +1,7 @@
 """Takes back what a script's own code keeps of a pass that the script did not ask for. See journal/altered-code.md."""
 
 import contextlib
+import dis
 import functools
 import io
 import itertools
@@ -94,8 +95,7 @@ class Reach:
             self._keep(_refill, thing, was)
             yield from itertools.islice(reversed(was.values() if isinstance(was, dict) else was), NEWEST)
         elif kind is FunctionType and self._is_the_scripts(thing.__globals__.get("__name__", "")):
-            self._names.update(_names_in(thing.__code__))
-            self._add(thing.__globals__)
+            yield from self._globals_of(thing)
             yield from (*(thing.__closure__ or ()), thing.__defaults__, thing.__kwdefaults__)
         elif kind is CellType:
             value = ABSENT
@@ -116,6 +116,16 @@ class Reach:
             self._keep(setattr, thing.bit_generator, "state", thing.bit_generator.state)
         elif issubclass(kind, Iterator | queue.Queue | queue.SimpleQueue) and not issubclass(kind, io.IOBase):
             self.is_reversible = False
+
+    def _globals_of(self, function: FunctionType) -> Iterator[Any]:
+        """An attribute or a string leads to no variable that happens to have its name."""
+        table, names = function.__globals__, set(_names_in(function.__code__))
+        self._names |= names
+        if "globals" in names:
+            self._add(table)
+        else:
+            self._keep(self._restore_named, table, dict(table), functools.partial(_set_item, table))
+            yield from map(table.get, _variables_in(function.__code__))
 
     def _add(self, table: Any, setter: Any = None) -> None:
         self._tables.setdefault(id(table), (table, set(), setter or functools.partial(_set_item, table)))
@@ -186,6 +196,13 @@ def _names_in(code: CodeType) -> Iterator[str]:
             yield from _names_in(constant)
         elif isinstance(constant, str):
             yield constant
+
+
+def _variables_in(code: CodeType) -> Iterator[str]:
+    yield from (each.argval for each in dis.get_instructions(code) if each.opname in ("LOAD_GLOBAL", "LOAD_NAME"))
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _variables_in(constant)
 
 
 def _refill(store: Any, was: Any) -> None:
