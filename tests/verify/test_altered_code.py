@@ -67,6 +67,10 @@ def activation(body, times, _):
         layer.mlp.act_fn = torch.nn.SiLU() if times == 1 else torch.nn.Softplus(0.1)
 
 
+def forward_of_the_activation(body, times, monkeypatch):
+    monkeypatch.setattr(type(body.layers[0].mlp.act_fn), "forward", lambda _, gate: gate * gate.sigmoid() * times**6)
+
+
 def attribute(body, times, _):
     body.norm.variance_epsilon = 1.001e-6 * times**16
 
@@ -80,7 +84,7 @@ def hook_before(body, times, _):
 
 
 WAYS = [own_forward, wrapped_forward, forward_under_accelerate, forward_of_the_class, function_of_the_file]
-WAYS += [own_class, activation, attribute, hook, hook_before]
+WAYS += [own_class, activation, forward_of_the_activation, attribute, hook, hook_before]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)

@@ -187,7 +187,7 @@ def _patches_in(name: str) -> list[object]:
 
 
 def _code_in(name: str) -> list[Any]:
-    if not name.startswith(("transformers.models.", "peft.tuners.lora.")):
+    if not name.startswith(("transformers.models.", "transformers.activations", "peft.tuners.lora.")):
         return []
     things = list(vars(sys.modules[name]).values())
     kinds = [it for it in things if isinstance(it, type) and issubclass(it, Module)]
