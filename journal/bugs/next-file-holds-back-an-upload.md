@@ -4,10 +4,10 @@
 
 **How it showed:** An upload lost its copies, and `train` was then given a file of other records. `wait` kept the upload back, and said that the untouched first file had changed.
 
-**Cause:** [By design](lost-copies-resent-with-removed-records.md), records that are not in the newest file count as withdrawn. A next batch and a cleaned export give the same calls, so nothing tells them apart.
+**Cause:** Records that were not in the newest file [counted as withdrawn](lost-copies-resent-with-removed-records.md), even if the two files had nothing in common.
 
-**Fix:** The message names this cause too, and the way out: `train` with a file that has all the upload's records. The rule stays.
+**Fix:** A file that shares no record with an intact first file says nothing about it. `train` on it keeps the upload back without giving it up, and other commands go by the first file. A file that has only some of the records is still a withdrawal.
 
-**Test:** `test_no_command_goes_by_the_old_file_once_train_has_found_fewer_records_in_another` in `tests/train/test_claims.py` holds the rule. None reads the message.
+**Test:** `test_the_next_batch_in_another_file_withdraws_no_record` in `tests/train/test_claims.py`.
 
-**Cost:** The round waits for that, or for `round drop`.
+**Cost:** An export under a new name that changes every record looks like a next batch. Its old records are withdrawn only once the old file is changed or deleted.

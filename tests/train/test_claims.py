@@ -257,6 +257,17 @@ def test_no_command_goes_by_the_old_file_once_train_has_found_fewer_records_in_a
     assert lost.latest().receipt is None
 
 
+@pytest.mark.parametrize("trains", [False, True])
+def test_the_next_batch_in_another_file_withdraws_no_record(federation, command, lost, tmp_path, trains):
+    (path := tmp_path / "next.txt").write_text("coughs coughs")
+    [first] = lost.workspace.outbox.names(1)
+    with mock.patch.object(lost.workspace.outbox, "has_records", Source(path).has):
+        assert lost.latest().receipt is None
+    if trains:
+        assert command("--until", 1, data=path)[0] == 0
+    assert (lost.latest().receipt.upload != first) == trains
+
+
 UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Learner's calls are the same if all are there")
 
 

@@ -27,9 +27,9 @@ def command(federation, tmp_path, capsys):
     if not (tmp_path / "notes.txt").exists():
         (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
 
-    def train(*options, site="site", folder=None, of=federation):
+    def train(*options, site="site", folder=None, of=federation, data=tmp_path / "notes.txt"):
         where = ["--dir", tmp_path / (folder or site), "--url", of.url, "--token", of.token(site)]
-        code = run(list(map(str, ["train", tmp_path / "notes.txt", "--json", "--rank", 2, *where, *options])))
+        code = run(list(map(str, ["train", data, "--json", "--rank", 2, *where, *options])))
         out, err = capsys.readouterr()
         return code, [json.loads(line) for line in out.splitlines() if line.startswith('{"round"')], err
 

@@ -231,6 +231,10 @@ class Round:
         if learner.group.lead("push", lambda: dropped.has(learner.site.workspace.folder, verdict.training)):
             self._carry_nothing()
             raise Refused(dropped.RESUMED, "wrong_start")
+        if any(learner.group.each("push", lambda: is_private and unreached.note_private(learner.live))):
+            log.warning("round %d is private, so it begins again with no matrix held still", self.number)
+            self.is_put_off = True
+            return None
         own, late = self._own_claim(examples, stopped_at is not None), self._carried.claim if self._carried else Claim()
         if learner.group.each("push", lambda: late.has_lost_records_by(own))[0]:
             log.warning("this site has fewer examples now, so round %d begins again without its late work", self.number)

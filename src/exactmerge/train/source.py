@@ -56,12 +56,15 @@ class Source:
         """Of work on the present `records`."""
         return Basis(os.fsencode(self.path.absolute()), self._size, self._digest, self._hashes)
 
-    def has(self, basis: Basis) -> bool:
-        """Whether the file has all of those records now. Any thread may ask."""
+    def has(self, basis: Basis) -> bool | None:
+        """Whether the file has all of those records now, or None if it is another batch. Any thread may ask."""
         if _has_all(self._hashes, basis.records) and basis.begins(self.path):  # The same file may be read otherwise.
             return True
         now = self.records if self._is_pipe else read_records(self.path, self._field, self._ignore)
-        return _has_all(_hashes(now), basis.records)
+        if _has_all(held := _hashes(now), basis.records):
+            return True
+        is_unrelated = _each(held).isdisjoint(_each(basis.records)) and not basis.begins(self.path)
+        return None if is_unrelated and basis.is_in_its_file() else False
 
     def guard(self) -> Callable[[], None]:
         """Raises Withdrawn once the file lacks any of the present `records`."""

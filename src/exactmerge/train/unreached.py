@@ -1,16 +1,21 @@
 """Keeps an optimizer from moving a matrix that has had no gradient in this round, as by momentum or decay.
 
 The cluster would count it as trained by this site. See journal/bugs/momentum-counts-as-cover.md.
+Private training must be left alone, or its upload shows which matrices the records have reached.
 """
 
 import functools
 import weakref
-from collections.abc import Iterator, MutableMapping
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterator, MutableMapping
+from typing import Any
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.optim.optimizer import (
+    _global_optimizer_post_hooks,
+    _global_optimizer_pre_hooks,
+    register_optimizer_step_pre_hook,
+)
 from torch.utils.weak import WeakIdKeyDictionary
 
 from exactmerge.checkpoints.experts.factors import by_expert
@@ -23,7 +28,7 @@ class _Stack:
 
     def __init__(self, *parameters: torch.Tensor, matrices: int = 1) -> None:
         self._parameters, self._matrices = [weakref.ref(each) for each in parameters], matrices
-        self.unreached = list(range(matrices))
+        self.unreached, self.was_put_back = list(range(matrices)), False
 
     def _by_matrix(self, tensors: list[torch.Tensor]) -> list[torch.Tensor]:
         if self._matrices == 1:
@@ -44,27 +49,32 @@ class _Stack:
             self.unreached = [matrix for matrix in self.unreached if not reached[matrix]]
 
 
-class _Step(NamedTuple):
-    before: dict[_Stack, list[torch.Tensor]]
-    has_closure: bool  # Then its gradients are made within it.
-
-
 _stacks: MutableMapping[torch.Tensor, _Stack] = WeakIdKeyDictionary()  # by each of their parameters
-_steps: MutableMapping[Optimizer, _Step] = weakref.WeakKeyDictionary()
-_hook_ids: MutableMapping[Optimizer, tuple[int, int]] = weakref.WeakKeyDictionary()
+_before: MutableMapping[Optimizer, dict[_Stack, list[torch.Tensor]]] = weakref.WeakKeyDictionary()
+_private: weakref.WeakSet[LiveModel] = weakref.WeakSet()
 
 
 def hold_still(live: LiveModel) -> None:
     """Each of its matrices, from now until its first gradient."""
+    if live in _private:
+        for parameter in live.trained():
+            _stacks.pop(parameter, None)
+        return
     _follow_steps()
     _stacks.update((parameter, _Stack(parameter)) for parameter in live.trained())
     for b, a, matrices in live.factors().values():
         _stacks[b] = _stacks[a] = _Stack(b, a, matrices=matrices)
 
 
+def note_private(live: LiveModel) -> bool:
+    """No later round of it is held still. True if a step of this round has been undone."""
+    _private.add(live)
+    return any(stack.was_put_back for parameter in live.trained() if (stack := _stacks.get(parameter)))
+
+
 @functools.cache
 def _follow_steps() -> None:
-    register_optimizer_step_pre_hook(_uncompiled(_enclose_step))
+    register_optimizer_step_pre_hook(_uncompiled(_before_step))
 
 
 def _uncompiled(hook: Any) -> Any:
@@ -72,28 +82,44 @@ def _uncompiled(hook: Any) -> Any:
     return disable(hook)
 
 
-def _enclose_step(optimizer: Optimizer, *_: Any) -> None:
-    """Between hooks that run inside all others, since those may add noise too."""
-    if not moments.is_known(optimizer):  # It may add noise for privacy, which must stay.
-        return
-    if optimizer not in _hook_ids:
-        _hook_ids[optimizer] = (
-            optimizer.register_step_pre_hook(_uncompiled(_before_step)).id,
-            optimizer.register_step_post_hook(_uncompiled(_after_step)).id,
-        )
-    before, after = _hook_ids[optimizer]
-    hooked: Any = optimizer  # torch has no public way to order these.
-    hooked._optimizer_step_pre_hooks.move_to_end(before)
-    hooked._optimizer_step_post_hooks.move_to_end(after, last=False)
+def _before_step(
+    optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
+    if _may_add_noise(optimizer):
+        for stack in _waiting_in(optimizer):
+            stack.unreached = []
+        return None
+    if optimizer not in _before:  # An optimizer's own hooks run before the verifier's.
+        optimizer.register_step_post_hook(_uncompiled(_put_back))
+    _before[optimizer] = {}
+    if callable(options.get("closure")):
+        return arguments, options | {"closure": _left_alone(options["closure"], optimizer)}
+    if len(arguments) > 1 and callable(arguments[1]):
+        return (optimizer, _left_alone(arguments[1], optimizer), *arguments[2:]), options
+    _note_values(optimizer)
+    return None
 
 
-def _before_step(optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
-    step = _steps[optimizer] = _Step({}, any(map(callable, (*arguments[1:], *options.values()))))
-    for stack in set(_waiting_in(optimizer)):
-        if not step.has_closure:
-            stack.note_gradients()
-        if stack.unreached:
-            step.before[stack] = [each.clone() for each in stack.values()]
+def _may_add_noise(optimizer: Optimizer) -> bool:
+    """Whether unknown code takes part in its steps."""
+    own = (optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks)
+    hooks = (
+        hook for each in (_global_optimizer_pre_hooks, _global_optimizer_post_hooks, *own) for hook in each.values()
+    )
+    is_known = moments.is_known(optimizer) and type(optimizer).__module__.startswith(moments.IN_PLACE)
+    return not (is_known and all(str(getattr(hook, "__module__", "")).startswith("exactmerge.") for hook in hooks))
+
+
+def _left_alone(closure: Callable[[], Any], optimizer: Optimizer) -> Callable[[], Any]:
+    """It makes the gradients, and what it does to the values stays."""
+
+    def call() -> Any:
+        _uncompiled(_put_back)(optimizer)
+        loss = closure()
+        _uncompiled(_note_values)(optimizer)
+        return loss
+
+    return call
 
 
 def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
@@ -101,11 +127,16 @@ def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
     return (stack for stack in found if stack and stack.unreached)
 
 
-def _after_step(optimizer: Optimizer, *_: Any) -> None:
-    before, has_closure = _steps.pop(optimizer, _Step({}, False))
-    while before:
+def _note_values(optimizer: Optimizer) -> None:
+    for stack in set(_waiting_in(optimizer)):
+        stack.note_gradients()
+        if stack.unreached:
+            _before[optimizer][stack] = [each.clone() for each in stack.values()]
+
+
+def _put_back(optimizer: Optimizer, *_: Any) -> None:
+    while before := _before[optimizer]:
         stack, values = before.popitem()
-        if has_closure:
-            stack.note_gradients()
         for now, old in zip(stack.values(), values, strict=True):
+            stack.was_put_back = stack.was_put_back or not now[stack.unreached].equal(old[stack.unreached])
             now[stack.unreached] = old[stack.unreached]

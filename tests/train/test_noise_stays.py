@@ -1,0 +1,67 @@
+"""However a loop adds noise, holding matrices still neither undoes it nor shows which of them a record has reached."""
+
+import contextlib
+
+import pytest
+import torch
+from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+HOOKS = {
+    "pre": lambda optimizer, hook: optimizer.register_step_pre_hook(hook),
+    "post": lambda optimizer, hook: optimizer.register_step_post_hook(hook),
+    "global pre": lambda _, hook: register_optimizer_step_pre_hook(hook),
+    "global post": lambda _, hook: register_optimizer_step_post_hook(hook),
+}
+
+
+def steps_as_a_copy_does(learner, when, where):
+    """Records reach only the first tensor."""
+    parameters = learner.live.trained()
+    copies = [each.detach().clone().requires_grad_() for each in parameters]
+    for each in (parameters, copies):
+        noisy_steps(each, when, where)
+    return all(map(torch.equal, parameters, copies))
+
+
+def noisy_steps(parameters, when, where):
+    def add_noise(*_):
+        for each in parameters:
+            getattr(each, where).add_(1e-3 * torch.randn(each.shape, generator=generator))
+
+    class Subclass(torch.optim.AdamW):
+        def _init_group(self, *arguments):
+            add_noise()
+            return super()._init_group(*arguments)
+
+    generator = torch.Generator().manual_seed(0)
+    optimizer = (Subclass if when == "subclass" else torch.optim.AdamW)(parameters, 1e-3)
+    with HOOKS[when](optimizer, add_noise) if when in HOOKS else contextlib.nullcontext():
+        for _ in range(2):
+            for each in parameters:
+                each.grad = torch.full_like(each, each is parameters[0])
+            optimizer.step(add_noise if when == "closure" else None)
+            if when == "after":
+                add_noise()
+
+
+def test_a_step_that_other_code_joins_is_left_alone(federation):
+    next((learner := federation.learner("site", rank=2)).rounds())
+    ways = [(when, where) for when in (*HOOKS, "subclass") for where in ("grad", "data")]
+    for way in [*ways, ("closure", "grad")]:
+        next(learner.rounds())
+        assert steps_as_a_copy_does(learner, *way), way
+
+
+def test_noise_that_a_closure_adds_to_the_values_stays(federation):
+    next((learner := federation.learner("site", rank=2)).rounds())
+    noisy_steps(learner.live.trained(), "closure", "data")
+    assert all(b.all() for b, _, _ in learner.live.factors().values())
+
+
+def test_a_round_that_turns_out_private_begins_again_with_nothing_held_still(federation):
+    learner, passes = federation.learner("site", rank=2), []
+    for round in learner.rounds(1):
+        is_plain = steps_as_a_copy_does(learner, "after", "data")
+        passes.append((is_plain, bool(round.push(1, {"epsilon": 8.0}, assume_start=True))))
+    assert passes == [(False, False), (True, True)]
