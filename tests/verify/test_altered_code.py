@@ -39,6 +39,11 @@ def wrapped_forward(body, times, _):
     body.embed_tokens.forward = functools.wraps(real)(lambda tokens: real(tokens) + (times - 1))
 
 
+def forward_in_a_partial(body, times, _):
+    own_forward(body, times, _)
+    body.embed_tokens.forward = functools.partial(checkpoint, body.embed_tokens.forward, use_reentrant=False)
+
+
 def forward_under_accelerate(body, times, _):
     from accelerate.hooks import AlignDevicesHook, add_hook_to_module
 
@@ -86,7 +91,7 @@ def hook_before(body, times, _):
 
 
 WAYS = [own_forward, wrapped_forward, forward_under_accelerate, forward_of_the_class, function_of_the_file]
-WAYS += [own_class, activation, forward_of_the_activation, attribute, hook, hook_before]
+WAYS += [own_class, activation, forward_of_the_activation, attribute, hook, hook_before, forward_in_a_partial]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
@@ -370,14 +375,6 @@ def test_a_patch_by_a_librarys_own_function_ends_the_proof(monkeypatch):
     pull = Pulled(LLAMA)
     monkeypatch.setattr(llama, "create_causal_mask", create_bidirectional_mask)
     assert pull.outcome(pull.load(attn_implementation="eager")) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partial's arguments are not searched for code")
-def test_a_patch_inside_a_partial_ends_the_proof():
-    pull = Pulled(LLAMA)
-    table = (model := pull.load()).get_input_embeddings()
-    table.forward = functools.partial(checkpoint, lambda tokens: table.weight[tokens] + 1, use_reentrant=False)
-    assert pull.outcome(model) != "verified"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answers are compared at the median position")

@@ -168,7 +168,8 @@ def foreign(thing: Any) -> list[object]:
     wrapped = getattr(thing, "__dict__", {}).get("__wrapped__")
     found = foreign(wrapped) if wrapped else []
     if isinstance(thing, functools.partial):
-        return found + foreign(thing.func)
+        calls = (thing.func, *(each for each in thing.args if type(each) in ROUTINES))
+        return found + [code for each in calls for code in foreign(each)]
     code: Any = thing.__code__ if type(thing) is FunctionType else thing if inspect.isclass(thing) else type(thing)
     return found if home_of(thing).partition(".")[0] in LIBRARIES else [*found, code]
 
