@@ -43,6 +43,7 @@ Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for t
 
 - The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162. `test_one_of_many_racing_writers_wins[etcd]` timed out once, with 200 runnable threads on 32 cores.
 - In one run of five, one of 19,000 scores at a single busy node got another answer than 204. That run did not record which.
+- In one run of 17, `audit` exited with 0 while a damaged copy of a manifest was on a disk. Its node may have disowned it already. That is untraced.
 - An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. Both are blamed on their harnesses, without full proof.
 - A kept Trainer under ZeRO-2 crashed once, and a site once ended with SIGSEGV at a SIGTERM. Neither is traced.
 - Each change of the best version drops expired ones from the plateau's count, so a bar that keeps moving could put off the end. That was only read.
