@@ -93,3 +93,11 @@ def test_a_learner_can_follow_its_advice_on_a_field_of_the_held_out_file(federat
         federation.learner("site", rank=2, held_out=path)
     learner = federation.learner("site", rank=2, held_out=path, ignore=["token_count"])
     assert next(learner.rounds()).score["loss"] > 0
+
+
+def test_a_new_batch_keeps_its_last_line_though_the_one_before_had_grown(tmp_path):
+    source = Source(path := tmp_path / "notes.txt")
+    for text in ("one\ntwo", "one\ntwo and more", "three\nfour"):
+        path.write_text(text)
+        source.take(source.changed())
+    assert source.records == ["three", "four"]

@@ -35,7 +35,8 @@ class Source:
         records = read_records(self.path, self._field, self._ignore)
         with suppress(OSError):
             self._size = self.path.stat().st_size
-        is_being_written = not is_same and (self._left_out_a_line or _continues_the_last(self.records, records))
+        still_grows = self._left_out_a_line and records[: len(self.records)] == self.records
+        is_being_written = not is_same and (still_grows or _continues_the_last(self.records, records))
         self._left_out_a_line = is_being_written and ended_at != self._size and len(records) > 1
         if self._left_out_a_line:  # Or the rest of it would count as an edit, in each round again.
             log.warning("the last line of %s may be half written, so it waits for a later round", self.path)
