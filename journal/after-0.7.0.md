@@ -21,6 +21,8 @@ Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for t
 - **Evidence that a client carries needs an end.** [An old word](bugs/withdrawn-word-stops-the-cluster.md) could stop every node.
 - **A fault test that had to change pointed to a regression.** It is as strict again as it was.
 
+Two short tests of the next fixes found [one more](bugs/last-record-of-each-batch.md). Nobody has tried to break its fix.
+
 ## Checks of the whole
 
 - The clients' record on `f73436ac` had 16,633 pushes, 9,402 scores and 409 faults on both ledgers, with restores, erasures, take-overs, TLS and wrong clocks. No version was inexact, and nothing counted twice. Its checker met two losses, which are mended.
@@ -37,6 +39,9 @@ Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for t
 - An erased name in the nodes' own logs, the timing of a private push, and 20,000 TLS sites at one node.
 - In a host-by-host upgrade from the unreleased `f73436ac`, the first upgraded node is not ready until the second is, and an older node refuses a new renewal. Upgrades from releases have neither fault.
 - `test_a_file_that_is_rolled_back_under_running_nodes_...` now patches the node that only sets its scene, since a lone node no longer serves. Its assertions are unchanged.
+- `tests/train/test_overlap.py` lost its test of a capped claim to one that drops the work. Its test that late work keeps its weight now covers only a loop with no seconds left.
+- The verifier does not look for a patch of GPT-2's `Conv1D`, or among a partial's keywords.
+- `pull --carry` on a folder with only whole checkpoints says that the save was cut short. It should list them.
 - Six tests of the ledger run under a leader that cannot change.
 
 ## Leads
@@ -47,4 +52,6 @@ Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for t
 - An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. Both are blamed on their harnesses, without full proof.
 - A kept Trainer under ZeRO-2 crashed once, and a site once ended with SIGSEGV at a SIGTERM. Neither is traced.
 - Each change of the best version drops expired ones from the plateau's count, so a bar that keeps moving could put off the end. That was only read.
+- A recovery from an older copy may unlist an expired version whose files are on a node that did not answer. That was only read.
+- The README's `train` on all 4,100 notes exceeded the default `max_update` on a tiny random base. No real base was tried.
 - Not timed: hashing the base at each pull, decoding extras on one core, looking at the gradients in each step, and a restart of 12 nodes with 30,000 sites since peers stopped decoding their notes for it.
