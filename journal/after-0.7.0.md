@@ -15,7 +15,7 @@ Four more such tests, of the next fixes, found 24 faults. Two things stood out:
 - **A new guard must hold on every route.** A site checked a replaced ledger only in `/latest`, and a lost seal only in one of three ways to send.
 - **A probe is a user's pass too.** The verifier's extra passes fired the scripts' own hooks, and its search [broke another thread](bugs/search-breaks-a-pull.md).
 
-Three new tests of `f73436ac` found 28 faults, and five tests of the fixes for those found 24 more. About half of the 24 came from the fixes:
+Three new tests of `f73436ac` found 28 faults, and four tests of the fixes for those found 24 more. About half of the 24 came from the fixes:
 
 - **Keeping more changes a rule that counts what is kept.** [Sparing a contender](keeping-contenders.md) made a long-beaten version the best.
 - **Evidence that a client carries needs an end.** [An old word](bugs/withdrawn-word-stops-the-cluster.md) could stop every node.
