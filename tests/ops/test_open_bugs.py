@@ -125,16 +125,6 @@ def test_an_active_site_keeps_its_token_through_an_outage_longer_than_the_lifeti
     assert programme.me(programme.tokens["a"]).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each caller would have all scores read")
-def test_the_status_names_the_best_version_by_every_acknowledged_score(federation):
-    admin, model, site = federation.admin, federation.model, federation.site()
-    admin.set_policy(model, best="loss")
-    federation.advance(2)
-    for turn, version in enumerate([1, 2] * 50):
-        site.report(version, {"loss": 100 - turn}, 1)
-        assert admin.model_status(model).best == version
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client of 0.7.0 does not say how far it has read")
 def test_late_lines_from_an_older_clients_restore_bring_no_erased_name_back(federation):
     admin, cluster = federation.admin, federation.cluster

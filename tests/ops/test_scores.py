@@ -197,7 +197,7 @@ def test_a_crowds_scores_share_a_few_writes(federation):
         async with Transport(federation.urls[:1], tokens[name]) as transport:
             await send_score(transport, model, 0, new_score({"loss": int(name[1:])}, 1, None, False))
 
-    before = admin.status().ledger_keys
+    before = admin.status().ledger_keys + len(tokens)  # Each site's first score also makes a key of its own.
     admin.run(together(map(send, tokens)))
     assert admin.status().ledger_keys - before < 150
     assert rows(federation) == [(name, 0, {"loss": int(name[1:])}) for name in tokens]
@@ -414,3 +414,24 @@ def test_the_best_version_that_is_exported_goes_by_every_acknowledged_score(fede
     for turn, version in enumerate([1, 2] * 5):
         site.report(version, {"loss": 20 - turn} | {f"other{each}": 0 for each in range(15)}, 1)
         assert admin.export(model, federation.folder / f"best{turn}", version="best").version == version
+
+
+@pytest.mark.parametrize("reader", ["status", "overview", "pull", "export_lora"])
+def test_so_does_the_one_that_any_other_reader_gets(federation, reader):
+    admin, model, site = federation.admin, federation.model, federation.site()
+    path, token = f"/v1/models/{model}/overview", federation.cluster.admin_token
+    read = {
+        "status": lambda _: admin.model_status(model).best,
+        "overview": lambda _: request(federation.urls[-1], "GET", path, token).json["model"]["best"],
+        "pull": lambda _: site.pull(0, version="best").version,
+        "export_lora": lambda turn: site.export_lora(federation.folder / f"best{turn}", 1, "best").version,
+    }[reader]
+    admin.set_policy(model, best="loss")
+    federation.advance(2)
+    for turn, version in enumerate([1, 2] * (50 if reader == "status" else 10)):
+        site.report(version, {"loss": 100 - turn}, 1)
+        assert read(turn) == version
+    federation.site("leaver").report(1, {"loss": 0}, 1000), federation.site("leaver").report(2, {"loss": 99}, 1000)
+    assert read("before") == 1
+    admin.erase_site(model, "leaver")
+    assert read("after") == 2

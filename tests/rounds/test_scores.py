@@ -3,18 +3,17 @@
 import asyncio
 import itertools
 import random
-from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, erasure, exposure, placement, retention
+from exactmerge.rounds import admin, backup, erasure, exposure, placement, retention, status
 from exactmerge.rounds.facts import Volume
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
-from exactmerge.server.gateway.scores import ranker
+from exactmerge.server.gateway.scores import ranker, standings
 from exactmerge.server.gateway.scores.desk import Desk
 from tests.rounds.test_restoring import restore_in_place
 from tests.rounds.toy import Toy
@@ -502,15 +501,14 @@ def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
         desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
         lines = (Line(site, 0, 1, (value,), 1) for site, value in scores)
         filings = (desk.file(view.model("m"), subject, line, view.revision) for line in lines)
-        return [type(each).__name__ for each in await asyncio.gather(*filings, return_exceptions=True)]
+        return await asyncio.gather(*filings)
 
-    assert asyncio.run(send((1, 0.8))) == ["NoneType"]
-    assert asyncio.run(send((1, 0.2), (2, 0.2), (3, 0.2))) == ["Unavailable", "NoneType", "NoneType"]
+    assert asyncio.run(send((1, 0.8))) == [True]
+    assert asyncio.run(send((1, 0.2), (2, 0.2), (3, 0.2))) == [False, True, True]
     assert len(toy.view().rows) == len(view.rows) + 2  # The others still share a row.
-    assert asyncio.run(send((4, 0.8), (4, 0.2))) == ["NoneType", "Unavailable"]
+    assert asyncio.run(send((4, 0.8), (4, 0.2))) == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a guard on all rows makes a crowd lose its races")
 def test_only_one_of_them_lands_though_the_second_node_has_not_seen_the_first():
     view = (toy := Toy()).view()
 
@@ -519,6 +517,39 @@ def test_only_one_of_them_lands_though_the_second_node_has_not_seen_the_first():
 
     for measured_at, value in ((1, 0.2), (600, 0.8)):
         desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
-        with suppress(Unavailable):
-            asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), view.revision))
+        asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), view.revision))
     assert len(toy.view().rows) == len(view.rows) + 1
+
+
+def test_sites_do_not_race_each_other_and_a_deletion_takes_their_marks():
+    view = (toy := Toy()).view()
+    generation, subject = view.generation(view.model("m")), Subject(0, "manifest", True, ("f1",))
+    for site in (1, 2, 3):
+        assert toy.commit(filing.file(view, "m", generation, subject, [Line(site, 0, 1, (0.5,), 1)]))
+    assert toy.commit(admin.delete_model(toy.view(), "m", generation.model_id, 0))
+    assert not [key for key in toy.view().raw if "/m/" in key]
+
+
+def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_read(monkeypatch):
+    (toy := Toy(best="loss")).round()
+    assert toy.commit(ranking.rank(toy.view(), "m", 1, [sheet(0, x=1), sheet(1, x=2)], 0))
+    view, answers = toy.view(), [Unavailable("no holder is up"), [sheet(0, x=2), sheet(1, x=1)]]
+
+    async def read_sheets(*_, skips_lost):
+        if isinstance(answer := answers.pop(0), Exception):
+            raise answer
+        return answer
+
+    async def read_model(model, work):
+        return work(view, model)
+
+    async def ask():
+        model, store = view.model("m"), SimpleNamespace(mirror=SimpleNamespace(view=view))
+        asked = standings.Standings(SimpleNamespace(store=store, reporter=SimpleNamespace(read_model=read_model)))
+        for expected in ((None, True), (1, False), (1, False)):
+            for found in await asyncio.gather(*(asked.if_readable(model) for _ in range(9))):
+                told = status.model_status(view, model.ranked(found), None, 0)
+                assert (told.best, told.unranked) == expected
+
+    monkeypatch.setattr(standings, "read_sheets", read_sheets)
+    asyncio.run(ask())

@@ -88,6 +88,8 @@ def model_text(model: "ModelStatus") -> str:
             from exactmerge.formats.scores import uncompared_text
 
             lines.append(f"  The newer {uncompared_text(model.best, model.uncompared)}.")
+    elif model.unranked:
+        lines.append("  The best version is not known just now, since the scores could not be read in time.")
     elif model.policy.best:
         lines.append(f"  No version is the best yet, since no site has scored a kept one by {model.policy.best}.")
     if model.late:

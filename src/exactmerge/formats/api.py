@@ -200,7 +200,7 @@ class Latest(Struct, frozen=True):
     sampled: bool = False  # this round or the next asks only some of the sites to train
     drawn: bool = True  # this round asks the calling site. Any other need not pull, though its upload would count.
     ended: bool = False  # this version is the programme's last, so the round after it is not `open`
-    best: int | None = None  # the best version so far, by the model's policy
+    best: int | None = None  # by the model's policy. Without `ranked`, the last seconds' scores may not count yet.
     uncompared: tuple[int, ...] = ()  # newer ones that too few of its sites have scored
     score_turn: int | None = None  # for the query of a score that is sent now
     asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
@@ -318,6 +318,7 @@ class ModelStatus(Struct, frozen=True):
     best: int | None = None  # the best version so far, by the policy
     unimproved: int = 0  # scored versions since then, which count towards the policy's `plateau`
     uncompared: tuple[int, ...] = ()  # kept versions since then that too few of its sites have scored
+    unranked: bool = False  # The scores could not be read in time, so `best` names no version.
 
 
 class Usage(Struct, frozen=True):

@@ -92,7 +92,7 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
-    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry", "row", "volume")
+    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry", "scored", "row", "volume")
     prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
     return [
         Delete(f"history/{model.name}"),

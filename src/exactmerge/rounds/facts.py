@@ -22,6 +22,7 @@ held/MODEL                      Version; merged, and waiting for approval
 means/MODEL/NUMBER              RoundMetrics, for the model's life, of rounds that had any or repeat old weights
 asked/MODEL                     Asked
 ranking/MODEL                   Ranking
+scored/MODEL/NUMBER             empty; written with each score of the site that has this number
 version/MODEL/NUMBER            Version
 pin/MODEL/NUMBER                empty
 blob/MODELID.ROUND/KIND/HASH    Copies

@@ -277,6 +277,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         ended=model.has_ended,
         best=model.best,
         uncompared=ranking.uncompared(model),
+        unranked=model.policy.best not in (None, model.ranking.by) and model.version >= 0,
         unimproved=0 if model.best is None else len(model.ranking.stale),
     )
 

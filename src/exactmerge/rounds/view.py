@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 import msgspec
@@ -173,6 +173,10 @@ class Model:
     @property
     def best(self) -> int | None:
         return self.ranking.best if self.ranking.by == self.policy.best and self.ranking.best in self.versions else None
+
+    def ranked(self, ranking: Ranking) -> "Model":
+        """A shallow copy, only to be read."""
+        return replace(self, ranking=ranking)
 
     @property
     def versions_kept(self) -> int:

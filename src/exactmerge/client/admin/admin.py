@@ -469,8 +469,7 @@ class Admin(Erasing, Scores):
         if version == HELD:
             version, held = None, True
         elif version == BEST:
-            self.score_report(model, versions=[0])  # That ranks the last scores too.
-            version = best_version(latest := self.latest(model))
+            version = best_version(latest := self.run(get_latest(self.transport, model, latest.version, ranked=True)))
         number = latest.version + held if version is None else whole_number(version, "the version", 0)
         if number in latest.kept and not held:
             return number, latest.manifest if number == latest.version else None

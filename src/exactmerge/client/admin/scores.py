@@ -35,7 +35,7 @@ class Scores(Client):
     ) -> ScoreReport:
         """One metric by site and version. `metric` may end in :min or :max, to say which way is better."""
         listed = ",".join(str(whole_number(each, "a version", 0)) for each in versions) if versions else None
-        path = _scores(model, "report", metric=metric, versions=listed, against=against, ranked="true")
+        path = _scores(model, "report", metric=metric, versions=listed, against=against)
         return self.run(self.transport.get(path, ScoreReport))
 
     def request_scores(

@@ -74,9 +74,10 @@ def _heeded(transport: Transport, latest: Latest) -> Latest:
     return latest
 
 
-async def get_latest(transport: Transport, model: str, seen: int | None = None) -> Latest:
-    """The newest version, which is never below `seen`."""
-    return _heeded(transport, await transport.get(route("models", model, "latest", seen=seen), Latest))
+async def get_latest(transport: Transport, model: str, seen: int | None = None, ranked: bool = False) -> Latest:
+    """The newest version, which is never below `seen`. With `ranked`, its `best` goes by every score so far."""
+    path = route("models", model, "latest", seen=seen, ranked="true" if ranked else None)
+    return _heeded(transport, await transport.get(path, Latest))
 
 
 def which_version(version: object) -> Which:

@@ -40,7 +40,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
-from exactmerge.formats.scores import Which, check_not_private
+from exactmerge.formats.scores import BEST, Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
 from exactmerge.verify.judging import judge_factors, judge_folder, read_trained
 from exactmerge.verify.pulls import leave
@@ -352,6 +352,8 @@ class Site(Client):
         from exactmerge.client.admin.exporting import export
 
         latest = self.latest()
+        if version == BEST:
+            latest = self.run(get_latest(self.transport, self.model, latest.version, ranked=True))
         found = scoring.find(latest, latest.version if version is None else which_version(version))
         return export(self, self.model, out, lambda: found, dtype, False, whole_number(rank, "the rank", 1))
 
@@ -468,7 +470,7 @@ class Site(Client):
 
     def _pull_to_score(self, which: Which, rank: int, targets: Sequence[str] | None, scaling: Scaling) -> Start:
         """It leaves no trace in the folder's history, so the site's training neither waits for it nor goes back."""
-        latest, place = self.run(get_latest(self.transport, self.model)), self.workspace.scoring
+        latest, place = self.run(get_latest(self.transport, self.model, ranked=which == BEST)), self.workspace.scoring
         number, manifest = scoring.find(latest, which)
         manifest = manifest or self.run(get_version(self.transport, self.model, number)).digest
         with disk_errors(place.folder, "this pull"):

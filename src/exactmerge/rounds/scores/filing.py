@@ -25,6 +25,11 @@ def _row(model: Model, batch: Batch) -> Put:
     return books.row(model.name, BOOK, first_key(batch.subject.version) + digest(encode(batch))[:16], batch)
 
 
+def _mark(name: str, site: int) -> str:
+    """Each of the site's scores writes it, so two of them race each other and no other site's."""
+    return f"scored/{name}/{site}"
+
+
 def turn(view: View, model: Model) -> int:
     """It grows with each batch and each restore, so on a current view it orders scores without a clock."""
     return 1 + TURNS_A_LIFE * len(model.round.forks) + view.book_rows.get((model.name, BOOK), 0)
@@ -86,8 +91,10 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
     # An erasure begins by enrolling the site's alias, and may have cleaned the book while these lines waited.
     left = [line for line in lines if participation.alias(model, Enrolment(None, number=line.site)) not in model.sites]
     guards = view.not_deleted(generation.model_id), NotWritten(f"site/{name}/{participation.ERASED}", view.revision)
-    row = _row(model, Batch(subject, left))
-    return None if row.key in view.raw or not left else Transaction(guards, (row,))
+    row, marks = _row(model, Batch(subject, left)), [_mark(name, line.site) for line in left]
+    if row.key in view.raw or not left:
+        return None
+    return Transaction((*guards, *map(view.unchanged, marks)), (row, *(Put(mark, b"1") for mark in marks)))
 
 
 def may_have_scored(view: View, model: Model, site: int, since: int) -> bool:
@@ -107,14 +114,9 @@ def _sites_in(row: bytes) -> frozenset[int]:
     return frozenset(line.site for line in decode(row, Batch, "a batch of scores").lines)
 
 
-def overtaken(view: View, name: str, version: int, checked: Mapping[int, int]) -> set[int]:
-    """The sites that have scored that version since the revision given for each."""
-    prefix, since = books.Title(name, BOOK).rows + first_key(version), min(checked.values())
-    newer = (
-        (at, row) for key, row in view.rows.items() if key.startswith(prefix) and (at := view.revision_of(key)) > since
-    )
-    lines = ((at, line) for at, row in newer for line in decode(row, Batch, "a batch of scores").lines)
-    return {line.site for at, line in lines if at > checked.get(line.site, at)}
+def overtaken(view: View, name: str, checked: Mapping[int, int]) -> set[int]:
+    """The sites that have filed a score since the revision given for each."""
+    return {site for site, revision in checked.items() if view.revision_of(_mark(name, site)) > revision}
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

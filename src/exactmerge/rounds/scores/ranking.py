@@ -12,10 +12,12 @@ from msgspec.structs import replace
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import Goal
 from exactmerge.limits import PLATEAU
+from exactmerge.rounds import books
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Ranking
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.retention import SETTLED
+from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Column, Sheet, mean
 from exactmerge.rounds.view import Model, View
 
@@ -163,19 +165,38 @@ def uncompared(model: Model) -> tuple[int, ...]:
     return tuple(number for number in since if number > ranking.newest or number in ranking.uncompared)
 
 
+def basis(view: View, model: Model) -> object:
+    """It changes with all that a ranking depends on, apart from the ranking before it."""
+    title = books.Title(model.name, filing.BOOK)
+    return (
+        model.version,
+        view.revision_of(f"policy/{model.name}"),
+        len(model.versions),
+        frozenset(model.pins),
+        view.revision_of(f"asked/{model.name}"),
+        filing.turn(view, model),
+        [books.is_lost(view, title, volume) for volume in books.volumes(view, title)],
+        (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
+    )
+
+
+def ranking_by(model: Model, sheets: Sequence[Sheet]) -> Ranking:
+    goal = Goal.of(model.policy.best or "")
+    columns = {
+        sheet.version: sheet.columns[goal.metric]
+        for sheet in sheets
+        if sheet.state == "published" and sheet.version in model.versions and goal.metric in sheet.columns
+    }
+    return _ranked(model, goal, columns)
+
+
 def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float) -> Transaction | None:
     """`sheets` were read when `newest` was the newest version."""
     model = view.model(name)
     policy, was = model.policy, model.ranking
     if policy.best is None or newest != model.version:
         return None
-    goal = Goal.of(policy.best)
-    columns = {
-        sheet.version: sheet.columns[goal.metric]
-        for sheet in sheets
-        if sheet.state == "published" and sheet.version in model.versions and goal.metric in sheet.columns
-    }
-    ranking = _ranked(model, goal, columns)
+    ranking = ranking_by(model, sheets)
     best, stale = ranking.best, ranking.stale
     ends = policy.plateau is not None and len(stale) >= policy.plateau and not policy.ended
     if ranking == was and not ends:

@@ -57,6 +57,10 @@ class Sheet:
     columns: dict[str, Column] = field(default_factory=dict)  # by metric
     rivals: dict[tuple[str, str], list[Value]] = field(default_factory=dict, compare=False)  # by metric and site
 
+    @property
+    def size(self) -> int:
+        return sum(map(len, self.columns.values()))
+
     def add(self, batch: Batch, names: Mapping[int, str]) -> None:
         lines = [(names[line.site], line) for line in batch.lines if line.site in names]
         for place, metric in enumerate(batch.subject.metrics if lines else ()):

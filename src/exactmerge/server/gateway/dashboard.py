@@ -183,8 +183,9 @@ async def overview(call: Call) -> web.Response:
         await services.mirror.sync()
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
+    ranking = await services.standings.if_readable(call.model)
     work = partial(overview_of, layout=layout, query=query, now=host.wall())
-    return _json(await services.reporter.read_model(call.model, work))
+    return _json(await services.reporter.read_model(call.model, lambda view, still: work(view, still.ranked(ranking))))
 
 
 @routes.add("GET", MODEL + "/rounds/{round}/sheet", Access.ADMINS, query=TableQuery, answer=sheet.Sheet)

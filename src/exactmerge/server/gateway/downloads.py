@@ -43,6 +43,7 @@ class LatestQuery(Struct):
     after: Number | None = None  # wait for a version above this one...
     wait: Wait = 0.0  # ...for at most so many seconds
     deadline: float | None = None  # that the caller knows of, or 0 for none. Any other ends the wait.
+    ranked: bool = False  # `best` must go by every score so far. A poll for versions need not wait for that.
 
 
 class FreshQuery(Struct):
@@ -86,9 +87,11 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
 
     await Poll(call, asked.wait, has_news).wait(syncs_begun)
     await mirror.sync_since(syncs_begun)
+    standing = await services.standings.of(call.model) if asked.ranked else None
     if call.site:
         check_site_token(services.view, SiteName(call.path("model"), call.site), call.token)
     model = call.model
+    ranked = model.ranked(standing) if standing else model
     if model.version < asked.seen:
         raise Unavailable(
             f"this cluster is at version {model.version}, and the caller has seen {asked.seen}; "
@@ -130,8 +133,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         sampled=sampling.takes_turns(model),
         drawn=call.site is None or sampling.is_drawn(model, call.site),
         ended=model.has_ended,
-        best=model.best,
-        uncompared=ranking.uncompared(model),
+        best=ranked.best,
+        uncompared=ranking.uncompared(ranked),
         score_turn=filing.turn(services.view, model),
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",

@@ -50,7 +50,10 @@ async def status_of(services: Services, name: str) -> api.ModelStatus:
     with suppress(Unavailable, TimeoutError):  # The status is wanted most when blobs cannot be read.
         async with asyncio.timeout(ASK_S):
             layout = await services.catalog.layout(model)
-    return await services.reporter.read_model(model, partial(status.model_status, layout=layout, now=host.wall()))
+    ranking, now = await services.standings.if_readable(model), host.wall()
+    return await services.reporter.read_model(
+        model, lambda view, still: status.model_status(view, still.ranked(ranking), layout, now)
+    )
 
 
 @routes.add("GET", MODEL, Access.ADMINS, answer=api.ModelStatus)

@@ -26,6 +26,7 @@ from exactmerge.server.gateway.company import Company
 from exactmerge.server.gateway.presence import Presence
 from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.scores.desk import Desk
+from exactmerge.server.gateway.scores.standings import Standings
 from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
 from exactmerge.server.host import Credentials, Threads
@@ -85,6 +86,10 @@ class Services:
     @cached_property
     def desk(self) -> Desk:
         return Desk(self.store.mirror)
+
+    @cached_property
+    def standings(self) -> Standings:
+        return Standings(self)
 
     @cached_property
     def presence(self) -> Presence:

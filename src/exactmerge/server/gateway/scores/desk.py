@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-from exactmerge.errors import Unavailable
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing
@@ -14,8 +13,7 @@ from exactmerge.server.store.waiting import spawn
 
 GATHER_S = 2.0  # No site's training waits for a score, so this costs a round nothing.
 CROWD_SITES = 100  # A model with fewer has each score written at once.
-BATCH_LINES = 256
-OVERTAKEN = "another score from this site has come meanwhile; send this one again to replace it"
+BATCH_LINES = 100  # Each takes a guard and a write, and etcd limits those.
 
 _Key = tuple[str, Generation, Subject]
 _Entry = tuple[Line, int]
@@ -26,8 +24,8 @@ class Desk:
         self._mirror = mirror
         self._gathering: dict[_Key, tuple[list[_Entry], asyncio.Event, asyncio.Task[set[int]]]] = {}
 
-    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int) -> None:
-        """Returns once the ledger has the score, unless the site has filed another since that revision."""
+    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int) -> bool:
+        """True once the ledger has the score. False if the site has filed another since that revision."""
         key = model.name, self._mirror.view.generation(model), subject
         if key not in self._gathering:
             wait_s = GATHER_S if len(model.sites) >= CROWD_SITES else 0.0
@@ -35,24 +33,24 @@ class Desk:
             self._gathering[key] = lines, full, spawn(self._write(key, lines, full, wait_s))
         lines, full, written = self._gathering[key]
         if any(other.site == line.site for other, _ in lines):
-            raise Unavailable(OVERTAKEN)
+            await asyncio.shield(written)
+            return False
         lines.append((line, checked_at))
         if len(lines) == BATCH_LINES:
             del self._gathering[key]
             full.set()
-        if line.site in await asyncio.shield(written):
-            raise Unavailable(OVERTAKEN)
+        return line.site not in await asyncio.shield(written)
 
     async def _write(self, key: _Key, lines: list[_Entry], full: asyncio.Event, wait_s: float) -> set[int]:
         with suppress(TimeoutError):
             await asyncio.wait_for(full.wait(), wait_s)
         if not full.is_set():
             del self._gathering[key]
-        checked, late = {line.site: at for line, at in reversed(lines)}, set[int]()
+        checked, late = {line.site: at for line, at in lines}, set[int]()
 
         def decide(view: View) -> Transaction | None:
             nonlocal late
-            late = filing.overtaken(view, key[0], key[2].version, checked)
+            late = filing.overtaken(view, key[0], checked)
             return filing.file(view, *key, [line for line, _ in lines if line.site not in late])
 
         await self._mirror.transact(decide, "score")

@@ -4,7 +4,7 @@ import asyncio
 
 from exactmerge.rounds import placement
 from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.scores import filing, ranking
+from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.scores.reading import read_sheets
@@ -27,11 +27,11 @@ async def _rank(services: Services, name: str) -> tuple[int, bool]:
         return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
 
     await services.mirror.transact(decide, "rank")
-    return sum(len(column) for sheet in sheets for column in sheet.columns.values()), not is_overtaken
+    return sum(sheet.size for sheet in sheets), not is_overtaken
 
 
 async def rank_now(services: Services, name: str) -> None:
-    """For an admin who acts on the best version. The rankers rest between turns, the longer the more sites score."""
+    """For a rule that acts on the best version. The rankers rest between turns, the longer the more sites score."""
     while services.view.model(name).policy.best and not (await _rank(services, name))[1]:
         pass
 
@@ -48,16 +48,7 @@ class Ranker:
         if model.policy.best is None:
             await services.mirror.signals(name).milestone.wait(None)
             return
-        newest, values = model.version, 0
-        state = (
-            newest,
-            view.revision_of(f"policy/{name}"),
-            len(model.versions),
-            frozenset(model.pins),
-            view.revision_of(f"asked/{name}"),
-            filing.turn(view, model),
-            (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
-        )
+        state, values = ranking.basis(view, model), 0
         if (state, model.ranking) != self._ranked:  # Another node's ranking may be of earlier scores.
             values, is_done = await _rank(services, name)
             self._ranked = (state, services.view.model(name).ranking) if is_done else None

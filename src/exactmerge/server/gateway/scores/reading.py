@@ -2,17 +2,24 @@
 
 from collections.abc import Iterable
 from itertools import groupby
+from typing import Protocol
 
 from exactmerge.rounds import books
 from exactmerge.rounds.scores.filing import BOOK, first_key
 from exactmerge.rounds.scores.sheets import Batch, Sheet, sheets_of
 from exactmerge.rounds.view import Model
-from exactmerge.server.gateway.services import Services
+from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.store import binding
+from exactmerge.server.store.blobs import Store
+
+
+class Sources(Protocol):
+    store: Store
+    reporter: Reporter
 
 
 async def read_sheets(
-    services: Services, model: Model, versions: Iterable[int], site: str | None = None, skips_lost: bool = False
+    services: Sources, model: Model, versions: Iterable[int], site: str | None = None, skips_lost: bool = False
 ) -> list[Sheet]:
     batches: list[Batch] = []
     for _, run in groupby(enumerate(sorted(set(versions))), lambda pair: pair[1] - pair[0]):

@@ -55,7 +55,6 @@ class ReportQuery(Struct):
     recent: Number = 8  # Without `versions`: so many of the newest, version 0, the best, and any that were asked for
     against: Number | None = None  # the version that each site is compared with; by default its first
     sites: Number | None = None  # the most that are listed
-    ranked: bool = False  # `best` must go by every score so far. Otherwise it can be some seconds behind.
 
 
 def _versions_at_once(model: Model) -> int:
@@ -86,7 +85,7 @@ async def _turn(call: Call) -> int:
 async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_timed: bool) -> int:
     """Of two scores that were under way at once, only their sender knows the later. Returns the revision checked."""
     site, stated = call.site or "", call.query(ScoreQuery).turn
-    since = call.score_turn if stated is None else stated
+    since = call.score_turn if stated is None else line.turn
     await call.services.mirror.sync()
     revision = call.services.view.revision
     if since >= filing.turn(call.services.view, call.model):
@@ -120,7 +119,8 @@ async def file_score(call: Call) -> None:
     view, is_timed = call.services.view, score.measured_at is not None
     is_alone = is_timed and call.score_turn and not filing.may_have_scored(view, model, line.site, turn)
     checked_at = view.revision if is_alone else await _check_not_overtaken(call, subject, line, is_timed)
-    await call.services.desk.file(model, subject, line, checked_at)
+    while not await call.services.desk.file(model, subject, line, checked_at):
+        checked_at = await _check_not_overtaken(call, subject, line, is_timed)
 
 
 async def _page(call: Call, first: int) -> ScorePage:
@@ -159,9 +159,8 @@ async def scores_as_csv(call: Call) -> web.StreamResponse:
 @routes.add("GET", MODEL + "/scores/report", Access.ADMINS, query=ReportQuery, answer=ScoreReport)
 async def score_report(call: Call) -> ScoreReport:
     """One metric by site and version, with the sites that got worse first, and each version's means."""
-    if call.query(ReportQuery).ranked:
-        await rank_now(call.services, call.model.name)
-    asked, model = call.query(ReportQuery), call.model
+    ranking = await call.services.standings.of(call.model)
+    asked, model = call.query(ReportQuery), call.model.ranked(ranking)
     most, newest = _versions_at_once(model), model.version + bool(model.held)
     if asked.versions:
         numbers = set(map(int, asked.versions.split(",")))
@@ -175,7 +174,7 @@ async def score_report(call: Call) -> ScoreReport:
     judged = numbers if asked.versions else numbers.union(range(max(0, newest + 1 - most), newest + 1))
     sheets = await read_sheets(call.services, model, judged)
     return await call.services.reporter.read_model(
-        model, lambda _, still: report(still, sheets, asked.metric, asked.against, asked.sites, numbers)
+        model, lambda _, still: report(still.ranked(ranking), sheets, asked.metric, asked.against, asked.sites, numbers)
     )
 
 

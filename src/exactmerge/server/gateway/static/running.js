@@ -17,7 +17,8 @@ function roundNotes({ policy, round, ended, late, unverified_ends: needsProofSoo
   return ended ? [] : notes.filter(Boolean).map((note) => element("p", {}, ...note));
 }
 
-function bestNotes({ best, policy, unimproved, uncompared }) {
+function bestNotes({ best, policy, unimproved, uncompared, unranked }) {
+  if (unranked) return ["The best version is not known just now, since the scores could not be read in time."];
   if (best === null) return policy.best ? [`No version is the best yet, since no site has scored a kept one by ${policy.best}.`] : [];
   const plateau = policy.plateau && !policy.ended ? ` Versions since then that are no better: ${unimproved} of ${policy.plateau}.` : "";
   const newer = `${uncompared.length > 1 ? `${uncompared.length} versions up to ` : ""}version ${uncompared.at(-1)}`;
