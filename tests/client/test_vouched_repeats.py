@@ -9,6 +9,9 @@ from exactmerge.client.site.check import check
 from tests.client.federation import CONFIG
 from tests.client.test_careless import curl, moved
 from tests.client.test_wrong_starts import fresh_factors, push_fresh
+from tests.ops.tools import until
+
+VOUCHED = "&version=1&assume_start=true"
 
 
 def test_a_repeat_without_the_sites_word_gets_its_receipt(federation):
@@ -108,6 +111,51 @@ def test_so_does_one_without_a_stamp(federation):
     federation.close()
     site.pull(rank=4)
     assert site.push(trained, 1).upload == receipt["upload"]
+
+
+def unstamp(adapter):
+    (adapter / CONFIG).write_text(json.dumps(json.loads((adapter / CONFIG).read_text()) | {"revision": None}))
+
+
+@pytest.mark.parametrize("rank", [0, 4])
+def test_and_so_it_does_after_later_uploads(federation, rank):
+    federation.advance()
+    site = federation.site()
+    unstamp(trained := federation.train(site.pull(rank=rank), fresh_rank=None if rank else 2))
+    other, receipt = moved(trained, "unsent", 1, 1e-4), curl(federation, trained, f"{VOUCHED}&rank={rank}")
+    for _ in range(2):
+        federation.close()
+        site.push(federation.train(site.pull(rank=4)), 1)
+        assert site.push(trained, 1).upload == receipt["upload"]
+        for adapter, examples in [(other, 1), (trained, 2)]:
+            with pytest.raises(Refused, match="no stamp|pulled at rank"):
+                site.push(adapter, examples)
+
+
+NO_RECEIPT = pytest.mark.xfail(strict=True, raises=Refused, reason="it is just like one that was never sent")
+
+
+@pytest.mark.parametrize(
+    ("has_stamp", "pushes_on"), [(True, False), (False, False), pytest.param(False, True, marks=NO_RECEIPT)]
+)
+def test_and_once_its_start_has_expired(federation, has_stamp, pushes_on):
+    federation.admin.set_policy(federation.model, keep_versions=2, keep_uploads=0)
+    federation.advance()
+    site = federation.site()
+    trained = federation.train(site.pull(rank=4))
+    if not has_stamp:
+        unstamp(trained)
+    other, receipt = moved(trained, "unsent", 1, 1e-4), curl(federation, trained, f"{VOUCHED}&rank=4")
+    federation.close()
+    for _ in range(4):
+        later = site if pushes_on else federation.site("b")
+        later.push(federation.train(later.pull(rank=4)), 1)
+        federation.close()
+    until(lambda: {1, 2}.isdisjoint(site.latest().kept), "the versions to expire")
+    site.pull(rank=4)
+    assert site.push(trained, 1).upload == receipt["upload"]
+    with pytest.raises(Refused):
+        site.push(other, 1)
 
 
 def finding(federation, site, adapter):

@@ -1,6 +1,7 @@
 """A site is erased from a running cluster."""
 
 import json
+import logging
 import secrets
 from contextlib import suppress
 from pathlib import Path
@@ -12,8 +13,12 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.leaving import snapshots_in_log
+from exactmerge.formats import chain
 from exactmerge.formats.api import Action
+from exactmerge.formats.documents import encode
 from exactmerge.rounds import books, erasure
+from exactmerge.rounds.ledger import Delete, Transaction
+from exactmerge.server.node.logs import JsonLines
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
 from tests.ops.test_corners import cut_upload
@@ -295,3 +300,37 @@ def test_its_files_that_the_ledger_does_not_list_go_though_the_round_never_ends(
 def test_an_enrolment_that_a_restore_has_put_at_the_logs_end_hides_no_snapshot():
     said = [("backup", "snapshot 20260101-000000"), ("add_sites", "m: 'a'"), ("restore_log", "")]
     assert snapshots_in_log((Action(0.0, *each) for each in said), "m", "a") == ["20260101-000000"]
+
+
+def test_late_lines_from_an_older_clients_restore_bring_no_erased_name_back(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path)
+    admin = federation.admin
+    admin.add_sites(federation.model, ["leaver", "stayer"])
+    lines = [*admin.log(), Action(1.0, "revoke_token", f"{federation.model}: 'leaver'")]  # The last is of 0.6.0.
+    admin.erase_site(federation.model, "leaver")
+    for _ in range(2):
+        assert request(cluster.url, "POST", "/v1/restore/log", cluster.admin_token, encode(lines)).status == 204
+    details = [line.detail for line in admin.log()]
+    assert not any("leaver" in each for each in details) and sum("'stayer'" in each for each in details) == 2
+    assert all(line.hash == chain.hash_of(line) for line in admin.log())
+
+
+def test_a_nodes_own_log_names_no_site(start_cluster, tmp_path):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path)
+    site = federation.site(LEAVER)
+    site.push(federation.train(site.pull(rank=4)), examples=5)
+    with pytest.raises(Refused, match="Leaver"):
+        site.push(federation.train(site.pull(rank=4)), examples=5)
+    assert "refused an upload" in logs_of(cluster) and "Leaver" not in logs_of(cluster)
+
+
+def test_nor_does_an_error_that_it_logs():
+    toy = Toy(sites=["Leaver", "Mary's", "Stayer"])
+    assert toy.act(erasure.begin(toy.view(), "m", "Leaver", 0))
+    assert toy.commit(Transaction((), (Delete("site/m/Leaver"),)))
+    view = toy.view()
+    error = KeyError("the node's", ["Leaver", "Mary's"], "entry/gone/Early Leaver", "Stayer", "/a/file")
+    record = logging.LogRecord("source", logging.ERROR, "", 0, "%s", (error,), (KeyError, error, None))
+    line = json.loads(JsonLines("node", lambda text: erasure.is_a_name(view, text)).format(record))
+    told = """("the node's", [[site], [site]], 'entry/gone/[site]', [site], '/a/file')"""
+    assert (line["message"], line["traceback"]) == (told, f"KeyError: {told}")

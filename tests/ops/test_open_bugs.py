@@ -11,7 +11,6 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
-from exactmerge.formats.documents import encode
 from tests.client.federation import WEIGHTS, Federation
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
@@ -125,11 +124,9 @@ def test_an_active_site_keeps_its_token_through_an_outage_longer_than_the_lifeti
     assert programme.me(programme.tokens["a"]).status == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client of 0.7.0 does not say how far it has read")
-def test_late_lines_from_an_older_clients_restore_bring_no_erased_name_back(federation):
-    admin, cluster = federation.admin, federation.cluster
-    admin.add_site(federation.model, "leaver")
-    lines = encode(admin.log())
-    admin.erase_site(federation.model, "leaver")
-    request(cluster.url, "POST", "/v1/restore/log", cluster.admin_token, lines)
-    assert not any("leaver" in line.detail for line in admin.log())
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd has no call that rewrites its write-ahead log")
+def test_an_erased_name_is_in_no_file_of_the_ledger(start_cluster, tmp_path):
+    federation = Federation(start_cluster(dir=tmp_path / "cluster", nodes=1, ledger="etcd"), tmp_path)
+    federation.site("leaver")
+    federation.admin.erase_site(federation.model, "leaver")
+    assert not any(b"leaver" in path.read_bytes() for path in (tmp_path / "cluster").rglob("*.wal"))

@@ -490,4 +490,6 @@ def add_lines(view: View, lines: Sequence[Action], now: float, after: int | None
     known = marks_of(view.log.values())
     if not (lacking := [trail.Actor(ROOT).sign(line) for line in lacking_lines(lines, known)]):
         return None
+    if after is None:  # Nothing shows that the caller has heard of the last erasure.
+        lacking = [erasure.without_erased(view, line) for line in lacking]
     return trail.adding([*lacking, Action(now, RESTORED, f"the {len(lacking)} lines before this are from a backup")])

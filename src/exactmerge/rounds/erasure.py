@@ -4,7 +4,7 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 """
 
 import ast
-import re
+from functools import reduce
 
 import msgspec
 from msgspec.structs import replace
@@ -92,26 +92,39 @@ def has_had_one(view: View, model: Model) -> bool:
 
 def was_erased(view: View, name: str, site: str) -> bool:
     """0.7.0 left only the model's own mark."""
-    model_id = view.models[name].round.model_id if name in view.models else ""
+    model_id = model.round.model_id if (model := view.models.get(name)) else ""
     return name_mark(name, site).key in view.raw or tokens.ended(model_id, tokens.erased(site)).key in view.raw
 
 
-def without_erased(view: View, line: Action) -> Action:
-    """For a line that was worded from an earlier view, and is not yet chained. An erasure has not seen it."""
+def is_a_name(view: View, text: str) -> bool:
+    """Of a site that some model has, or has erased. Any thread may ask."""
+    return any(text in model.sites or was_erased(view, model.name, text) for model in tuple(view.models.values()))
+
+
+def _erased_texts(view: View, line: Action) -> set[str]:
+    """The names in it, as they are quoted there, of erased sites whose name no other has taken."""
 
     def has_left(name: str, site: str) -> bool:
         now = view.models[name].sites.get(site) if name in view.models else None
         return was_erased(view, name, site) and (now is None or now.erased)
 
-    def hide(found: re.Match[str]) -> str:
+    def is_gone(text: str) -> bool:
         try:
-            site = ast.literal_eval(found[0])
-        except SyntaxError:  # `quote` has cut it.
-            return found[0]
-        is_gone = any(has_left(name, site) for name in chain.models_naming(line, site))
-        return f"{chain.ERASED}site]" if is_gone else found[0]
+            site = ast.literal_eval(text)
+        except (SyntaxError, ValueError):  # `quote` has cut it, or has not made it.
+            return False
+        return any(has_left(name, site) for name in chain.models_naming(line, site))
 
-    return replace(line, detail=chain.QUOTED.sub(hide, line.detail))
+    return set(filter(is_gone, (found[0] for found in chain.QUOTED.finditer(line.detail))))
+
+
+def without_erased(view: View, line: Action) -> Action:
+    """For a line that was worded from an earlier view, or comes from a backup. An erasure has not seen it."""
+    gone = _erased_texts(view, line)
+    if line.hash:
+        return reduce(chain.erased, gone, line)
+    detail = chain.QUOTED.sub(lambda found: f"{chain.ERASED}site]" if found[0] in gone else found[0], line.detail)
+    return replace(line, detail=detail)
 
 
 def receipts_from(view: View, model: Model, site: str) -> int:

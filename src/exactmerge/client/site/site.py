@@ -4,6 +4,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -21,7 +22,7 @@ from exactmerge.client.http.versions import get_latest, get_version, which_versi
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
-from exactmerge.client.site.fates import Fate, Work, decide, name_of, undoing_of
+from exactmerge.client.site.fates import Fate, Work, decide, undoing_of
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.marks import FolderMark, MachineMark
@@ -36,7 +37,6 @@ from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
-from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
@@ -279,13 +279,12 @@ class Site(Client):
                 self.workspace.pushes.keep_adapter(folder)
             return receipt
         except Refused as refusal:
-            if not is_known and (own := self._read_as_stamped(folder, stamp, version.layout)):
-                records, version, stamp = own
-                cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, True)
+            for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal):
+                cover = Cover(self.name, own.version, own.manifest, examples, True, True)
                 try:
-                    return told_as_earlier(sender.withhold(refusal, cover, records, version, stamp))
+                    return told_as_earlier(sender.withhold(refusal, cover, records, version, own))
                 except ExactMergeError as error:
-                    if error.code != "forgotten":  # Version 0 and pinned ones outlast their rounds' receipts.
+                    if error is not refusal and error.code != "forgotten":
                         raise
             return sender.receipt_despite(refusal, earlier)
 
@@ -402,36 +401,32 @@ class Site(Client):
             return read_saved(folder, self.workspace, version, stamp, assume_start=True).records
         return None
 
-    def _read_as_stamped(
-        self, folder: Path, pulled: Stamp, layout: Layout
-    ) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
-        """An adapter from another pull, which curl or another folder may have brought into its own round."""
-        with contextlib.suppress(Refused):
-            own = stamp_of(folder, layout)
-            if own and own != pulled and own.model_id == pulled.model_id:
-                now = self.run(get_latest(self.transport, self.model))
-                if own.version in now.kept and now.receipt and now.receipt.round > own.version:
-                    version = self._sender().started_from(own)
-                    return read_saved(folder, self.workspace, version, own, assume_start=True).records, version, own
-            if own is None:
-                return self._read_as_last_upload(folder, pulled, layout)
-        return None
+    def _other_readings(
+        self, folder: Path, version: Unfolded, pulled: Stamp, refusal: Refused
+    ) -> Iterator[tuple[list[Factors | None], Stamp]]:
+        """Of an adapter from another pull, which curl or another folder may have brought into its own round.
 
-    def _read_as_last_upload(
-        self, folder: Path, pulled: Stamp, layout: Layout
-    ) -> tuple[list[Factors | None], Unfolded, Stamp] | None:
-        """It names no start, so each that it could have had is tried. Only the right one gives that upload's name."""
-        ranks = {at: each.rank for at, each in read_trained(folder, layout).items() if isinstance(each, Factors)}
-        now = self.run(get_latest(self.transport, self.model))
-        if not now.receipt or (number := now.receipt.round - 1) not in now.kept:
-            return None
-        version = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
-        for rank in (0, max(ranks.values())):
-            own = Stamp(pulled.model_id, number, version.published.digest, rank, tuple(ranks))
-            records = self._read_if_vouched(folder, version, own)
-            if records and name_of(records) == now.factors:
-                return records, version, own
-        return None
+        Without a stamp, each start that it could have had is tried. Only the right one gives an upload's name.
+        """
+        with contextlib.suppress(Refused):
+            own = stamp_of(folder, version.layout)
+            if own and (own == pulled or own.model_id != pulled.model_id):
+                return
+            trained = {} if own else read_trained(folder, version.layout)
+            ranks = {at: each.rank for at, each in trained.items() if isinstance(each, Factors)}
+            now = self.run(get_latest(self.transport, self.model))
+            last = now.receipt.round if now.receipt else 0
+            # Each start's extras are a download, which a site that is merely late must not have to wait for.
+            earlier = () if refusal.code == "round_closed" and trained.keys() - ranks.keys() else now.kept
+            starts = {round - 1 for round in (*earlier, last) if 0 < round <= last}
+            for number in sorted(starts & {own.version} if own else starts, reverse=True):
+                start = version  # Only extras are read against their start, so any version may do for an expired one.
+                if number in now.kept:
+                    start = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
+                fresh = partial(Stamp, pulled.model_id, number, start.published.digest)
+                for each in [own] if own else [fresh(rank, tuple(ranks)) for rank in (0, max(ranks.values()))]:
+                    if records := self._read_if_vouched(folder, start, each):
+                        yield records, each
 
     def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp, rounds: list[int]) -> bool:
         """Of bytes that were pushed to `rounds`. Their time has a say only if no stamp or proof names a start."""

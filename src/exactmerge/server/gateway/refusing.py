@@ -23,7 +23,7 @@ async def _record(call: Call, site: str, error: Refused) -> Refused:
     await call.services.mirror.transact(
         lambda view: refusals.refuse(view, call.model, site, call.upload, error, host.wall(), call.form), "refuse"
     )
-    log.info("refused an upload of site %r: %s", site, error)
+    log.info("refused an upload to model %s: %s", call.model.name, error)
     count = refusals.of(call.model, site).count
     if error.code in ("round_closed", "set_aside", "not_found") or not (call.form or error.code == "refused_before"):
         return error

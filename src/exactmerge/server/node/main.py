@@ -19,6 +19,7 @@ from exactmerge.flow.files import check_enough
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
 from exactmerge.machine import memory_limit
+from exactmerge.rounds import erasure
 from exactmerge.rounds.ledger import Ledger
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
@@ -113,6 +114,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
         credentials=credentials,
     )
     node, stop = Node(config, host, seats), asyncio.get_running_loop().create_future()
+    log_to_stderr(config.name, lambda text: erasure.is_a_name(node.services.view, text))
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
     listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)

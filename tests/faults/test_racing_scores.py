@@ -1,0 +1,33 @@
+"""A score has passed every check at a node that then stands still, and its site corrects it at another."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import Cluster
+from tests.faults.workload import DEADLINE_S
+from tests.ops.tools import request
+
+
+def test_the_correction_counts_though_the_other_nodes_clock_is_ahead(tmp_path, script):
+    with Cluster(tmp_path) as cluster, ThreadPoolExecutor() as pool:
+        run, (held, other, _) = script(cluster), cluster.nodes
+        path, token = f"/v1/models/{run.model}/versions/0/score", next(iter(run.tokens.values()))
+
+        def score(node, value):
+            return request(node.url, "PUT", path, token, json.dumps({"metrics": {"f1": value}, "examples": 1})).status
+
+        held.order("skew", "600")
+        assert wait_until(lambda: clock_of(held, token) > clock_of(other, token) + 300, DEADLINE_S)
+        held.order("trap", "before_score 1 hold")
+        withdrawn = pool.submit(score, held, 1)
+        assert wait_until(lambda: held.sprung, DEADLINE_S)
+        assert wait_until(lambda: score(other, 2) == 204, DEADLINE_S)
+        held.order("trap", None)
+        status = withdrawn.result()
+        assert ([each.metrics for each in run.admin.scores(run.model)], status) == ([{"f1": 2}], 503)
+
+
+def clock_of(node, token):
+    assert wait_until(lambda: request(node.url, "GET", "/v1/me", token).status == 200, DEADLINE_S)
+    return request(node.url, "GET", "/v1/me", token).json["time"]
