@@ -128,7 +128,7 @@ def test_and_so_it_does_after_later_uploads(federation, rank):
         site.push(federation.train(site.pull(rank=4)), 1)
         assert site.push(trained, 1).upload == receipt["upload"]
         for adapter, examples in [(other, 1), (trained, 2)]:
-            with pytest.raises(Refused, match="no stamp|pulled at rank"):
+            with pytest.raises(Refused, match=r"no stamp|pulled at rank"):
                 site.push(adapter, examples)
 
 

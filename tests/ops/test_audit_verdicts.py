@@ -63,11 +63,19 @@ def test_a_copy_that_moves_during_the_check_is_read_where_it_went():
         toy.put(blob.key("version"), Copies("version", 1, tuple("bcd")))  # as in a drain
         return "absent"
 
+    async def ask_all(*_):
+        return {}
+
     async def sync():
         services.view = toy.view()
 
     services.store, services.mirror = (
-        SimpleNamespace(reader=SimpleNamespace(examine=examine)),
+        SimpleNamespace(
+            reader=SimpleNamespace(examine=examine),
+            peers=SimpleNamespace(ask_all=ask_all),
+            node="a",
+            disk=SimpleNamespace(aside={}),
+        ),
         SimpleNamespace(sync=sync),
     )
     rows = asyncio.run(check_copies(SimpleNamespace(model=toy.model(), number=lambda _: 0, services=services)))

@@ -10,7 +10,7 @@ from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
 from tests.ops.test_backup import admin_of, replace_with_backup
-from tests.ops.tools import until
+from tests.ops.tools import request, until
 
 
 @pytest.fixture
@@ -125,6 +125,24 @@ def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluste
     new.create_model(model, federation.base), new.add_site(model, "namesake"), new.revoke_token(model, "namesake")
     restore(new, folder, ["heir"])
     assert [site.name for site in new.sites("heir") if site.revoked] == ["erased", "revoked", "rotated"]
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_a_rotation_there_leaves_the_site_only_its_new_token(federation, start_cluster, is_rebuilt):
+    admin, cluster, model = federation.admin, federation.cluster, federation.model
+    tokens = admin.add_sites(model, ["rotated", "untouched"])
+    heir = admin.create_model("heir", federation.base)
+    admin.take_over_sites("heir", model)
+    back_up(admin, folder := federation.folder / "backup")
+    admin.delete_model("heir", heir.id)
+    new = admin.rotate_token(model, "rotated")
+    back_up(admin, folder)
+    if is_rebuilt:
+        restore(admin := admin_of(cluster := start_cluster(nodes=1)), folder)
+    restore(admin, folder, ["heir"])
+    admin.confirm_sites(model), admin.confirm_sites("heir")
+    answers = (request(cluster.url, "GET", "/v1/me", token) for token in (*tokens.values(), new))
+    assert [each.json["model"] if each.status == 200 else each.status for each in answers] == [401, "heir", model]
 
 
 @pytest.mark.parametrize("new_one", ["site", "model"])

@@ -271,9 +271,23 @@ def test_a_plateau_ends_a_programme_that_is_seldom_scored():
     assert next(((model.best, model.version) for model in models if model.has_ended), None) == (10, 27)
 
 
+def test_a_bar_that_keeps_moving_does_not_put_off_the_end_for_ever():
+    """All six sites prefer version 1 to every later one. Only two have scored version 2, which they like more."""
+    programme = Programme(sites="uvwxyz", plateau=12)
+    bests = set()
+    for version in range(1, 61):
+        programme.toy.round()
+        sites = "uvwxyz" if version == 1 or version % 12 > 5 else "xy"
+        if (model := programme.score(version, **dict.fromkeys(sites, {1: 2, 2: 1}.get(version, 3)))).has_ended:
+            break
+        bests.add(model.best)
+    assert bests == {1, 2} and model.has_ended
+
+
+@pytest.mark.parametrize("unpins", [False, True])
 @pytest.mark.parametrize("do_agree", [True, False])
 @pytest.mark.parametrize("seed", range(15))
-def test_only_a_score_changes_the_best_however_long_versions_are_kept(seed, do_agree):
+def test_only_a_score_changes_the_best_however_long_versions_are_kept(seed, do_agree, unpins):
     """Sites that disagree make comparisons go in circles. Their scores come before the version is old."""
     chance, sites = random.Random(seed), "stuvwxyz"[seed % 5 :]
     brief, lasting = both = Programme(sites=sites), Programme(sites=sites, keep_versions=50)
@@ -285,6 +299,13 @@ def test_only_a_score_changes_the_best_however_long_versions_are_kept(seed, do_a
             assert brief.toy.commit(change)
         if chance.random() < 0.1:
             brief.toy.put(f"pin/m/{version}", 1)
+        if unpins:
+            number = chance.choice(sorted(brief.toy.model().versions))
+            assert brief.toy.commit(
+                admin.set_pin(brief.toy.view(), "m", number, number not in brief.toy.model().pins, 0)
+            )
+            if collecting := brief.collecting():  # It may come before the ranker.
+                assert brief.toy.commit(collecting)
         assert brief.settle().best == brief.settle().best == best  # The first may delete some.
         if chance.random() < 0.5:
             present = chance.sample(sites, chance.randint(1, len(sites)))

@@ -332,6 +332,7 @@ class Ranking(Struct, frozen=True):
     uncompared: tuple[int, ...] = ()  # the versions since the best that too few of its sites have scored
     beaten: tuple[int, ...] = ()  # the scored versions that may expire
     turnout: dict[int, int] = {}  # how many sites scored each of the newest scored versions, kept or not
+    stale_since: dict[int, tuple[int, ...]] = {}  # `stale` for each former best, to go on from if it leads again
 
 
 class Copies(Struct, frozen=True, omit_defaults=True):

@@ -23,6 +23,7 @@ from exactmerge.rounds.view import Model, View
 
 TIE = 1e-12  # of the largest value: means that differ by less differ only by their rounding
 UNBEATEN = 3  # the most former bests that are kept
+COUNTS = 8  # the most former bests whose count towards the plateau is kept
 USUAL_OF = 9  # the newest scored versions, whose median is the usual number of sites
 BAR_BITS = 4  # so there are 8 bars between a number of sites and its double, and each may keep one version
 
@@ -135,7 +136,8 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
 
     awaited = tuple(number for number in sorted(columns) if not evidence.is_whole(number))
     since = sorted(number for number in model.versions if number > (best or 0))
-    judged = {number for number in known.stale if number not in model.versions and best == known.best}
+    counts = known.stale_since | ({known.best: known.stale} if known.best is not None and known.stale else {})
+    judged = set() if best is None else set(counts.pop(best, ())).difference(model.versions)
     if best is not None and best not in awaited:
         compared = (number for number in since if are_alike(number, best) and number not in awaited)
         judged.update(number for number in compared if model.versions[number].restores is None)
@@ -156,6 +158,7 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
         uncompared=tuple(number for number in since if not are_alike(number, best)),
         beaten=tuple(contest.beaten(settled.difference(unbeaten, [spared]), settled, aged)),
         turnout=turnout,
+        stale_since=dict([each for each in counts.items() if each[0] in model.versions][-COUNTS:]),
     )
 
 

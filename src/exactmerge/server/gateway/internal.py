@@ -170,6 +170,12 @@ async def examine_blob(call: Call) -> Finding:
     return await asyncio.shield(call.services.store.holdings.check(blob_in_path(call)))
 
 
+@routes.add("GET", "/peer/aside", Access.PEER)
+async def list_set_aside(call: Call) -> list[str]:
+    """The blobs of which this node has a file that does not count."""
+    return list(map(str, call.services.store.disk.aside))
+
+
 @routes.add("GET", "/peer/starts/{blob}/size", Access.PEER)
 async def start_size(call: Call) -> int:
     """How much this node has of an upload that was cut."""

@@ -197,6 +197,16 @@ def _lost(view: View, model: Model, number: int) -> list[BlobId]:
     ]
 
 
+async def _disowned(services: Services) -> dict[str, list[str]]:
+    """By blob, the nodes that have set a bad copy aside."""
+    store, nodes = services.store, dict[str, list[str]]()
+    answers = await store.peers.ask_all("GET", "aside", list[str])
+    for node, blobs in (answers | {store.node: list(map(str, store.disk.aside))}).items():
+        for blob in blobs:
+            nodes.setdefault(blob, []).append(node)
+    return nodes
+
+
 @routes.add("POST", MODEL + "/versions/{version}/check", Access.AUDITOR | Access.OWNER, answer=list[api.CopyCheck])
 async def check_copies(call: Call) -> list[api.CopyCheck]:
     """Read every copy of a version's blobs, and of its uploads while they are kept. Damaged ones get repaired."""
@@ -211,8 +221,11 @@ async def check_copies(call: Call) -> list[api.CopyCheck]:
 
     for _ in range(CHECK_PASSES):
         held: dict[str, list[BlobId]] = {}
-        for blob, copies in services.view.blobs.items():
-            for node in copies.holders if _is_of(model, number, blob) else ():
+        listed = {blob: copies.holders for blob, copies in services.view.blobs.items() if _is_of(model, number, blob)}
+        disowned = await _disowned(services)
+        for blob, holders in listed.items():
+            awaits_repair = 0 < len(holders) < services.view.copies
+            for node in {*holders, *disowned.get(str(blob), ())} if awaits_repair else holders:
                 if (node, blob) not in found:
                     held.setdefault(node, []).append(blob)
         await all_of(
