@@ -25,6 +25,18 @@ Real processes, with a new cluster behind the old address.
 | A `train` that was ahead, and had seen a version which the restore lost | It waited with `behind`. Once others had made that version anew, it ended with `restored`. No step from the lost history reached a version, and a restart carried none. |
 | Saved work without noise, then a restart with `--epsilon --new-records` | The work was deleted. No entry of the embedding moved by more than the one private step's rate. |
 
+## A Learner's unsent work after an erasure
+
+We erased a site at five moments, and enrolled its folder again under the same name or another, before or after the next close. None of the 20 cases was a bug.
+
+| Case | Outcome |
+|---|---|
+| Another name, or a close in between, or late work | Nothing is carried. |
+| The same name, in the round whose upload was erased | The work is resumed, but that round takes no push of the site. At the close the work is dropped. |
+| The same name, in a round that it had not pushed to | Its steps on that version are resumed and count. They had never left the site, and a push by hand would count too. |
+
+`test_an_erased_upload_does_not_return_when_its_folder_is_enrolled_again` keeps the first two.
+
 ## An upgrade from 0.7.0
 
 | Case | Outcome |

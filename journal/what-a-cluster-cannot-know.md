@@ -18,6 +18,7 @@ Gaussian noise can give any factors at all, so every upload without noise is als
 The node cannot keep a curl push from being sent, either. A client may write its body without waiting for an answer, and the metric is inside that body. `push` and a `Learner` check before they send.
 
 A private site could hide when it is done by always pushing at the deadline. It could not hide that it was late without a bound on its time that does not depend on its records.
+`test_the_moment_of_a_private_push_does_not_depend_on_the_records` shows it: one longer record of eight doubles the tokens before the push.
 
 ## A flood of connections
 

@@ -12,4 +12,4 @@ A first try gave such a run the verdict "wrong". It was pushed all the same, sin
 
 **Test:** The two tests in `tests/train/test_unsent.py` whose names end in `late_work_that_was_dropped`.
 
-**Cost:** After a kill in a round with late work, the `Learner` resumes the steps, but the Trainer's optimizer starts anew. Only a `Learner` reads the note, so a checkpoint that is pushed by hand is not checked.
+**Cost:** After a kill in a round with late work, the `Learner` resumes the steps, but the Trainer's optimizer starts anew. A push by hand was [mended later](dropped-work-pushed-by-hand.md).

@@ -6,6 +6,6 @@
 
 **Cause:** That template ends a prompt with `<think>`, which a whole conversation lacks. Those of OLMo 3 Think, GLM 4.7, Nemotron 3 and some of Gemma 4 differ too, by their rendering.
 
-**Fix:** If a conversation does not go on from its prompt, the question ends as one with a bare answer does. That gives away none of the record's reasoning. An export keeps the base's template, so whoever serves it must ask in the same way.
+**Fix:** If a conversation does not go on from its prompt, the question ends as one with a bare answer does. That gives away none of the record's reasoning. For the known templates, `train` [now shows the prompt's form](think-only-in-a-prompt.md).
 
 **Test:** The `opens` cases in `tests/train/test_metrics.py`.

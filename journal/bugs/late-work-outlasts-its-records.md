@@ -10,6 +10,7 @@
 If a later push shows fewer, the late work is dropped and the round begins again. The bound is gone.
 
 A loop that was told to stop gives only what it got through, so its calls are the same whether or not its data shrank. It claims the larger number, which is what its upload was trained on.
+We tried taking its number for all that it has. That drops the late work of each stopped loop that gets through fewer records the second time, and failed the three tests in which such work must count.
 Nor does a count show that records were replaced, or what steps that were never pushed were taken on. See [why a Learner cannot know](../leads-of-training.md#records-that-only-another-trainer-has-seen).
 
 **Test:** `test_late_work_is_not_sent_once_the_data_set_has_shrunk` in `tests/train/test_overlap.py`. It replaces the test of the bound.

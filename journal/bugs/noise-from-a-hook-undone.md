@@ -17,4 +17,4 @@ Noise between steps cannot be foreseen. So if a step was undone and the push is 
 
 **Test:** `tests/train/test_noise_stays.py`, and `test_noise_from_an_optimizers_own_hook_stays` in `tests/train/test_unreached.py`.
 
-**Cost:** With a harmless hook or subclass, momentum counts as cover, as with any unknown optimizer. A loop that adds noise between steps may train its first round twice. If it reports no `epsilon`, its noise stays, but unreached matrices do not decay. It reads four private tables of torch.
+**Cost:** With a harmless hook or subclass, momentum counts as cover, as with any unknown optimizer. A loop that adds noise between steps may train its first round twice. One that reports no `epsilon` was [mended later](noise-between-steps.md). It reads four private tables of torch.

@@ -485,8 +485,9 @@ def test_a_site_is_told_when_a_restore_puts_another_of_its_uploads_in_the_place(
 def test_a_trainer_that_left_only_checkpoints_does_not_stop_a_loop_that_carries(federation, site):
     (trained := federation.folder / "output").mkdir()
     (trained / "runs").mkdir()
-    step(site, 0).rename(trained / "checkpoint-2")
+    shutil.copytree(step(site, 0).rename(trained / "checkpoint-2"), trained / "checkpoint-10")
+    (trained / "checkpoint-12").mkdir()
     close(federation)
     fate = site.pull(4, carry=trained).carried
-    assert fate.state == "dropped" and "cut short" in fate.reason
+    assert fate.state == "dropped" and fate.reason.endswith("['checkpoint-10', 'checkpoint-2']")
     assert site.pull(4, carry=trained / "checkpoint-2").carried.state == "late"

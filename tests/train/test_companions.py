@@ -15,6 +15,8 @@ from exactmerge.client.admin.creating import base_folder
 from exactmerge.client.files import listing
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import File, Layout
+from exactmerge.train.records import Conversation
+from exactmerge.train.tokens import tokenize
 from tests.train.architectures import tiny
 from tests.train.federation import Federation
 from tests.train.test_extras import curl
@@ -73,17 +75,24 @@ def test_every_route_has_the_named_files_and_the_rest_is_listed(cluster, tmp_pat
         assert all((folder / name).read_bytes() == (embedder / name).read_bytes() for name in NAMED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export has the base's template, byte for byte")
-def test_an_exports_template_asks_in_the_form_that_training_showed(cluster, tmp_path, tiny_model):
+OWN_SCRIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no upload says how its text was rendered")
+
+
+@pytest.mark.parametrize("by_train", [True, pytest.param(False, marks=OWN_SCRIPT)])
+def test_an_exports_template_asks_in_the_form_that_training_showed(cluster, tmp_path, tiny_model, by_train):
     base = shutil.copytree(tiny_model(), tmp_path / "base")
     template = "{% for m in messages %}{{ m.content }} . {% endfor %}{{ '<think>' if add_generation_prompt }}"
     write(base, {"chat_template.jinja": template})
+    (trained := transformers.AutoTokenizer.from_pretrained(base)).add_tokens(["<think>", "</think>"])
+    trained.save_pretrained(base)
     federation = Federation(cluster, tmp_path, base)
-    exported = federation.admin.export(federation.model, tmp_path / "out").folder
-    trained, served = map(transformers.AutoTokenizer.from_pretrained, (base, exported))
+    served = transformers.AutoTokenizer.from_pretrained(
+        federation.admin.export(federation.model, tmp_path / "out").folder
+    )
     chat = [{"role": "user", "content": "fever"}, {"role": "assistant", "content": "rest"}]
-    prompt = served.apply_chat_template(chat[:1], tokenize=False, add_generation_prompt=True)
-    assert trained.apply_chat_template(chat, tokenize=False).startswith(prompt)
+    prompt = served.apply_chat_template(chat[:1], add_generation_prompt=True)["input_ids"]
+    own = trained.apply_chat_template(chat)["input_ids"]
+    assert (tokenize([Conversation(chat)], trained, 64)[0].tokens if by_train else own)[: len(prompt)] == prompt
 
 
 @pytest.mark.parametrize(

@@ -19,22 +19,24 @@ FRAMED = (
     "{% for m in messages %}{{ '. <think> . </think> ' if m.role == 'assistant' }}{{ m.content }} <turn> {% endfor %}"
     "{{ '. ' if add_generation_prompt }}"
 )
-# Its prompt opens a block of reasoning that no conversation in training has.
+# Their prompts end in a way that no finished conversation has. Training knows how to go on from the first.
 OPENING = TEMPLATE + "{{ '<think> ' if add_generation_prompt }}"
+UNKNOWN = TEMPLATE + "{{ '<turn> ' if add_generation_prompt }}"
+TEMPLATES = {"plain": None, "template": TEMPLATE, "framed": FRAMED, "opens": OPENING, "unknown": UNKNOWN}
 
 
 def chat(question, answer):
     return Conversation([{"role": "user", "content": question}, {"role": "assistant", "content": answer}])
 
 
-@pytest.fixture(scope="module", params=[None, TEMPLATE, FRAMED, OPENING], ids=["plain", "template", "framed", "opens"])
+@pytest.fixture(scope="module", params=TEMPLATES.values(), ids=list(TEMPLATES))
 def taught(request, tiny_model):
     """A model that knows four answers by heart, to questions of four lengths."""
     torch.set_num_threads(1)
     model = transformers.AutoModelForCausalLM.from_pretrained(tiny_model())
     tokenizer = transformers.AutoTokenizer.from_pretrained(tiny_model())
     tokenizer.chat_template = request.param
-    if request.param in (FRAMED, OPENING):
+    if request.param in (FRAMED, OPENING, UNKNOWN):
         tokenizer.add_tokens(["<think>", "</think>"]), tokenizer.add_tokens(["<turn>"], special_tokens=True)
         torch.manual_seed(0)
         model.resize_token_embeddings(len(tokenizer), mean_resizing=False)

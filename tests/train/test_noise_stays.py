@@ -43,25 +43,38 @@ def noisy_steps(parameters, when, where):
             optimizer.step(add_noise if when == "closure" else None)
             if when == "after":
                 add_noise()
+    if when == "at the end":
+        add_noise()
 
 
 def test_a_step_that_other_code_joins_is_left_alone(federation):
     next((learner := federation.learner("site", rank=2)).rounds())
-    ways = [(when, where) for when in (*HOOKS, "subclass") for where in ("grad", "data")]
-    for way in [*ways, ("closure", "grad")]:
+    ways = [(when, where) for when in (*HOOKS, "subclass", "closure") for where in ("grad", "data")]
+    for way in ways:
         next(learner.rounds())
         assert steps_as_a_copy_does(learner, *way), way
 
 
-def test_noise_that_a_closure_adds_to_the_values_stays(federation):
-    next((learner := federation.learner("site", rank=2)).rounds())
-    noisy_steps(learner.live.trained(), "closure", "data")
-    assert all(b.all() for b, _, _ in learner.live.factors().values())
+def passes_of(learner, when, metrics):
+    """Whether each was left alone, and whether it was sent."""
+    return [
+        (steps_as_a_copy_does(learner, when, "data"), bool(round.push(1, metrics, assume_start=True)))
+        for round in learner.rounds(1)
+    ]
 
 
-def test_a_round_that_turns_out_private_begins_again_with_nothing_held_still(federation):
-    learner, passes = federation.learner("site", rank=2), []
-    for round in learner.rounds(1):
-        is_plain = steps_as_a_copy_does(learner, "after", "data")
-        passes.append((is_plain, bool(round.push(1, {"epsilon": 8.0}, assume_start=True))))
-    assert passes == [(False, False), (True, True)]
+@pytest.mark.parametrize("when", ["after", "at the end"])
+@pytest.mark.parametrize("metrics", [{"epsilon": 8.0}, {}], ids=str)
+def test_a_round_that_turns_out_private_begins_again_with_nothing_held_still(federation, when, metrics):
+    assert passes_of(federation.learner("site", rank=2), when, metrics) == [(False, False), (True, True)]
+
+
+def test_a_round_without_noise_is_held_still_and_sent(federation):
+    assert passes_of(federation.learner("site", rank=2), "never", {}) == [(False, True)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier no longer follows a run that has no proof")
+def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation):
+    learner = federation.learner("site", rank=2)
+    learner.model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: 2 * output)
+    assert passes_of(learner, "after", {})[-1] == (True, True)

@@ -1,10 +1,12 @@
 import copy
+import itertools
 
 import pytest
 import torch
 from msgspec.structs import replace
+from torch.nn.modules.module import register_module_forward_pre_hook
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.cli.main import run
 from exactmerge.train import Round, privacy, steps
 from exactmerge.train.group import Group
@@ -94,3 +96,28 @@ def test_a_push_is_paid_for_first_and_the_budget_cannot_be_lost_by_a_slip(federa
         assert cause in capsys.readouterr().err
     federation.close()
     assert run([*command, *elsewhere, *private, "--new-records", "--rounds", "1"]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it pushes as soon as its steps are done")
+def test_the_moment_of_a_private_push_does_not_depend_on_the_records(federation, tmp_path, monkeypatch):
+    """Time is counted in the tokens that go through the model, so the machine's load has no say."""
+
+    def tick(module, inputs):
+        if isinstance(module, torch.nn.Embedding):
+            clock[-1] += inputs[0].numel()
+
+    def push(*arguments, real=Site.push_factors, **options):
+        moments.append(clock[-1])
+        return real(*arguments, **options)
+
+    clock, moments, notes = [], [], training_notes(CLINICS[0])[:8]
+    monkeypatch.setattr(Site, "push_factors", push)
+    monkeypatch.setattr(privacy, "poisson_batches", lambda pieces, *_: itertools.repeat(pieces))
+    for site, first in (("short", notes[0]), ("long", " ".join(notes))):
+        (data := tmp_path / f"{site}.txt").write_text("\n".join([first, *notes[1:]]))
+        where = ["--url", federation.url, "--token", federation.token(site), "--dir", str(tmp_path / site)]
+        clock.append(0)
+        with register_module_forward_pre_hook(tick):
+            run(["train", str(data), *where, "--epsilon", "8", "--delta", "1e-3", "--rounds", "1", "--steps", "1"])
+    short, long = moments
+    assert short == long

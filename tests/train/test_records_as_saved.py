@@ -1,7 +1,8 @@
 """Exports of tables, and pipes, give the records of the clean file."""
 
+import csv
+import io
 import json
-from contextlib import suppress
 
 import pytest
 
@@ -56,11 +57,53 @@ def test_text_with_quotes_and_brackets_stays_text(tmp_path, name, lines):
     assert read(tmp_path, name, "\n".join(lines)) == lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from sentences with commas")
 @pytest.mark.parametrize("name", ["stdin", "notes.txt"])
-def test_a_table_without_its_suffix_is_not_trained_with_all_its_columns(tmp_path, name):
-    with suppress(Refused):
-        assert "Private" not in "".join(read(tmp_path, name, "patient,text\nPrivate,Rest.\nPrivate,No pain.\n"))
+@pytest.mark.parametrize("separator", [",", "\t", ";", "|"])
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+@pytest.mark.parametrize("header", [[], [["id", "patient", "text"]], [["Notes of May"], ["", "patient", "text"]]])
+def test_a_table_without_its_suffix_is_refused(tmp_path, name, separator, quoting, header):
+    notes = [*NOTES, "Rest, then walk; 2,5 mg.", "", " Padded.", "long " * 30_000]
+    rows = [[number, "Private, Jo", note] for number, note in enumerate(notes)]
+    csv.writer(table := io.StringIO(), delimiter=separator, quoting=quoting).writerows(header + rows)
+    with pytest.raises(Refused, match="looks like a table") as refusal:
+        read(tmp_path, name, table.getvalue())
+    assert "Private" not in str(refusal.value)
+
+
+AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sentences can have the same bytes")
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "patient,text\nPrivate,Rest.",
+        "Private,Rest, then walk.\nPrivate,No pain.\n",
+        "Patient name,note_text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash,itch.\nCream.\n",
+        pytest.param("Private, rest.\nPrivate, no pain.\n", marks=AS_SENTENCES),
+    ],
+)
+def test_so_is_a_table_without_quotes(tmp_path, table):
+    with pytest.raises(Refused, match="commas between its columns"):
+        read(tmp_path, "notes.txt", table)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["Fever, cough", "Rest, fluids", "Pain; no rash", "Rash; no pain"],
+        ["Give 2,5 mg.", "Give 1,000 ml."],
+        ['She said "no pain," and left.', "He said \u201cfine,\u201d and stayed."],
+        ["Dear colleague,", "Kind regards,"],
+        ["\tRest.", "\tNo pain."],
+        ["RX | 5 mg | no refills", "RX | 9 mg | two refills"],
+        ["<|user|>Dose?<|assistant|>Two.", "<|user|>When?<|assistant|>Now."],
+        ["Fever,cough.", "Rest,fluids.", "No pain.", "Rash,itch,hives", "Better."],
+        ["发热\uff0c咳嗽", "休息\uff0c多喝水"],
+    ],
+    ids=lambda lines: ascii(lines[0]),
+)
+def test_sentences_with_commas_stay_text(tmp_path, lines):
+    assert read(tmp_path, "notes.txt", "\n".join(lines)) == [line.strip() for line in lines]
 
 
 @pytest.mark.parametrize("field", ["treatment_to_date", "Plan for next time"])

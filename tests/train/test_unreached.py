@@ -98,15 +98,3 @@ def test_a_compiled_step_holds_a_matrix_until_its_first_gradient(federation):
         step()
         moved.append(not before.equal(parameters[1]))
     assert moved == [False, False, True, True]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step does not show that noise will follow it")
-def test_a_loop_that_adds_noise_after_its_step_decays_every_matrix_alike(federation):
-    next((learner := federation.learner("site", rank=2)).rounds())
-    parameters = learner.live.trained()[:2]
-    for parameter in parameters:
-        parameter.grad = torch.zeros_like(parameter)
-    before, noise = parameters[1].clone(), 1e-3 * torch.randn_like(parameters[1])
-    torch.optim.SGD(parameters, 0.1, weight_decay=1.0).step()
-    parameters[1].data += noise
-    assert torch.allclose(parameters[1], 0.9 * before + noise, atol=1e-6)

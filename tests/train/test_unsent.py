@@ -5,13 +5,15 @@ from unittest import mock
 
 import pytest
 import torch
-from peft import get_peft_model_state_dict, set_peft_model_state_dict
+from peft import PeftModel, get_peft_model_state_dict, set_peft_model_state_dict
 from transformers import Trainer, TrainingArguments
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.arithmetic.carry import SHARE
-from exactmerge.train import Round, carrier, watch
+from exactmerge.client.site.check import check
+from exactmerge.train import Learner, Round, carrier, watch
 from exactmerge.train.schedule import Schedule
+from exactmerge.verify import proofs
 from tests.train.federation import gap, take_version
 from tests.train.test_overlap import held, push_for, step
 
@@ -297,3 +299,66 @@ def test_a_saved_state_does_not_bring_back_late_work_that_was_dropped(federation
     assert gap(restarted.model, federation.learner("plain", rank=4).model) == 0
     with pytest.raises(Refused, match="late work"):
         again.push(3, assume_start=True)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_no_command_sends_a_checkpoint_with_late_work_that_was_dropped(federation, tmp_path, restarts):
+    step(first := next(turns := (learner := federation.learner("site", rank=4)).rounds(2, overlap=True)))
+    push_for(other := federation.learner("other", rank=4))
+    federation.close()
+    PeftModel.save_pretrained(first.model, late := tmp_path / "late")
+    first.push(100)
+    if restarts:
+        assert first.receipt is None
+        turns.close()
+        proofs.recent.clear()
+        turns = (learner := federation.learner("site", rank=4)).rounds(1, overlap=True)
+    step(second := next(turns), 1)
+    take_version(second)
+    PeftModel.save_pretrained(second.model, on_top := tmp_path / "on-top")
+    second.progress = 1.0
+    assert second.push(3) is None and second.is_put_off
+    step(again := next(turns), 2)
+    PeftModel.save_pretrained(again.model, anew := tmp_path / "anew")
+    turns.close()
+    proofs.recent.clear()
+    site = learner.site
+    assert site.pull(4, carry=late).carried.state == "dropped"
+    for vouches in (False, True):
+        with pytest.raises(Refused, match="late work"):
+            site.push(on_top, 3, assume_start=vouches)
+    *_, finding = check(federation.url, federation.token("site"), None, site.workspace.folder, on_top)
+    assert "late work" in str(finding)
+    push_for(other)
+    federation.close()
+    assert [site.pull(4, carry=each).carried.state for each in (on_top, anew)] == ["dropped", "late"]
+    assert not site.push(site.workspace.adapter, 3).unverified
+
+
+@pytest.mark.parametrize("is_back_in_that_round", [False, True])
+def test_an_erased_upload_does_not_return_when_its_folder_is_enrolled_again(federation, is_back_in_that_round):
+    def start():
+        learner = Learner(Site(federation.url, token, federation.folder / "site"), rank=4)
+        return learner, next(turns := learner.rounds(overlap=True)), turns
+
+    token = federation.token("site")
+    learner, round, turns = start()
+    step(round)
+    round.push(100)
+    assert round.receipt
+    step(ahead := next(turns), 1)
+    save(learner, ahead)
+    learner.call_off()
+    turns.close()
+    federation.admin.erase_site(federation.model, "site")
+    token = federation.admin.add_site(federation.model, "site")
+    if is_back_in_that_round:
+        learner, round, turns = start()
+        step(round, 2)
+        assert round.keep()
+        turns.close()
+    push_for(other := federation.learner("other", rank=4))
+    federation.close()
+    other.load_newest()
+    assert (federation.folder / "site" / carrier.FOLDER / "work").exists()
+    assert gap(start()[1].model, other.model) == 0

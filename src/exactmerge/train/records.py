@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from exactmerge.errors import Refused, quote
+from exactmerge.train.tables import separator_of
 
 Message = dict[str, Any]
 Place = tuple[Any, ...]  # within a JSON value
@@ -97,6 +98,11 @@ def read_values(path: Path, field: str | None = None) -> Iterator[tuple[str, Any
     text, name = _read_text(path), path.name
     if field or suffix in JSON_SUFFIXES or JSON_START.match(text) or (suffix != ".txt" and JSON_STRINGS.match(text)):
         return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field))
+    if separator := separator_of(text):
+        raise Refused(
+            f"{name} looks like a table, with {separator} between its columns, and all of them would be trained on. "
+            'Save only the text to train on as JSON Lines, with one {"text": ...} for each record'
+        )
     return ((f"{name}, line {number}", line.lstrip("\ufeff")) for number, line in enumerate(text.split("\n"), 1))
 
 

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.notes import checked_metrics, figures_among
 from exactmerge.client.units import whole_number
@@ -18,7 +19,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
-from exactmerge.train import dropped, frozen, moments, unreached
+from exactmerge.train import frozen, moments, unreached
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
 from exactmerge.train.deadline import Deadline
@@ -228,17 +229,19 @@ class Round:
         rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
-        if learner.group.lead("push", lambda: dropped.has(learner.site.workspace.folder, verdict.training)):
+        try:
+            learner.group.lead("push", lambda: dropped.check(learner.site.workspace.folder, verdict.training))
+        except Refused:
             self._carry_nothing()
-            raise Refused(dropped.RESUMED, "wrong_start")
-        if any(learner.group.each("push", lambda: is_private and unreached.note_private(learner.live))):
-            log.warning("round %d is private, so it begins again with no matrix held still", self.number)
+            raise
+        if any(learner.group.each("push", lambda: self._was_held_under_noise(is_private, verdict))):
+            log.warning("round %d may hold noise, so it begins again with no matrix held still", self.number)
             self.is_put_off = True
             return None
         own, late = self._own_claim(examples, stopped_at is not None), self._carried.claim if self._carried else Claim()
         if learner.group.each("push", lambda: late.has_lost_records_by(own))[0]:
             log.warning("this site has fewer examples now, so round %d begins again without its late work", self.number)
-            learner.group.lead("push", lambda: dropped.note(learner.site.workspace.folder, self._stamp))
+            learner.group.lead("push", lambda: dropped.note(learner.site.workspace.folder))
             self._carry_nothing()
             self.is_put_off = True
             return None
@@ -388,6 +391,16 @@ class Round:
                 "steps. Train the round again, without overlap=True"
             )
         return is_private
+
+    def _was_held_under_noise(self, is_private: bool, verdict: Verdict) -> bool:
+        """A loop that writes to the adapter between its steps may be adding noise, whatever its push says."""
+        learner = self._learner
+        if not (is_private or (verdict.state == "unverified" and learner.verifier.was_set())):
+            return False
+        was_held = unreached.has_undone_a_step(learner.live)
+        if is_private or was_held:
+            unreached.leave_alone(learner.live)
+        return was_held
 
     def _check_trained(self) -> str:
         """The adapter's fingerprint."""

@@ -7,6 +7,7 @@ import operator
 import sys
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from jinja2 import TemplateError
@@ -24,6 +25,7 @@ from exactmerge.train.records import (
     prose_in,
     texts_in,
 )
+from exactmerge.train.thinking import going_on_from
 
 IGNORED = -100  # the label that transformers leaves out of the loss
 
@@ -187,6 +189,14 @@ def _join(chat: Conversation) -> tuple[str, list[Span]]:
 
 
 def _render(tokenizer: Any, chat: Conversation, prompt: bool = False) -> str:
+    text, roles = _by_template(tokenizer, chat, prompt), [message["role"] for message in chat.messages[-2:]]
+    if not prompt and roles[0] != "assistant" == roles[-1]:
+        with suppress(Refused):  # Then no prompt asks for this answer.
+            return going_on_from(_by_template(tokenizer, chat._replace(messages=chat.messages[:-1]), True), text)
+    return text
+
+
+def _by_template(tokenizer: Any, chat: Conversation, prompt: bool) -> str:
     try:
         options = {"tools": chat.tools, "add_generation_prompt": prompt}
         return str(tokenizer.apply_chat_template(chat.messages, tokenize=False, **options))

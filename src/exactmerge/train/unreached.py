@@ -42,6 +42,9 @@ class _Stack:
         """Views, whose first index is the matrix."""
         return self._by_matrix([each.data for each in self._alive()])
 
+    def copies(self) -> list[torch.Tensor]:
+        return [each.clone() for each in self.values()]
+
     def note_gradients(self) -> None:
         gradients = [torch.zeros_like(each) if each.grad is None else each.grad.to_dense() for each in self._alive()]
         for gradient in self._by_matrix(gradients):
@@ -49,8 +52,10 @@ class _Stack:
             self.unreached = [matrix for matrix in self.unreached if not reached[matrix]]
 
 
+Copies = dict[_Stack, list[torch.Tensor]]
+
 _stacks: MutableMapping[torch.Tensor, _Stack] = WeakIdKeyDictionary()  # by each of their parameters
-_before: MutableMapping[Optimizer, dict[_Stack, list[torch.Tensor]]] = weakref.WeakKeyDictionary()
+_before: MutableMapping[Optimizer, Copies] = weakref.WeakKeyDictionary()
 _private: weakref.WeakSet[LiveModel] = weakref.WeakSet()
 
 
@@ -66,9 +71,13 @@ def hold_still(live: LiveModel) -> None:
         _stacks[b] = _stacks[a] = _Stack(b, a, matrices=matrices)
 
 
-def note_private(live: LiveModel) -> bool:
-    """No later round of it is held still. True if a step of this round has been undone."""
+def leave_alone(live: LiveModel) -> None:
+    """No later round of it is held still."""
     _private.add(live)
+
+
+def has_undone_a_step(live: LiveModel) -> bool:
+    """In this round."""
     return any(stack.was_put_back for parameter in live.trained() if (stack := _stacks.get(parameter)))
 
 
@@ -86,8 +95,7 @@ def _before_step(
     optimizer: Optimizer, arguments: tuple[Any, ...], options: dict[str, Any]
 ) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
     if _may_add_noise(optimizer):
-        for stack in _waiting_in(optimizer):
-            stack.unreached = []
+        _let_go(optimizer)
         return None
     if optimizer not in _before:  # An optimizer's own hooks run before the verifier's.
         optimizer.register_step_post_hook(_uncompiled(_put_back))
@@ -111,15 +119,28 @@ def _may_add_noise(optimizer: Optimizer) -> bool:
 
 
 def _left_alone(closure: Callable[[], Any], optimizer: Optimizer) -> Callable[[], Any]:
-    """It makes the gradients, and what it does to the values stays."""
+    """It makes the gradients, and if it writes to the values, that may be noise."""
+
+    def begin() -> Copies:
+        _put_back(optimizer)
+        return {stack: stack.copies() for stack in set(_waiting_in(optimizer))}
+
+    def end(before: Copies) -> None:
+        if not all(all(map(torch.equal, stack.values(), old)) for stack, old in before.items()):
+            _let_go(optimizer)
+        _note_values(optimizer)
 
     def call() -> Any:
-        _uncompiled(_put_back)(optimizer)
-        loss = closure()
-        _uncompiled(_note_values)(optimizer)
+        before, loss = _uncompiled(begin)(), closure()
+        _uncompiled(end)(before)
         return loss
 
     return call
+
+
+def _let_go(optimizer: Optimizer) -> None:
+    for stack in _waiting_in(optimizer):
+        stack.unreached = []
 
 
 def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
@@ -131,7 +152,7 @@ def _note_values(optimizer: Optimizer) -> None:
     for stack in set(_waiting_in(optimizer)):
         stack.note_gradients()
         if stack.unreached:
-            _before[optimizer][stack] = [each.clone() for each in stack.values()]
+            _before[optimizer][stack] = stack.copies()
 
 
 def _put_back(optimizer: Optimizer, *_: Any) -> None:

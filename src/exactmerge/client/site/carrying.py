@@ -19,6 +19,7 @@ from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import open_file, read_header
 from exactmerge.client.files import disk_errors
+from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate, Work
 from exactmerge.client.site.folding import ADAPTER, Scaling
 from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
@@ -26,7 +27,7 @@ from exactmerge.client.site.pushes import Pushed, saved_digest
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Proof, Trained, Verdict
@@ -62,6 +63,14 @@ def _is_cut_short(folder: Path) -> bool:
         except (Refused, ValueError, RecursionError):
             return True
     return False
+
+
+def _why_unsaved(folder: Path) -> str:
+    """A Trainer leaves the same folder whether it is killed or never saves its last state."""
+    inner = (path for path in folder.glob("checkpoint-*") if path.is_dir() and not _is_cut_short(path))
+    if not (whole := sorted((path.name for path in inner), key=lambda name: (len(name), name), reverse=True)):
+        return "its save was cut short"
+    return f"it has no whole adapter of its own. To carry a checkpoint, pull again with one of {quote(whole)}"
 
 
 @dataclass(frozen=True)
@@ -122,7 +131,7 @@ class Carrier:
     def judge(self, folder: Path, version: Unfolded, onto: Stamp, latest: Latest) -> tuple[Fate, Late | None]:
         """Before the pull changes anything. Only work that would be carried needs a proof."""
         if _is_cut_short(folder):
-            return Fate("dropped", "its save was cut short", onto.version), None
+            return Fate("dropped", _why_unsaved(folder), onto.version), None
         if (named := named_stamp(folder)) and named.model_id != onto.model_id:  # Its shapes may not fit this one.
             return self.fate(Work(named, named.version), onto), None
         layout = version.layout
@@ -153,6 +162,8 @@ class Carrier:
             return fate, None
         if others := [pushed.site for pushed in pushes if pushed.site != self.site]:
             return _dropped(fate, f"this folder has since pushed as site {others[0]}, perhaps the same steps"), None
+        if dropped.has(self.workspace.folder, verdict.training):
+            return _dropped(fate, dropped.REASON), None
         if asked_epsilon(latest.settings) is not None:
             return _dropped(fate, "the admin asks for private uploads, which hold only their planned steps"), None
         if stamp.version not in latest.kept:

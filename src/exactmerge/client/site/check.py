@@ -18,6 +18,7 @@ from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
+from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
 from exactmerge.client.site.notes import objection_to_plain
@@ -182,6 +183,7 @@ def _adapter(
         records, verified = read.records, read.verdict.state == "verified"
         check_saved_model(folder, space)
         check_verdict(read.verdict, site, vouched=False)
+        dropped.check(space.folder, read.verdict.training)
         check_records(records, pulled, verified, max_update)
         _check_new(read, space, site, pulled, now)
     ranks = sorted(

@@ -15,6 +15,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import in_doubt
 from exactmerge.client.http.uploading import Lost, find_receipt, guarded_by, send_upload
 from exactmerge.client.http.versions import get_latest
+from exactmerge.client.site import dropped
 from exactmerge.client.site.basis import Unjudged, Withdrawn
 from exactmerge.client.site.fates import RECODED
 from exactmerge.client.site.history import SEAL_LOST, Accepted
@@ -251,6 +252,7 @@ class Sender:
     def _check_start(self, offer: _Offer, cover: Cover, records: Sequence[Factors | None], now: Latest) -> None:
         """The gateway asks for proof too, but only the site knows why there is none."""
         check_verdict(offer.verdict, cover.site, cover.vouched)
+        dropped.check(self._workspace.folder, offer.verdict.training)
         is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
         if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
             # The refusal offers --assume-start, so it must not hide a fault that this would let through.

@@ -2,20 +2,19 @@
 
 from pathlib import Path
 
-from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors, write_whole
+from exactmerge.errors import Refused
 from exactmerge.verify import proofs
 
 FILE = Path(".exactmerge", "dropped-trainings")
-RESUMED = (
-    "this round goes on from a checkpoint saved before this site's late work was dropped, and may hold steps on "
-    "withdrawn records. Delete that checkpoint, and train the round again"
+REASON = (
+    "it goes back to a state from before this site's late work was dropped, and may hold steps on withdrawn records"
 )
 
 
-def note(work: Path, stamp: Stamp) -> None:
-    """Every training that has saved a state on this version so far, also before a restart."""
-    trainings = {proof.training for proof in proofs.known(stamp, work)}
+def note(work: Path) -> None:
+    """Every training that has saved a state so far, also before a restart, and on a version that it came late for."""
+    trainings = {proof.training for proof in (*proofs.logged(work), *proofs.recent)}
     with disk_errors(work / FILE, "the note of dropped work"):
         write_whole(work / FILE, [" ".join(sorted(trainings)).encode()])
 
@@ -23,3 +22,8 @@ def note(work: Path, stamp: Stamp) -> None:
 def has(work: Path, training: str) -> bool:
     with disk_errors(path := work / FILE, "the note of dropped work"):
         return path.exists() and training.encode() in path.read_bytes().split()
+
+
+def check(work: Path, training: str) -> None:
+    if has(work, training):
+        raise Refused(f"this adapter is not sent: {REASON}. Delete that checkpoint, and train again", "wrong_start")

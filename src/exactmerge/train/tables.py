@@ -1,0 +1,41 @@
+"""Tells a table from lines of text, where no name does. See journal/bugs/table-without-its-suffix.md."""
+
+import csv
+import io
+import re
+from collections import Counter
+from itertools import pairwise
+
+SAMPLE_LETTERS = 100_000  # The csv module takes no cell that is much longer.
+EVEN_SHARE = 0.8  # The other rows may be a title, a total or a cell that lacks its quotes.
+SEPARATORS = {",": "commas", "\t": "tabs", ";": "semicolons", "|": "bars"}
+NAME = re.compile(r"([A-Za-z_]\w*([ .-]\w+){0,2})?")  # of a column
+# Punctuation, which a space follows, and the markers of a chat.
+OF_PROSE = re.compile(r"[,;|](?=[\"'\u2019\u201d]? )|<\||\|>")
+
+
+def separator_of(text: str) -> str | None:
+    """What sets its columns apart, in words. None unless it has a header, or most lines have as many columns."""
+    sample = OF_PROSE.sub(" ", text[:SAMPLE_LETTERS])
+    return next((name for separator, name in SEPARATORS.items() if _has_columns(sample, separator)), None)
+
+
+def _has_columns(sample: str, separator: str) -> bool:
+    rows = [row for row in csv.reader(io.StringIO(sample), delimiter=separator) if "".join(row).strip()]
+    if len(rows) > 1 and len(rows[1]) > 1 and _is_header(rows[0]):
+        return True  # Its rows may be uneven, since some databases write line breaks without quotes.
+    widths = Counter(len(row) for row in rows if len(row) > 1)
+    for width, count in widths.most_common(1):
+        is_even = count >= max(2, EVEN_SHARE * (len(rows) - 1))
+        return is_even and any(_has_two_cells(row, separator) for row in rows if len(row) == width)
+    return False
+
+
+def _is_header(row: list[str]) -> bool:
+    return sum(map(bool, row)) > 1 and all(map(NAME.fullmatch, row))
+
+
+def _has_two_cells(row: list[str], separator: str) -> bool:
+    """An indent or a line's last comma makes no second cell, and nor does the comma in 2,5 or 1,000."""
+    cells = [cell for cell in row if cell.strip()]
+    return any(separator != "," or not (a[-1] + b[0]).isdigit() for a, b in pairwise(cells))
