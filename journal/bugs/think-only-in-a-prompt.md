@@ -6,7 +6,7 @@
 
 **Cause:** `train` took a template's text of a conversation for what follows its prompt. Of the 118 published templates in TRL, that is untrue of 18 for a plain answer.
 
-**Fix:** `train` writes the last answer after the real prompt, and closes the block first. All 118 now go on from their prompts for a plain answer, and `code/answer_masks.py` has the same 736 right masks and no wrong one.
+**Fix:** `train` writes the last answer after the real prompt, and closes the block first. That is now untrue of none, and `code/answer_masks.py` has the same 736 right masks and no wrong one.
 
 | Option | Outcome |
 |---|---|
