@@ -20,20 +20,36 @@ def marks(view: View) -> set[str]:
 def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
     """The steps towards a ledger that has these marks, and has revoked each site whose token is among them."""
     keys, steps = sorted(marks - view.raw.keys()), list[Decide]()
+    owners = {key.split("/")[1] for key in marks}
     digests = {key.rpartition("/")[2] for key in keys}
     for name, model in view.models.items() if keys else ():
-        unseen = _unseen_deletions(view, model, marks)
+        unseen, at_heirs = _unseen_deletions(view, model, marks), _heirs_deletions(model, marks, owners)
         for site, enrolment in model.sites.items():
             hashed = enrolment.token_hash
-            if hashed and tokens.any_in(digests, [hashed, *(tokens.all_before(site, number) for number in unseen)]):
+            gone_with_heir = (tokens.ended(heir, tokens.all_before(site, number)).key for heir, number in at_heirs)
+            if hashed and (
+                tokens.any_in(digests, [hashed, *(tokens.all_before(site, number) for number in unseen)])
+                or any(key in marks and key not in view.raw for key in gone_with_heir)
+            ):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
 
 
+def _last_deletion(model_id: str, marks: Set[str]) -> int:
+    prefix = tokens.ended(model_id, tokens.DELETION).key
+    return max((int(key.removeprefix(prefix)) for key in marks if key.startswith(prefix)), default=0)
+
+
 def _unseen_deletions(view: View, model: Model, marks: Set[str]) -> range:
-    prefix = tokens.ended(model.round.model_id, tokens.DELETION).key
-    last = max((int(key.removeprefix(prefix)) for key in marks if key.startswith(prefix)), default=0)
-    return range(view.generation(model).deletions + 1, last + 1)
+    return range(view.generation(model).deletions + 1, _last_deletion(model.round.model_id, marks) + 1)
+
+
+def _heirs_deletions(model: Model, marks: Set[str], owners: Set[str]) -> list[tuple[str, int]]:
+    """Of the models that its sites may have come to in any history. A token that went with one ended only by name."""
+    found = [model.round.model_id]
+    for source in found:  # It grows.
+        found += [each for each in owners if each not in found and tokens.taken_over(source, each).key in marks]
+    return [(heir, number + 1) for heir in found[1:] for number in range(_last_deletion(heir, marks))]
 
 
 def _revoke(view: View, name: str, site: str, token_hash: str, now: float) -> Transaction | None:

@@ -1,0 +1,54 @@
+"""A token that has ended in the history that a recovery gives up."""
+
+import pytest
+
+from exactmerge.formats.documents import encode
+from exactmerge.rounds import admin, ended_tokens, erasure, takeover
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.ledger import Put, Transaction
+from tests.rounds.toy import Toy
+
+ENDINGS = {
+    "revoked": lambda view: admin.set_token(view, "m", "x", None, 0),
+    "rotated": lambda view: admin.set_token(view, "m", "x", "a new token", 0),
+    "erased": lambda view: erasure.begin(view, "m", "x", 0),
+}
+
+
+def add_model(toy, name):
+    """Another with the same facts, but for its id and its sites."""
+    view = toy.view()
+    facts = {key: view.raw[key].value for key in ("model/m", "policy/m", "version/m/0")}
+    model_id = encode(toy.model().round.model_id)
+    writes = (Put(key.replace("/m", f"/{name}"), value.replace(model_id, encode(name))) for key, value in facts.items())
+    assert toy.commit(Transaction((), tuple(writes)))
+
+
+def go_back(toy, keys):
+    marks, toy.keys = ended_tokens.marks(toy.view()), dict(keys)
+    for step in ended_tokens.carry_over(toy.view(), marks, 0):
+        if transaction := step(toy.view()):
+            assert toy.act(transaction)
+    models = toy.view().models.items()
+    return {(name, site) for name, model in models for site, each in model.sites.items() if each.token_hash}
+
+
+@pytest.mark.parametrize("heirs", [["heir"], ["heir", "last"]])
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_it_stays_ended_though_a_deleted_model_had_taken_it_over(ending, heirs):
+    toy = Toy()
+    add_model(toy, "other")
+    toy.put("site/other/x", Enrolment("a namesake's token"))
+    before = dict(toy.keys)
+    for source, heir in zip(["m", *heirs], heirs, strict=False):
+        add_model(toy, heir)
+        assert toy.act(takeover.move(toy.view(), source, heir, "xyz", 0))
+    for heir in heirs:
+        assert toy.act(admin.delete_model(toy.view(), heir, heir, 0))
+    assert toy.act(ENDINGS[ending](toy.view()))
+    after = dict(toy.keys)
+    assert toy.act(admin.set_token(toy.view(), "m", "y", None, 0))
+    latest = dict(toy.keys)
+    assert go_back(toy, before) == {("m", "z"), ("other", "x")}
+    toy.keys = latest
+    assert (("m", "x") in go_back(toy, after)) == (ending == "rotated")
