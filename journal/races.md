@@ -88,3 +88,17 @@ The test now waits for all copies before it damages one. Its assertions are the 
 
 `test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` saw three early questions, and no late ones, once every layout had gained an empty field for quantization.
 A layout that is not quantized now leaves that field out, and has its earlier bytes. That mends nothing in the heirs: the test seems to depend on where a hash places the blobs. [The test was wrong.](bugs/heirs-test-closes-before-the-fault-is-known.md)
+
+## The six tests meet elections again
+
+Six tests of the members had [a steady leader](#faults-of-the-tests), so no chance election reached them. They now run on ordinary members.
+
+| Test | Now |
+|---|---|
+| A newcomer is sent a damaged copy | It runs on both kinds. After an election the copy may be sound, so the steady run stays beside the ordinary one |
+| A working ledger is read whole | Unchanged but for the members. A forced election showed [a bug](bugs/election-hides-a-sound-copy.md), which has its own test |
+| Two tests of a reboot beside a broken member | If an election leaves two logs alike, the scene is set again before the power is cut |
+| A log is read after a kill | After an election it reads the longest log, which Raft says has every acknowledged write. A third case forces one |
+| A log with writes past its commit mark | If the leader steps down before it has logged all four, the scene is set again on new members |
+
+No assertion on the product is repeated or loosened. `test_contract.py` keeps its steady leader.

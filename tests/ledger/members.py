@@ -8,9 +8,8 @@ import signal
 import subprocess
 import sys
 import time
-from contextlib import aclosing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 
-import pytest
 from msgspec.structs import replace
 
 from exactmerge.deploy import processes
@@ -198,6 +197,13 @@ class Members:
         ledger._members.sort(key=lambda member: urls.index(member.url))
         return ledger
 
+    @asynccontextmanager
+    async def client(self, *which):
+        try:
+            yield (ledger := self.ledger(*which))
+        finally:
+            await ledger.close()
+
     def _pid_files(self, i):
         return [self.folder / "run" / f"{self.names[i]}{ending}" for ending in (".pid", ".etcd.pid")]
 
@@ -285,6 +291,3 @@ class Scene(Members):
             held = self.held_by(i)
             assert held == sorted(self.written.values()), f"member {i} holds {held} of {self.written}"
         assert sorted(self.voters(which[0])) == sorted(self.names[i] for i in which)
-
-
-steady = pytest.mark.parametrize("scene", [Scene.found_steadily], indirect=True, ids=["steady"])

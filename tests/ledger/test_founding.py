@@ -16,7 +16,7 @@ from exactmerge.deploy.member.log import LogReader
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.ledger import Delete, Is, NotWritten, Put, Transaction
-from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log, steady
+from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log
 from tests.ops import tools
 
 # Runs the command, and stays a learner.
@@ -42,9 +42,9 @@ main()
 
 
 @pytest.fixture
-def scene(tmp_path, request):
+def scene(tmp_path):
     with Scene(tmp_path) as scene:
-        getattr(request, "param", Scene.found)(scene)
+        scene.found()
         scene.write()
         scene.check_whole()
         yield scene
@@ -115,11 +115,21 @@ def test_the_last_member_with_data_waits_for_an_operator(scene):
     assert old not in scene.ask(1, "survey").ledger_ids
 
 
-@steady
-@pytest.mark.parametrize("quiet_s", [0, 0.5])
-def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(scene, quiet_s):
+@pytest.mark.parametrize(("quiet_s", "has_election"), [(0, False), (0.5, False), (0, True)])
+def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(scene, quiet_s, has_election):
     """In a quiet moment the database takes in the last write, while the log's mark of it is still in memory."""
-    acknowledged, leader = {}, scene.leader()
+
+    def position(i):
+        return read_log(scene.data(i) / "etcd").position
+
+    def force_an_election():
+        pause(etcd := scene.etcd(leader))
+        eventually(lambda: position((leader + 1) % 3)[0] > term)
+        etcd.resume()
+        count = len(acknowledged)
+        eventually(lambda: len(acknowledged) > count + 16)
+
+    acknowledged, term, leader = {}, position(0)[0], scene.leader()
 
     async def write_and_kill():
         async def write(writer):
@@ -131,6 +141,8 @@ def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(sc
         writers = asyncio.gather(*map(write, range(16)))
         await asyncio.sleep(1)
         await asyncio.to_thread(eventually, lambda: len(acknowledged) > 16)
+        if has_election:
+            await asyncio.to_thread(force_an_election)
         if quiet_s:
             writers.cancel()
             await asyncio.sleep(quiet_s)
@@ -140,42 +152,66 @@ def test_each_log_is_read_with_every_write_that_it_acknowledged_before_a_kill(sc
         await ledger.close()
 
     asyncio.run(write_and_kill())
+    if position(newest := max(range(3), key=position))[0] > term:  # Another leader may have acknowledged the last.
+        leader = newest
     scene.start(leader)
     scene.await_answers(leader)
     read = scene.ask(leader, "read", *scene.ask(leader, "survey").copies)
     assert len(acknowledged) > 16 and acknowledged.items() <= {(each.key, each.revision) for each in read.entries}
 
 
-@steady
-@pytest.mark.parametrize("torn", [False, True])
-def test_writes_that_neither_the_database_nor_the_commit_mark_has_are_read(scene, torn):
-    """As a follower has them when the leader has just acknowledged them, and dies."""
-    leader, last = scene.leader(), max(scene.written.values())
-    eventually(lambda: all(scene.said(i, "serving as voter") for i in range(3)))  # Each makes a write before that.
+def log_without_committing(scene, leader):
+    """False if an election came between: without its followers, a leader takes writes for only a second or two."""
+    last = max(scene.written.values())
 
     def logged():
         return read_log(scene.data(leader) / "etcd")
 
-    async def log_without_committing():
-        ledger = scene.ledger(leader)
-        lease = await ledger.grant(60)
-        pause(*map(scene.etcd, {0, 1, 2} - {leader}))
-        for transaction in (
-            Transaction(
-                (Is("k0", scene.written["k0"]), NotWritten("k", last)), (Put("kept", b"1"), Delete("k1", True))
-            ),
-            Transaction((Is("k0", 0),), (Put("knocked back", b""),)),
-            Transaction((), (Put("knocked back", b"", lease + 1),)),
-            Transaction((Is("kept", last + 1),), (Put("kept too", b"", lease),)),
-        ):
-            end, writing = logged().position, asyncio.create_task(ledger.commit(transaction))
-            await asyncio.to_thread(eventually, lambda end=end: logged().position > end)
-            writing.cancel()
-        await ledger.close()
+    async def write():
+        async with scene.client(leader) as ledger:
+            lease = await ledger.grant(60)
+            pause(*map(scene.etcd, {0, 1, 2} - {leader}))
+            for transaction in (
+                Transaction(
+                    (Is("k0", scene.written["k0"]), NotWritten("k", last)), (Put("kept", b"1"), Delete("k1", True))
+                ),
+                Transaction((Is("k0", 0),), (Put("knocked back", b""),)),
+                Transaction((), (Put("knocked back", b"", lease + 1),)),
+                Transaction((Is("kept", last + 1),), (Put("kept too", b"", lease),)),
+            ):
+                end, writing = logged().position, asyncio.create_task(ledger.commit(transaction))
+                while logged().position == end:
+                    if (await asyncio.wait([writing], timeout=0.01))[0]:
+                        return writing.result()
+                writing.cancel()
 
-    asyncio.run(log_without_committing())
-    eventually(lambda: (log := logged()).position[1] == log.committed + 4, timeout_s=10)
-    scene.cut_power(0, 1, 2)
+    with suppress(Unavailable):
+        asyncio.run(write())
+        return (log := logged()).position[1] == log.committed + 4
+    return False
+
+
+@pytest.fixture
+def uncommitted(tmp_path):
+    """A ledger whose power was cut, and the member whose log ends in four writes past its commit mark."""
+    for attempt in range(10):
+        with Scene(tmp_path / str(attempt)) as scene:
+            scene.found()
+            scene.write()
+            scene.check_whole()
+            eventually(lambda: all(scene.said(i, "serving as voter") for i in range(3)))  # Each makes a write first.
+            if log_without_committing(scene, leader := scene.leader()):
+                scene.cut_power(0, 1, 2)
+                yield scene, leader
+                return
+    pytest.fail("no leader lasted for four writes")
+
+
+@pytest.mark.parametrize("torn", [False, True])
+def test_writes_that_neither_the_database_nor_the_commit_mark_has_are_read(uncommitted, torn):
+    """As a follower has them when the leader has just acknowledged them, and dies."""
+    scene, leader = uncommitted
+    last = max(scene.written.values())
     if torn:  # The length and the first bytes of one more entry reached the disk.
         (reader := LogReader(scene.data(leader) / "etcd")).read()
         with (scene.data(leader) / "etcd/member/wal" / reader.end.file).open("r+b") as log:

@@ -12,7 +12,7 @@ from exactmerge.deploy.local_plan import member_text
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.seals import sealed
-from tests.ledger.members import Scene, eventually, files_in, pause, read_log, steady
+from tests.ledger.members import Scene, eventually, files_in, pause, read_log
 
 
 @pytest.fixture
@@ -161,8 +161,9 @@ def await_comparisons(scene):
     eventually(lambda: all(scene.said(i, "its data agrees") for i in range(3)))
 
 
-@steady
+@pytest.mark.parametrize("scene", [Scene.found, Scene.found_steadily], indirect=True)
 def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(scene):
+    """After a chance election it may be sent a sound copy, so one run has a leader that stays."""
     asyncio.run(write_fact(scene))
     scene.outrun_the_log()
     scene.check_whole()
@@ -175,7 +176,6 @@ def test_a_newcomer_does_not_vote_with_the_damaged_copy_that_the_leader_sent_it(
     assert fact_at(scene, replaced) == fact_at(scene, sound) == '{"examples":100}'
 
 
-@steady
 def test_a_working_ledger_is_read_whole_whichever_member_is_damaged(scene):
     asyncio.run(write_fact(scene))
     scene.check_whole()
@@ -186,6 +186,18 @@ def test_a_working_ledger_is_read_whole_whichever_member_is_damaged(scene):
             [fact] = [entry for entry in scene.ask(0, "read", copy).entries if entry.key == "fact"]
             assert fact.value.strip() == b'{"examples":100}'
         assert flip_fact(scene, i, "1")
+
+
+def test_a_working_ledger_is_read_whole_from_a_damaged_member_during_an_election(scene):
+    asyncio.run(write_fact(scene))
+    scene.check_whole()
+    await_comparisons(scene)
+    damaged = min({0, 1, 2} - {scene.leader()})
+    assert flip_fact(scene, damaged)
+    [copy] = [copy for copy in scene.ask(damaged, "survey").copies if copy.name == scene.names[damaged]]
+    pause(scene.etcd(scene.leader()))
+    [fact] = [entry for entry in scene.ask(damaged, "read", copy).entries if entry.key == "fact"]
+    assert fact.value.strip() == b'{"examples":100}'
 
 
 def flip_applied_index(scene, i):
@@ -303,30 +315,34 @@ def test_an_old_machine_does_not_remove_the_one_that_has_its_name_and_address_no
 def shut_down_in_turn(scene):
     """Returns the members by the length of their logs. The leader's ends in a write that was never committed."""
 
-    async def write_alone():
-        ledger = scene.ledger(leader)
-        await ledger.commit(Transaction((), ()))
-        pause(scene.etcd(second))
-        while position(leader) <= position(second):
+    async def write_alone(leader, second):
+        async with scene.client(leader) as ledger:
+            with suppress(Unavailable):
+                await ledger.commit(Transaction((), ()))
+            pause(scene.etcd(second))
             with suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(ledger.commit(Transaction((), ())), 1)
-        await ledger.close()
+
+    def leave_the_leader_alone():
+        """An election at this moment leaves both logs alike, and the scene is then set again."""
+        scene.write(*others)
+        (second,) = others - {leader := scene.leader()}
+        asyncio.run(write_alone(leader, second))
+        return (second, leader) if position(leader) > position(second) else scene.etcd(second).resume()
 
     def position(i):
         return read_log(scene.data(i) / "etcd").position
 
     scene.check_whole()
-    leader = scene.leader()
-    first, second = {0, 1, 2} - {leader}
+    first = min({0, 1, 2} - {scene.leader()})
+    others = {0, 1, 2} - {first}
     scene.cut_power(first)
-    scene.write(leader)
-    asyncio.run(asyncio.wait_for(write_alone(), 40))
+    second, leader = eventually(leave_the_leader_alone, 40)
     scene.cut_power(second, leader)
     assert position(first) < position(second) < position(leader)
     return first, second, leader
 
 
-@steady
 def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene):
     _, middle, _ = shut_down_in_turn(scene)
     with (scene.data(middle) / "etcd/member/snap/db").open("r+b") as database:
@@ -336,7 +352,6 @@ def test_two_sound_members_elect_after_a_reboot_beside_one_that_is_damaged(scene
 
 
 @pytest.mark.parametrize("pid_file_fails", [False, True])
-@steady
 def test_two_sound_members_elect_after_a_reboot_beside_one_whose_disk_is_full(scene, pid_file_fails):
     oldest, middle, newest = shut_down_in_turn(scene)
     unfinished = scene.config(middle).pid_file.with_suffix(".new")

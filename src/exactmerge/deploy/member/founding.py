@@ -8,6 +8,7 @@ import secrets
 import time
 from collections.abc import Collection
 from contextlib import aclosing
+from functools import partial
 from itertools import takewhile
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
@@ -27,6 +28,7 @@ from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 ANSWER_S = 15.0  # A supervisor may have to read its logs first.
 READ_S = 600.0
+ELECTION_S = 10.0  # for which a quorum is awaited, before a running member's damaged copy is all that there is
 OVERTAKEN = "another command has founded a ledger meanwhile"
 
 
@@ -129,9 +131,15 @@ class Seats:
     async def read(self, copy: Copy) -> Snapshot:
         """Every write in that member's log; or, while its ledger has a quorum, every write of that ledger."""
         seats = {*copy.seats.values(), *self._names}
-        quorum = await self._calls.quorum(seats, lambda quorum: quorum.cluster_id == copy.log.cluster_id)
-        if not quorum:
-            return await self._calls.ask(copy.seat, "read", Snapshot, READ_S, folder=copy.folder)
+        find_quorum = partial(self._calls.quorum, seats, lambda quorum: quorum.cluster_id == copy.log.cluster_id)
+        if not (quorum := await find_quorum()):
+            own = await self._calls.ask(copy.seat, "read", Snapshot, READ_S, folder=copy.folder)
+            deadline_s = time.monotonic() + ELECTION_S * (copy.running and not all(map(is_whole, own.entries)))
+            while not quorum:
+                if time.monotonic() >= deadline_s:
+                    return own
+                await asyncio.sleep(0.05)
+                quorum = await find_quorum()
         causes = []
         for url in dict.fromkeys([quorum.url, *(url for voter in quorum.voters for url in voter.client_urls)]):
             try:
