@@ -1,11 +1,12 @@
 """Reads books, and moves their rows from the ledger into volumes. See rounds/books.py."""
 
+import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import books, placement, rules, trail
@@ -16,6 +17,8 @@ from exactmerge.rounds.view import View
 from exactmerge.server.store.blobs import Store
 
 T = TypeVar("T")
+
+log = logging.getLogger(__name__)
 
 
 async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[Row]:
@@ -106,4 +109,7 @@ async def fill_lost_lines(store: Store, of_round: int, lines: Mapping[int, Actio
 async def keep_bound(store: Store) -> None:
     if not store.mirror.problem and placement.rank_of(store.mirror.view, "books", store.node) == 0:
         for title in books.titles(store.mirror.view):
-            await bind(store, title)
+            try:
+                await bind(store, title)
+            except (ExactMergeError, OSError) as error:  # The other books must not grow in the ledger for that.
+                log.warning("moving %s out of the ledger will be tried again: %s", title.rows, error)
