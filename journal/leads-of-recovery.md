@@ -13,6 +13,22 @@ Model-run tests left these as suspicions.
 | Empty nodes take the new ledger before a recovery fills it | [Likewise](bugs/empty-nodes-serve-new-cluster.md) |
 | An old mark accounts for a member that still runs | [Likewise](bugs/old-mark-hides-unreachable-member.md) |
 | One founder's full disk fails a recovery | [Likewise](bugs/one-founder-fails-the-recovery.md) |
-| A lossless recovery marks a fork. A recovery misses a revocation that came after a deletion. | Only read: the code now handles both. |
-| One book that cannot be bound keeps later ones in the ledger | Only read. The loop does stop there, but that loses nothing. |
+| A lossless recovery marks a fork | It marked none in four recoveries on three hosts with etcd, one of them after a dead host was replaced. A site's late work was still carried |
+| A recovery misses a revocation that came after a deletion | The token stayed ended after a revocation, a rotation, two deletions, and with only the nodes' notes left. But the next restore had [two bugs](bugs/given-up-deletion-and-tokens.md), and an erasure in place of the revocation [cost a version](bugs/erasure-after-a-restore-breaks-a-recovery.md) |
+| One book that cannot be bound keeps later ones in the ledger | [A bug](bugs/one-book-stops-the-others.md) |
+| The repeat of a restore by 0.3.0 is refused | [A bug](bugs/repeated-restore-of-an-earlier-release.md), also from 0.4.0 and 0.6.0 |
+| `recover --from` a member with a damaged fact leaves the cluster down | Run for each of three members. It founded the ledger from a sound one, with the version and the open round's upload |
+| A recovery drops an expired version whose files are on a silent node | [A bug](bugs/recovery-unlists-a-silent-nodes-version.md) |
+| A prune on running nodes with etcd, under load | Four sites pushed throughout, with rounds of 6 s and of 0.5 s. All 236 receipts counted once, each new version passed its audit, and no file of a given-up round stayed. In the slow run all three nodes joined again |
+| After a dead host is replaced, plain `recover` is refused | So it is, and it names `--from`, which lost nothing. The manual now says so |
+| An erasure of a model beside a prune. A damaged list in `condemned/`. A bad record of TLS from S3. | Mended earlier, with tests in `test_pruning.py`, `test_backup_faults.py` and `test_bucket.py` of `tests/ops` |
 | The repeat of a stored score is refused once its held merge is replaced | Only read. The score stays stored. |
+
+## An upgrade from the unreleased `f73436ac`
+
+A model-run test found two faults in a host-by-host upgrade from that commit. We mended neither, since each fix would serve only that commit, and would weaken a rule.
+
+- The first upgraded node is not ready until the second is. The older nodes cannot say what they have seen, and to count such an answer as consent would let a lone node serve a ledger that was rolled back.
+- An older node refuses a renewal that has the cluster's own key. Only going on with the old seal, [which a backup gives away](bugs/backup-renews-expired-token.md), would avoid that.
+
+An upgrade from a release meets neither, since no new node joins until the older ones have stopped. From that commit, stop all nodes first.

@@ -15,3 +15,7 @@ long log moves its older ones.
 
 **Cost:** One more route between nodes, and a request for each such volume. The lines of a volume that no node can give, as a
 running node of 0.7.0 cannot, are still only counted.
+
+That cannot be mended in whole. A node of 0.7.0 has no route that reads under `left/`, where the volumes of a history that was given up lie.
+Reading its other volumes through the route for slices would be a second way, for one release, and was not built.
+They are named once the node is upgraded, or is stopped on the command's machine. `tests/upgrade/test_recovering.py` has the stopped case, and the running one as a test that is expected to fail.

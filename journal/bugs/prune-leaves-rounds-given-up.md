@@ -14,5 +14,9 @@ a ledger that was rolled back by accident.
 
 **Test:** `test_a_prune_takes_the_files_of_a_site_that_only_the_history_which_was_left_had` in `tests/recovery/test_leftovers.py`.
 
-**Cost:** A node with such files joins again once, so uploads on their way to it may be repeated. A draining node does not, and
-may keep them. So does one that is killed between the removal of `left/` and the saving of the list, which needs the room.
+**Cost:** A node with such files joins again once, so uploads on their way to it may be repeated.
+
+**Two gaps, closed later:** A draining node kept the files, since its joining again could undo a `nodes forget`. The write that joins again
+now checks that the node is still a member. A node that was killed between the removal of `left/` and the saving of the list kept them too.
+It now first deletes what takes room of its own, then saves the list, and last removes the links. The test has both cases.
+A node that is forgotten in the seconds before it has deleted them exits with them, so wipe its disk.

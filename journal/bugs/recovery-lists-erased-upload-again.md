@@ -16,4 +16,5 @@ An audit calls them erased, even before the erasure is repeated.
 `tests/recovery/test_admins.py`.
 
 **Cost:** That round's uploads that had expired in the later history are dropped too. A ledger that 0.7.0 has already founded in
-this way lists the upload until `keep_uploads` expires it.
+this way lists the upload until the erasure is repeated, which now also looks for the receipt under the site's alias.
+`tests/upgrade/test_recovering.py` shows that with 0.7.0 itself.

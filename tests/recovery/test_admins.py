@@ -4,11 +4,14 @@ import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import restore
 from exactmerge.client.admin.backup.taking import back_up, facts_of
-from exactmerge.deploy.local import down
+from exactmerge.deploy.local import down, up
 from exactmerge.recovery import sqlite
+from tests.client.federation import contents
 from tests.client.roles import auditor
 from tests.ops.tools import until
+from tests.recovery.scenes import recover, running
 
 
 def test_one_that_may_have_lost_a_revocation_ends_every_admins_token_and_the_log_goes_on(one_machine):
@@ -83,13 +86,48 @@ def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_publish
     assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable
 
 
+def test_one_from_before_a_restore_and_an_erasure_keeps_the_version_that_the_erased_site_was_in(one_machine):
+    scene = one_machine(keep_uploads=2)
+    erased = scene.push("leaver").upload
+    scene.push("stayer"), scene.close()
+    back_up(scene.admin, scene.folder / "backup")
+    copy, before = scene.copy_ledger(), scene.state()
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    restore(scene.admin, scene.folder / "backup")
+    receipts = sqlite.read(copy).models[scene.model].versions[1].blob
+    scene.admin.erase_site(scene.model, "leaver")
+    until(lambda: not any(receipts in name for name in scene.blobs(1)), "the old receipts to go")
+    assert "files" not in str(scene.choose_copy(copy)["gave_up"])
+    assert scene.state()[:4] == before[:4]
+    assert erased not in {blob.hash for blob in sqlite.read(scene.copy_ledger()).blobs}
+    scene.unlock()
+    scene.advance()
+    assert not back_up(scene.admin, scene.folder / "later").gaps
+
+
+def test_a_version_that_has_expired_since_a_copy_stays_if_a_node_that_may_have_it_does_not_answer(one_machine):
+    scene = one_machine(nodes=3, keep_versions=3)
+    scene.advance(3)
+    until(lambda: {path.name for path in scene.data(2).glob("blobs/*.1.*")} == scene.blobs(1), "a third copy")
+    copy, version = scene.copy_ledger(), contents(scene.export(version=1))["model.safetensors"]
+    configs = [scene.data(number).parent / "node.toml" for number in range(2)]
+    down(scene.cluster.dir)
+    with running(scene.node(0)), running(scene.node(1)):
+        scene.admin.set_policy(scene.model, keep_versions=2)
+        until(lambda: not any(any(scene.data(n).glob("blobs/*.1.*")) for n in range(2)), "version 1 to expire")
+    recover("--config", *configs, "--copy", copy, "--from", "copy:copy.db")
+    up(scene.cluster.dir)
+    assert list(scene.admin.latest(scene.model).kept) == [0, 1, 2, 3]
+    assert contents(scene.export(version=1))["model.safetensors"] == version
+
+
 def test_what_has_expired_since_a_copy_does_not_count_as_lost_after_a_recovery_from_it(one_machine):
     scene = one_machine(keep_versions=3, keep_uploads=2)
     scene.advance(3)
     copy, expiring = scene.copy_ledger(), scene.blobs(1)
     scene.advance()
     until(lambda: expiring and not scene.blobs(1), "version 1 to expire")
-    scene.choose_copy(copy)
+    assert f"version 1 of {scene.model}, which" in str(scene.choose_copy(copy)["gave_up"])
     assert list(scene.admin.latest(scene.model).kept) == [0, 2, 3]
     reader = auditor(scene.admin)
     older, newest = (audit(reader, scene.model, number) for number in (2, 3))

@@ -11,7 +11,7 @@ from exactmerge.rounds.status import hindrances
 from tests.ledger.members import files_in
 from tests.ops.conftest import command  # noqa: F401
 from tests.ops.tools import logs_of, until
-from tests.recovery.scenes import noted, recover, running
+from tests.recovery.scenes import KILLED_AT, noted, recover, running
 from tests.rounds.toy import Toy
 
 NAME = "clinic-that-leaves"
@@ -124,7 +124,29 @@ def test_an_erasure_reaches_the_files_of_rounds_that_were_given_up(one_machine, 
         assert scene.state()[2] == (0, []) and scene.admin.latest(scene.model).version == 2
 
 
-def test_a_prune_takes_the_files_of_a_site_that_only_the_history_which_was_left_had(one_machine):
+def prune(scene, where=(), **options):
+    arguments = (*(where or ("--dir", scene.cluster.dir)), "--prune")
+    recover(*arguments, "--id", recover(*arguments, code=3)["message"].split()[-1], **options)
+
+
+def prune_while_draining(scene):
+    up(scene.cluster.dir, nodes=2)
+    scene.admin.drain("node0")
+    prune(scene)
+
+
+def prune_until_killed(scene):
+    """As the node is about to save the list."""
+    down(scene.cluster.dir)
+    with running(scene.node(0, KILLED_AT, "before_pruned_listed")):
+        scene.wait_for('"ready"')
+        prune(scene, ("--config", scene.data().parent / "node.toml"), code=4)
+    up(scene.cluster.dir)
+    scene.recover("--prune")
+
+
+@pytest.mark.parametrize("pruning", [prune, prune_while_draining, prune_until_killed])
+def test_a_prune_takes_the_files_of_a_site_that_only_the_history_which_was_left_had(one_machine, pruning):
     scene = one_machine(keep_uploads=2)
     blobs, copy = scene.data() / "blobs", scene.copy_ledger()
     scene.push(NAME)
@@ -135,9 +157,10 @@ def test_a_prune_takes_the_files_of_a_site_that_only_the_history_which_was_left_
     assert len(given_up) >= 2
     with pytest.raises(Refused, match="no site"):
         scene.admin.erase_site(scene.model, NAME)
-    scene.recover("--prune", "--id", scene.recover("--prune", code=3)["message"].split()[-1])
+    pruning(scene)
     until(lambda: not any(path.exists() for path in given_up), "the prune to reach them")
     until(lambda: not any(scene.data().glob("*pruned*")), "their list to go")
+    scene.admin.undrain("node0")
     scene.wait_for('"ready"')
     assert scene.state()[:4] == before[:4]
     scene.unlock()

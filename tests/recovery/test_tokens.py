@@ -25,3 +25,48 @@ def test_a_recovery_from_an_earlier_copy_revives_no_revoked_token(one_machine, t
     scene.choose_copy(copy)
     scene.unlock()
     assert [request(scene.urls[0], "GET", "/v1/me", token).status for token in tokens.values()] == [401, 200]
+
+
+@pytest.mark.parametrize("again", [False, True])
+def test_a_revocation_that_a_recovery_has_heeded_ends_no_later_token_but_a_new_one_does(one_machine, tmp_path, again):
+    def go_back_to(name):
+        scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+        restore(scene.admin, tmp_path / name)
+        scene.unlock()
+
+    def status_of(token):
+        return request(scene.urls[0], "GET", "/v1/me", token).status
+
+    scene = one_machine()
+    first = scene.admin.add_site(scene.model, "a")
+    back_up(scene.admin, tmp_path / "before")
+    copy = scene.copy_ledger()
+    go_back_to("before")
+    scene.admin.revoke_token(scene.model, "a")
+    scene.choose_copy(copy)
+    second = scene.admin.rotate_token(scene.model, "a")
+    back_up(scene.admin, tmp_path / "after")
+    if again:
+        go_back_to("before")
+        scene.admin.revoke_token(scene.model, "a")
+    go_back_to("after")
+    assert (status_of(first), status_of(second)) == (401, 401 if again else 200)
+
+
+def test_a_recovery_to_when_the_model_was_deleted_lets_no_restore_revive_a_token(one_machine, tmp_path):
+    scene = one_machine()
+    admin, model, model_id = scene.admin, scene.model, scene.admin.model_status(scene.model).id
+    admin.add_site(model, "a")
+    back_up(admin, tmp_path / "older")
+    token = admin.rotate_token(model, "a")
+    back_up(admin, tmp_path / "newer")
+    admin.delete_model(model, model_id)
+    copy = scene.copy_ledger()
+    restore(admin, tmp_path / "older")
+    admin.delete_model(model, model_id)
+    restore(admin, tmp_path / "older")
+    admin.revoke_token(model, "a")
+    scene.choose_copy(copy)
+    restore(scene.admin, tmp_path / "newer")
+    scene.unlock()
+    assert request(scene.urls[0], "GET", "/v1/me", token).status == 401

@@ -49,7 +49,9 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         put(Put("cluster", encode(new)))
     for later in survey.later_than(chosen):
         view.apply(list(rewritten.changes(view, later.view, survey.blobs)))
-        _delete(view, list(rewritten.let_go(view, later.view, survey.blobs)))
+        _delete(view, list(rewritten.let_go(view, later.view)))
+        for model, number in survey.expired(view, later):
+            _delete(view, retention.forget_version(model, number))
     views = [candidate.view for candidate in survey.candidates]
     marks = set[str]().union(*map(ended_tokens.marks, views))
     for step in ended_tokens.carry_over(view, marks, now):

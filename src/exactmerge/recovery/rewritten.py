@@ -11,7 +11,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import books, retention
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Change, Delete, Put
-from exactmerge.rounds.view import View
+from exactmerge.rounds.view import Model, View
 
 
 def _continued(view: View, later: View) -> list[str]:
@@ -30,11 +30,19 @@ def _successors(view: View, later: View) -> Iterator[tuple[BlobId, BlobId, Put]]
         if (title == books.LOG or title.model in names) and (grown := later.volumes.get(key)):
             start = replace(own, round=grown.round, hash=grown.hash, size=grown.size)
             yield books.blob_of(view, title, own), books.blob_of(later, title, grown), Put(key, encode(start))
-    for model, theirs in ((view.models[name], later.models[name]) for name in names):
-        for number, version in model.versions.items():
-            if (same := theirs.versions.get(number)) and same.manifest == version.manifest and same.moved_to:
-                fact = Put(f"version/{model.name}/{number}", encode(same))
-                yield model.version_blob(number), theirs.version_blob(number), fact
+    for model, number in _with_other_receipts(view, later):
+        theirs = later.models[model.name]
+        fact = Put(f"version/{model.name}/{number}", encode(theirs.versions[number]))
+        yield model.version_blob(number), theirs.version_blob(number), fact
+
+
+def _with_other_receipts(view: View, later: View) -> Iterator[tuple[Model, int]]:
+    """The versions that an erasure has changed. The manifest identifies one, also after a deletion and a restore."""
+    for name, model in view.models.items():
+        if (theirs := later.models.get(name)) and theirs.round.model_id == model.round.model_id:
+            for number, version in model.versions.items():
+                if (same := theirs.versions.get(number)) and same.manifest == version.manifest and same.moved_to:
+                    yield model, number
 
 
 def changes(view: View, later: View, present: Container[str]) -> Iterator[Change]:
@@ -48,20 +56,27 @@ def changes(view: View, later: View, present: Container[str]) -> Iterator[Change
                 yield Change(new.key("records"), encode(later.blobs[new]), view.revision)
 
 
-def let_go(view: View, later: View, present: Container[str]) -> Iterator[Delete]:
-    """What `later` has deleted on purpose, and `view` can do without. It would pass for lost.
+def let_go(view: View, later: View) -> Iterator[Delete]:
+    """The uploads to published rounds that `later` has deleted on purpose. They would pass for lost.
 
-    An upload goes even if a node still has it: it may have been erased, and its receipt then no longer names the site.
+    One goes even if a node still has it: it may have been erased, and its receipt then no longer names the site.
     """
-    gone = [(blob, copies.kind) for blob, copies in view.blobs.items() if blob not in later.blobs]
-    for name in _continued(view, later):
-        model = view.models[name]
-        own = [(blob, kind) for blob, kind in gone if blob.model_id == model.round.model_id]
-        yield from (Delete(blob.key(kind)) for blob, kind in own if kind == "upload" and blob.round <= model.version)
-        broken = {blob.round for blob, kind in own if kind == "version" and str(blob) not in present}
+    published = {view.models[name].round.model_id: view.models[name].version for name in _continued(view, later)}
+    erased_in = {(model.round.model_id, number) for model, number in _with_other_receipts(view, later)}
+    for blob, copies in view.blobs.items():
+        is_over = blob.round <= published.get(blob.model_id, -1) or (blob.model_id, blob.round) in erased_in
+        if copies.kind == "upload" and is_over and blob not in later.blobs:
+            yield Delete(blob.key("upload"))
+
+
+def expired(view: View, later: View, present: Container[str]) -> Iterator[tuple[Model, int]]:
+    """The versions that `later` has let expire, which have lost a file, and which only `keep_versions` would keep."""
+    gone = (blob for blob, copies in view.blobs.items() if copies.kind == "version" and blob not in later.blobs)
+    broken = {(blob.model_id, blob.round) for blob in gone if str(blob) not in present}
+    for model in (view.models[name] for name in _continued(view, later)):
         for number in retention.dispensable_versions(model):
-            if number in broken and number not in later.models[name].versions:
-                yield from retention.forget_version(model, number)
+            if (model.round.model_id, number) in broken and number not in later.models[model.name].versions:
+                yield model, number
 
 
 def superseded(view: View, later: View, present: Container[str]) -> set[str]:

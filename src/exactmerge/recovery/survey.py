@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
-from exactmerge.recovery.rewritten import superseded
+from exactmerge.recovery.rewritten import expired, superseded
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
@@ -182,6 +182,10 @@ class Survey:
         whole = (other for other in self.candidates if other.is_whole and position != NOWHERE)
         return _ends(other for other in whole if other.view.lineage.includes(position))
 
+    def expired(self, view: View, later: Candidate) -> list[tuple[Model, int]]:
+        """The versions that a ledger from this view drops. A node that did not answer may have all their files."""
+        return [] if self.unreachable_nodes else list(expired(view, later.view, self.blobs))
+
     def furthest(self) -> Candidate | None:
         best = filter(self.descends_from_all, self.candidates)
         return max(best, key=lambda each: (each.is_quorate, each.view.revision), default=None)
@@ -273,6 +277,12 @@ class Survey:
         for node, seen in (self.witnesses | self.heard).items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
+        for later in self.later_than(candidate):
+            gone = self.expired(view, later)
+            for name in sorted({model.name for model, _ in gone}):
+                first, *more = sorted(number for model, number in gone if model.name == name)
+                versions = f"{len(more) + 1} versions from {first} to {more[-1]}" if more else f"version {first}"
+                losses.append(f"{versions} of {name}, which a later history let expire")
         at_hand = self.blobs.union(*(superseded(view, later.view, self.blobs) for later in self.later_than(candidate)))
         if absent := sum(blob not in at_hand for blob in _needed_blobs(view)) * (not candidate.is_snapshot):
             losses.append(f"{absent} of its own files, which are on no node that answered")

@@ -141,7 +141,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
         Delete(f"model/{name}"),
         Delete(f"policy/{name}"),
         *leftovers(model),
-        Put(f"deleted/{model_id}", encode(view.generation(model).deletions + 1)),
+        Put(f"deleted/{model_id}", encode(tokens.deletions_known(view, model_id) + 1)),
     )
     if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
         writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)

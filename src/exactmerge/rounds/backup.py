@@ -224,7 +224,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         withheld=withheld,
         metrics=tuple(item for _, item in sorted(model.means.items())),
         lives=_lives(view, model),
-        ended=tokens.all_ended(view, model.round.model_id),
+        ended=tokens.for_snapshot(view, model),
         locked=model.round.model_id in view.locked,
         expiry=expiry.saved(view, model),
         books=books.saved(view, model.name),
@@ -358,12 +358,13 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     """The ended tokens of both, and the sites less those. Only a ledger that descends from the snapshot knows all."""
     ended, life = saved.ended | tokens.all_ended(view, saved.id), saved.lives[-1] if saved.lives else None
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
-    lives_since = range(life.deletions + 1, view.deletions.get(saved.id, 0) + 1) if life and knows_all else ()
+    lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life and knows_all else ()
     have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
     facts = [tokens.lock(saved.id)] if saved.locked or have_left or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
     for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
+        earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
         if site in saved.entries and tokens.any_in(ended, map(tokens.erased, earlier)):
             facts.append(tokens.ended(saved.id, tokens.erased(saved.entries[site].upload)))
         if tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
@@ -377,9 +378,7 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
 
 def _deletions(view: View, saved: SavedModel) -> list[Put]:
     """The marks of ended tokens name a deletion by its number, so no other may get that number here."""
-    marked = (each for each in saved.ended if each.startswith(tokens.DELETION))
-    numbers = (*(life.deletions for life in saved.lives), *(int(each.removeprefix(tokens.DELETION)) for each in marked))
-    last = max(numbers, default=0)
+    last = max([*(life.deletions for life in saved.lives), tokens.last_deletion(saved.ended)])
     return [Put(f"deleted/{saved.id}", encode(last))] if last > view.deletions.get(saved.id, 0) else []
 
 

@@ -193,6 +193,13 @@ def leave_version(
     return Transaction((view.unchanged(f"model/{name}"), view.unchanged(key), *guards), tuple(writes))
 
 
+def leave_upload(view: View, name: str, receipt: Receipt) -> Transaction | None:
+    """One whose receipt has the alias already. A recovery by 0.7.0 from before the erasure listed it again."""
+    blob = view.model(name).blob(receipt.upload, receipt.round)
+    key = blob.key("upload")
+    return Transaction((view.unchanged(key),), (Delete(key),)) if key in view.raw else None
+
+
 def leave_line(value: bytes, name: str, site: str) -> bytes:
     line = msgspec.json.decode(value, type=Action)
     return encode(chain.erased(line, quote(site))) if name in chain.models_naming(line, site) else value

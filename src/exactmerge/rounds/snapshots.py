@@ -3,6 +3,8 @@
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.chain import identity
 from exactmerge.limits import RECENT_ADAPTERS
@@ -62,6 +64,14 @@ def builds_on(now: SavedModel | None, was: SavedModel) -> bool:
         return descends(now, was)
     forks = tuple(fork for fork in now.round.forks if fork[0] <= was.version)
     return forks == was.round.forks and _has_version(now, was) and all(_has_site(now, was, site) for site in was.sites)
+
+
+def was_put_back(now: SavedModel, was: SavedModel) -> bool:
+    """Whether it builds on what an earlier release's restore made of `was`. That left a fork, and no source."""
+    forks = now.round.forks[: len(was.round.forks) + 1]
+    if was.format >= FIRST_WITH_POSITIONS or len(now.lives) > 1 or not forks or forks[:-1] != was.round.forks:
+        return False
+    return forks[-1][0] == was.version and builds_on(now, replace(was, round=replace(was.round, forks=forks)))
 
 
 def includes(later: Backup, earlier: Backup) -> bool:

@@ -39,6 +39,32 @@ def deletion(model_id: str, number: int) -> Put:
     return ended(model_id, f"{DELETION}{number}")
 
 
+def last_deletion(digests: Iterable[str]) -> int:
+    """That a model's set tells of. After a recovery it may be one of the history that was given up."""
+    return max((int(each.removeprefix(DELETION)) for each in digests if each.startswith(DELETION)), default=0)
+
+
+def deletions_known(view: View, model_id: str) -> int:
+    return max(view.deletions.get(model_id, 0), last_deletion(all_ended(view, model_id)))
+
+
+def outlives(token_hash: str, mark: str) -> str:
+    """Stands in the set for the fact that this token is newer than that `all_before`."""
+    return digest(encode(["outlives", token_hash, mark]))
+
+
+def for_snapshot(view: View, model: Model) -> frozenset[str]:
+    """The model's set. A mark of a history that was given up has done its work, and must not end a later token."""
+    marks = all_ended(view, model.round.model_id)
+    later = (
+        outlives(enrolment.token_hash, all_before(site, number))[:DIGITS]
+        for number in range(view.generation(model).deletions + 1, last_deletion(marks) + 1)
+        for site, enrolment in model.sites.items()
+        if enrolment.token_hash and any_in(marks, [all_before(site, number)])
+    )
+    return marks.union(later)
+
+
 def taken_over(model_id: str, by_id: str) -> Put:
     """Stands in the set for whichever tokens the other model goes on to end."""
     return ended(model_id, TAKEN_OVER + by_id)

@@ -139,6 +139,8 @@ async def _leave_version(call: Call, number: int, site: str, alias: str) -> None
         await store.mirror.transact(
             lambda view: erasure.leave_version(view, model.name, receipt, receipts, old, placed)
         )
+    elif renamed := erasure.receipt_in(receipts, alias):
+        await store.mirror.transact(partial(erasure.leave_upload, name=model.name, receipt=renamed))
 
 
 async def _leave_scores(store: Store, name: str, number: int) -> None:

@@ -12,6 +12,7 @@ from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.rounds.obstacles import listed
+from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import RECOVERY_HAS_BEGUN
 from exactmerge.server import host
 from exactmerge.server.host import Aside
@@ -72,11 +73,21 @@ class Membership:
         """Take a new incarnation, then own up to what the disk has lost. Only then does this node count."""
         config = self._config
         member = Member(config.url.rstrip("/"), config.zone or config.name, self._memory_bytes, host.wall())
-        await persist(lambda: self._mirror.transact(lambda view: admin.start_node(view, self._name, member)), "joining")
+
+        def start(view: View) -> Transaction:
+            if self._joined_as:
+                self._check_member(view)
+            return admin.start_node(view, self._name, member)
+
+        await persist(lambda: self._mirror.transact(start), "joining")
         incarnation = self._mirror.view.incarnation(self._name)
         await persist(self._mend_folder, "opening the data folder")
         await persist(self._store.holdings.disown_missing, "comparing the disk")
         self._store.holdings.incarnation = self._joined_as = incarnation
+
+    def _check_member(self, view: View) -> None:
+        if self._name not in view.members:
+            raise Refused(f"node {self._name} was removed from the cluster; a new start adds it again", "removed")
 
     async def _mend_folder(self) -> None:
         disk = self._store.disk
@@ -112,8 +123,7 @@ class Membership:
 
     async def _keep_beating(self) -> None:
         while True:
-            if self._name not in self._mirror.view.members:
-                raise Refused(f"node {self._name} was removed from the cluster; a new start adds it again", "removed")
+            self._check_member(self._mirror.view)
             if self._mirror.view.incarnation(self._name) != self._joined_as:
                 raise Refused(f"another process has joined the cluster as node {self._name}")
             if not self._store.holdings.incarnation:

@@ -19,6 +19,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode, encode
@@ -191,10 +192,16 @@ class Folder:
 
     def prune(self) -> None:
         """The sweep spares the blobs of rounds that the model has not reached again, so the node is left a list."""
-        names = {name for which in self.left() for name in self._names(self.path / LEFT / which)}
-        self._files.remove_folder(self.path / LEFT)  # First, since the disk may be full.
-        if names := names.intersection(self._names(self.path / "blobs")):
+        in_blobs = set(self._names(self.path / "blobs"))
+        paths = [kept / name for kept in self._blob_folders()[1:] for name in self._names(kept)]
+        for path in paths:
+            if path.name not in in_blobs:  # First, since the disk may be full. The others take no room of their own.
+                with suppress(OSError):  # Whatever stays in the end is refused below.
+                    self._files.remove(path)
+        if names := in_blobs.intersection(path.name for path in paths):
+            failpoints.reach("before_pruned_listed")
             self.save(PRUNED, sorted(names | self.pruned()))
+        self._files.remove_folder(self.path / LEFT)
         if self._files.exists(self.path / LEFT):
             raise Refused(f"{self.path / LEFT} could not be deleted")
 

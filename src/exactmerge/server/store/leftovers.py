@@ -52,9 +52,7 @@ class Leftovers:
 
         The sweep spares them until the model has passed those rounds again, which it may never do.
         """
-        view, found = self._mirror.view, set(filter(self._is_spared, self._traced))
-        if self._pruned and self._node not in view.draining:  # Its joining again could cross `nodes forget`.
-            found.update(filter(self._is_spared, self._pruned))
+        view, found = self._mirror.view, set(filter(self._is_spared, self._traced.union(self._pruned or ())))
         for model in (model for model in view.models.values() if model.version >= 0 and model.round.forks):
             model_id = model.round.model_id
             if self._forks.get(model_id) != model.round.forks:

@@ -52,7 +52,7 @@ def _is_there(cluster: Backup, saved: SavedModel) -> bool:
             f"this cluster already has another model {saved.name}; restore on a new one, or choose others with --model",
             "conflict",
         )
-    if present and not snapshots.builds_on(present, saved):
+    if present and not (snapshots.builds_on(present, saved) or snapshots.was_put_back(present, saved)):
         raise Refused(
             f"model {saved.name} is here at version {present.version}, and does not descend from the snapshot at "
             f"version {saved.version}; to put the snapshot in its place, delete the model first. Or choose others "
