@@ -16,6 +16,8 @@ so it finished one matrix of an 8B model at a time, and it decoded half of a 70B
 
 Most of the sums' share is free in most rounds, so caches borrow it, and a sum recalls the loan. We considered a mapped file for the heads and did not build it:
 it needs checksums, room on the disk and a way out when the disk hangs, and the loans hold the heads of a 70B model on 8 GiB. A mixture of experts with 6.6 GB of heads can still exceed a node of 16 GiB.
+We later tried the share that would hold those, 28 parts in place of 6. A node of 16 GiB then had 4.7 GB for sums in place of 8.6, one of 15,000 MiB could not finish four matrices at once, and one of 512 MiB had nothing for sums.
+So we kept the share. Heads that are not kept cost reads, and never a round.
 
 A job with few sites reserves 41 MB for a matrix of 4096 x 4096, and 213 MB once its sum is dense. Growing the reservation in place could deadlock, with each job holding a part.
 So the job starts again with the larger one, which repeats at most a few hundred components and the reads that were under way.

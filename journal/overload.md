@@ -132,7 +132,7 @@ Twice, 20,000 sites came to one TLS node at 400 a second, from five or six load 
 - In the rush of both runs the node had all its 15,000 connections open, and the kernel's backlog was full. Newest-first then cannot reach a new caller, which is the likely reason that one waited over 15 s.
   The load was near its limit too, so this phase does not tell the two apart.
 - Afterwards the load used half as much CPU, and the node still made five handshakes for each upload. A refusal is booked at 1/25 of an upload, which is true of the loop but not of a handshake.
-- Not tried: dropping given-up connections from the middle of a full line, and resuming TLS sessions.
+- Not tried: dropping given-up connections from the middle of a full line, and resuming TLS sessions. [Later attempts](full-node.md) showed that the cause is the lack of places.
 
 ## An independent check of the flood's test
 

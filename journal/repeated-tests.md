@@ -33,7 +33,13 @@ A repeat gives the same history, so we added a number to every seed instead.
 | Three of the 17 tests in `test_flow.py` | 3 | All pass. The slow senders' control gives 1.22 where it needs 1.2, but does so on each of 8 seeds |
 | All files but those of the flow, seeds, storms and crowds | 2, and 4 for half of their tests | `test_a_drain_ends_while_a_zone_is_down` once drained a node that held nothing. It now picks one that does |
 
-**The crowd's margin is still narrow.** On earlier code one seed took 160.7 s. We expected sites that stay away while the node idles, but its loop is full throughout:
+**The crowd's margin was narrow.** On earlier code one seed took 160.7 s. We expected sites that stay away while the node idles, but its loop is full throughout:
 25 s for half of the uploads, 40 s of outage, 45 s for the rest beside the polls, and 50 s for downloads. No change of the pauses can gain much.
 We found about 4 s of callbacks that might be saved, in shared syncs and in the turns, and did not try.
 The limit is three times what calm uploads take, plus the outage. So uploads that become 1% cheaper lower it by 1.2 s, and downloads that become 5% dearer fail the test.
+
+**It is now 20 s, for a poor reason.** Since [a node saves its witness before it answers](bugs/answer-before-witness.md), the calm uploads take 3.81 s in place of 3.25. A bisection found that change. Most likely their 16 senders each wait for a save that a crowd shares.
+So the limit rose from 161.9 to 183.0 s with no change to the test, while the last site is ready at 163.3 s. Three other seeds gave 162.4 to 168.4.
+Offered the earlier rate, the crowd takes 164.2 s and would miss the earlier limit. So the fixes since `f73436ac` cost it about 5 s, which the test does not show.
+
+Chance cannot fail it. The history was the same to the last digit on one core, under load, with another temporary folder, and with two other kernels of BLAS. We changed nothing.

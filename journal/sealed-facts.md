@@ -28,6 +28,10 @@ a node's memory, a result names the weights that it used, and results that disag
 an admin discards it. Treating the odd results as missing would keep it going, but the node with the wrong view would think the same of the
 right ones, and could end by merging every matrix itself.
 
+We later tried that, as one more condition in `has_result`. The round then went on once the wrong view had healed. But while it lasted, its node replaced both right results
+of the test's model and published the wrong version alone. That trades a wait for a wrong answer, so we took it back. A sound rule would let a node replace a result only
+after it has read every weight afresh under a seal, and a view records neither. The wait now [names its cause](bugs/disputed-weight-is-not-named.md).
+
 ## What is not covered
 
 - The revision, which the writer does not know. A changed order of uploads changes what a result names, so it is not mixed with others.

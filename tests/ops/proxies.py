@@ -47,7 +47,8 @@ def haproxy(cluster, folder, urls=None):
     return running("haproxy", ["-db", "-f", folder / "haproxy.cfg"], port, cluster)
 
 
-def nginx(cluster, upstream, folder):
+def nginx(cluster, upstream, folder, defaults=""):
+    """`defaults` are settings that hold wherever the example has none of its own."""
     (port, inner), tls = take_ports(2), Path(cluster.ca).parent
     changes = {
         "merge.example.org:443": upstream.removeprefix("https://"),
@@ -59,7 +60,7 @@ def nginx(cluster, upstream, folder):
         "/etc/exactmerge/region.pem": tls / TLS_FILES["certificate"],
         "/etc/exactmerge/region-key.pem": tls / TLS_FILES["key"],
     }
-    return _run_nginx(cluster, folder, port, example("nginx-cache.conf", changes))
+    return _run_nginx(cluster, folder, port, defaults + example("nginx-cache.conf", changes))
 
 
 def plain_nginx_cache(cluster, folder):

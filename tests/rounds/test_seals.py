@@ -42,7 +42,7 @@ def test_results_that_were_made_with_different_weights_are_not_published_togethe
     toy.keys[sound.key] = Change(sound.key, sound.value.replace(b":100", b":900"), sound.revision)
     assert toy.commit(toy.recording(1, "wrong"))
     for _ in ("as the damaged node sees it", "as the others do"):
-        with pytest.raises(Unavailable):
+        with pytest.raises(Unavailable, match=r"different weights.*round discard m"):
             toy.publishing()
         toy.keys[sound.key] = sound
 

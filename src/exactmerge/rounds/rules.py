@@ -417,9 +417,13 @@ def publish(
     ready = results_to_publish(view, model, len(results))
     if ready is None and model.held:
         return None
-    is_same = ready == list(results) and all(map(model.is_made_of_its_inputs, results))
-    if not is_same or placed.blob.hash in current.erased:
+    if ready != list(results) or placed.blob.hash in current.erased:
         raise Unavailable("the round changed while its manifest was being stored")
+    if not all(map(model.is_made_of_its_inputs, results)):
+        raise Unavailable(
+            "the nodes have read different weights for an upload. If that lasts after a restart of the nodes, "
+            f"run `exactmerge round discard {name}`"
+        )
     guards, copies = register(view, placed, "version")
     version = Version(
         manifest=digest,
