@@ -11,3 +11,8 @@
 | An erasure takes flags from other sites | Mended earlier. We ran its test |
 | "Counted in 5 of 0" after an undone take-over | [Mended earlier](bugs/late-takeover.md). Only read |
 | The README's figures for `simulate` depend on the machine | Not tried |
+| A moving bar puts off the plateau | [A bug](bugs/moving-bar-puts-off-the-end.md) |
+| Unpinning lets a version expire that decides the best | No. The test of two retentions now also pins and unpins at random, with the collector ahead of the ranker. Its 30 such cases pass |
+| One of 19,000 scores got another answer than 204 | A plain run had none. With the node paused for 6 s, ten got 503: four as `no_quorum`, and six were told to send again, as [after any such absence](bugs/scores-with-one-turn.md). The first run's answer is not on record, so that it stalled too is a guess |
+| An audit passes with a damaged copy on a disk | [A bug](bugs/audit-passes-a-disowned-copy.md) |
+| A rotation at the old model, after the heir's deletion | A restore of the heir leaves only the new token, on the same cluster and on a rebuilt one. It now has a test. A recovery [had a bug there](bugs/token-of-a-deleted-heir-returns.md) |

@@ -6,7 +6,7 @@
 
 **Cause:** Nodes rank in the background, and rest for a second for each 4,000 values.
 
-**Fix:** A node ranks at once for an admin's export, report or request. Sites get the stored ranking, or thousands of them would each have all scores read.
+**Fix:** A node ranks at once for an admin's export, report or request. Sites get the stored ranking, or thousands of them would each have all scores read. [That changed later](status-lags-the-scores.md).
 
 **Test:** `test_the_best_version_that_is_exported_goes_by_every_acknowledged_score` in `tests/ops/test_scores.py`.
 

@@ -8,7 +8,7 @@
 
 **Fix:** After a refusal, an adapter whose stamp names another pull of the model is read against that start, and its receipt is looked for. Nothing is sent. The refusal stands if the site has
 no upload in that round or since. An adapter without a stamp names no round, so it is read against the start of the site's last upload, at rank 0 and at its own. Only the right reading gives that upload's digest.
-The refusal also stands for such an adapter of an earlier upload, and once the start has expired, against which it would be read. `forgotten`
+[At first](earlier-form-refused.md) the refusal also stood for such an adapter of an earlier upload, and once the start has expired, against which it would be read. `forgotten`
 was weighed there, but the usual such push is of a stale adapter that was never sent, and the refusal tells its site the cause.
 
 **Test:** `test_a_form_that_counted_gets_its_receipt_from_a_workspace_that_has_pulled_since` in `tests/client/test_vouched_repeats.py`. The one after it has no stamp.

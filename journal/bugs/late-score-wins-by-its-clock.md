@@ -10,4 +10,4 @@
 
 **Test:** `test_nor_does_its_senders_clock_let_a_late_one_replace_it_but_a_caller_that_waits_does` in `tests/ops/test_scores.py`.
 
-**Cost:** A score that races another of its site is sent twice. Two that land at different nodes within their lag are still ordered by clocks.
+**Cost:** A score that races another of its site is sent twice. Two that land at different nodes within their lag were [still ordered by clocks](racing-scores-ordered-by-clocks.md).

@@ -8,7 +8,7 @@
 
 **Fix:** A node notes its own turn as a request arrives, before it catches up. It takes no score that would change one of that turn or later, or of the turn that the request quotes. That alone failed 6 runs of 8, since the ledger's threads catch up before the request is read. So a node that has had no word from the ledger for 5 s notes turn 0. Only the sender knows which came later, so it is told to send again.
 
-A model-run test of the fix found that the check came before the 2 s in which a node gathers scores, so a fast clock still decided. A score without `measured_at` now lands only if the site has filed no other since the check. We first wrote each such score alone. With 10,000 sites that rewrote the volumes faster than a backup could copy them, so the batch now leaves out the overtaken ones. A guard on all of a version's rows then made a third of 99 sites lose their race, as the next test found. So the check rests on the node's view. Two scores that land within its lag are still ordered by the nodes' clocks.
+A model-run test of the fix found that the check came before the 2 s in which a node gathers scores, so a fast clock still decided. A score without `measured_at` now lands only if the site has filed no other since the check. We first wrote each such score alone. With 10,000 sites that rewrote the volumes faster than a backup could copy them, so the batch now leaves out the overtaken ones. A guard on all of a version's rows then made a third of 99 sites lose their race, as the next test found. So the check rests on the node's view. Two scores that landed within its lag were [still ordered by clocks](racing-scores-ordered-by-clocks.md).
 
 The sound rule is to demand `turn` for every correction. That would break the plain curl command of the manual. Probing the connection with an interim answer does not work with HTTP/1.0, which nginx speaks by default.
 

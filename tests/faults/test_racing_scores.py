@@ -1,8 +1,9 @@
-"""A score has passed every check at a node that then stands still, and its site corrects it at another."""
+"""A score has passed every check at a node that then stands still, while the others go on."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+from exactmerge import Admin
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import Cluster
 from tests.faults.workload import DEADLINE_S
@@ -26,6 +27,19 @@ def test_the_correction_counts_though_the_other_nodes_clock_is_ahead(tmp_path, s
         held.order("trap", None)
         status = withdrawn.result()
         assert ([each.metrics for each in run.admin.scores(run.model)], status) == ([{"f1": 2}], 503)
+
+
+def test_a_score_that_waits_for_the_ledger_does_not_outlive_its_token(tmp_path, script):
+    with Cluster(tmp_path) as cluster, ThreadPoolExecutor() as pool:
+        run, (held, *others) = script(cluster), cluster.nodes
+        (site, token), body = next(iter(run.tokens.items())), json.dumps({"metrics": {"f1": 1}, "examples": 1})
+        clock_of(held, token)
+        held.order("trap", "before_score 1 hold")
+        late = pool.submit(request, held.url, "PUT", f"/v1/models/{run.model}/versions/0/score", token, body)
+        assert wait_until(lambda: held.sprung, DEADLINE_S)
+        Admin([node.url for node in others], cluster.token).revoke_token(run.model, site)
+        held.order("trap", None)
+        assert late.result().status in (401, 503) and run.admin.scores(run.model) == []
 
 
 def clock_of(node, token):

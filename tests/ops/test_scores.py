@@ -20,10 +20,11 @@ from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.site import scoring
 from exactmerge.client.site.scoring import new_score, send_score
+from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, weights, with_adapter
 from tests.ops.test_backup_faults import copies, spoil
-from tests.ops.tools import request, until
+from tests.ops.tools import connect, head, request, until
 
 
 def rows(federation, **which):
@@ -435,3 +436,34 @@ def test_so_does_the_one_that_any_other_reader_gets(federation, reader):
     assert read("before") == 1
     admin.erase_site(model, "leaver")
     assert read("after") == 2
+
+
+def sent_late(url, method, path, token, body, meanwhile):
+    """The status of a request whose body comes only after the node has admitted it, and after `meanwhile`."""
+    with connect(url) as link, link.makefile("rb") as answers:
+        link.sendall(head(method, path, token, f"Content-Length: {len(body)}", "Expect: 100-continue"))
+        assert b" 100 " in answers.readline() and answers.readline() == b"\r\n"
+        meanwhile()
+        link.sendall(body)
+        return int(answers.readline().split()[1])
+
+
+@pytest.mark.parametrize("ending", ["revoked", "replaced by a namesake"])
+def test_a_score_whose_token_ends_while_its_body_comes_does_not_count(start_cluster, tmp_path, ending):
+    federation = Federation(cluster := start_cluster(nodes=1), tmp_path, max_rank=16)
+    admin, model, body = federation.admin, federation.model, b'{"metrics": {"f1": 1}, "examples": 1}'
+
+    def end():
+        if ending == "revoked":
+            return admin.revoke_token(model, "a")
+        return admin.erase_site(model, "a"), admin.add_site(model, "a")
+
+    path = f"/v1/models/{model}/versions/0/score"
+    assert sent_late(cluster.url, "PUT", path, admin.add_site(model, "a"), body, end) == 401 and rows(federation) == []
+
+
+def test_nor_do_such_lines_of_a_restore(start_cluster, tmp_path):
+    admin = Federation(cluster := start_cluster(nodes=1), tmp_path).admin
+    token, body = admin.add_admin("ann", "owner"), encode([Action(1.0, "pin", "held up")])
+    assert sent_late(cluster.url, "POST", "/v1/restore/log", token, body, lambda: admin.revoke_admin("ann")) == 401
+    assert not any(line.detail == "held up" for line in admin.log())

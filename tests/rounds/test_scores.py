@@ -521,7 +521,7 @@ def test_of_two_unordered_scores_that_were_checked_together_only_one_lands():
     async def send(*scores):
         desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
         lines = (Line(site, 0, 1, (value,), 1) for site, value in scores)
-        filings = (desk.file(view.model("m"), subject, line, view.revision) for line in lines)
+        filings = (desk.file(view.model("m"), subject, line, "x", view.revision) for line in lines)
         return await asyncio.gather(*filings)
 
     assert asyncio.run(send((1, 0.8))) == [True]
@@ -538,7 +538,7 @@ def test_only_one_of_them_lands_though_the_second_node_has_not_seen_the_first():
 
     for measured_at, value in ((1, 0.2), (600, 0.8)):
         desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
-        asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), view.revision))
+        asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), "x", view.revision))
     assert len(toy.view().rows) == len(view.rows) + 1
 
 

@@ -1,15 +1,14 @@
 """Which scores are taken, and the write that adds a batch of them to the model's book."""
 
-from collections.abc import Mapping
 from functools import lru_cache
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, charges, participation, refusals, settings
+from exactmerge.rounds import books, charges, participation, refusals, settings, tokens
 from exactmerge.rounds.facts import Enrolment, Generation, Version
-from exactmerge.rounds.ledger import NotWritten, Put, Transaction
+from exactmerge.rounds.ledger import Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
 from exactmerge.rounds.view import Model, View
 
@@ -90,7 +89,11 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
         raise Refused(f"model {name} was deleted during this request", "not_found")
     # An erasure begins by enrolling the site's alias, and may have cleaned the book while these lines waited.
     left = [line for line in lines if participation.alias(model, Enrolment(None, number=line.site)) not in model.sites]
-    guards = view.not_deleted(generation.model_id), NotWritten(f"site/{name}/{participation.ERASED}", view.revision)
+    changes = f"site/{name}/{participation.ERASED}", tokens.ended(generation.model_id, "").key
+    guards: list[Guard] = [
+        view.not_deleted(generation.model_id),
+        *(NotWritten(each, view.revision) for each in changes),
+    ]
     row, marks = _row(model, Batch(subject, left)), [_mark(name, line.site) for line in left]
     if row.key in view.raw or not left:
         return None
@@ -114,9 +117,9 @@ def _sites_in(row: bytes) -> frozenset[int]:
     return frozenset(line.site for line in decode(row, Batch, "a batch of scores").lines)
 
 
-def overtaken(view: View, name: str, checked: Mapping[int, int]) -> set[int]:
-    """The sites that have filed a score since the revision given for each."""
-    return {site for site, revision in checked.items() if view.revision_of(_mark(name, site)) > revision}
+def is_overtaken(view: View, name: str, site: str, line: Line, revision: int) -> bool:
+    """Whether the site has filed a score since then, or its token may have ended."""
+    return max(view.revision_of(_mark(name, line.site)), view.revision_of(f"site/{name}/{site}")) > revision
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

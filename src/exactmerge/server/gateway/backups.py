@@ -97,7 +97,10 @@ async def note_backup(call: Call) -> None:
 
 
 async def _facts(call: Call, kind: type[T]) -> T:
-    return decode(await Source(call.body()).read(call.length(FACTS_BYTES)), kind, "the backup")
+    data = await Source(call.body()).read(call.length(FACTS_BYTES))
+    if call.check_access:  # The token may have ended while the body came.
+        call.check_access()
+    return decode(data, kind, "the backup")
 
 
 @routes.add("POST", RESTORE, Access.OWNER, query=ChangeQuery, body=SavedModel, answer=list[SavedBlob])

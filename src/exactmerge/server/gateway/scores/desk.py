@@ -16,7 +16,7 @@ CROWD_SITES = 100  # A model with fewer has each score written at once.
 BATCH_LINES = 100  # Each takes a guard and a write, and etcd limits those.
 
 _Key = tuple[str, Generation, Subject]
-_Entry = tuple[Line, int]
+_Entry = tuple[Line, str, int]
 
 
 class Desk:
@@ -24,18 +24,18 @@ class Desk:
         self._mirror = mirror
         self._gathering: dict[_Key, tuple[list[_Entry], asyncio.Event, asyncio.Task[set[int]]]] = {}
 
-    async def file(self, model: Model, subject: Subject, line: Line, checked_at: int) -> bool:
-        """True once the ledger has the score. False if the site has filed another since that revision."""
+    async def file(self, model: Model, subject: Subject, line: Line, site: str, checked_at: int) -> bool:
+        """True once the ledger has the score. False if the site has scored or changed since that revision."""
         key = model.name, self._mirror.view.generation(model), subject
         if key not in self._gathering:
             wait_s = GATHER_S if len(model.sites) >= CROWD_SITES else 0.0
             lines, full = list[_Entry](), asyncio.Event()
             self._gathering[key] = lines, full, spawn(self._write(key, lines, full, wait_s))
         lines, full, written = self._gathering[key]
-        if any(other.site == line.site for other, _ in lines):
+        if any(other.site == line.site for other, _, _ in lines):
             await asyncio.shield(written)
             return False
-        lines.append((line, checked_at))
+        lines.append((line, site, checked_at))
         if len(lines) == BATCH_LINES:
             del self._gathering[key]
             full.set()
@@ -46,12 +46,12 @@ class Desk:
             await asyncio.wait_for(full.wait(), wait_s)
         if not full.is_set():
             del self._gathering[key]
-        checked, late = {line.site: at for line, at in lines}, set[int]()
+        late = set[int]()
 
         def decide(view: View) -> Transaction | None:
             nonlocal late
-            late = filing.overtaken(view, key[0], checked)
-            return filing.file(view, *key, [line for line, _ in lines if line.site not in late])
+            late = {line.site for line, site, at in lines if filing.is_overtaken(view, key[0], site, line, at)}
+            return filing.file(view, *key, [line for line, _, _ in lines if line.site not in late])
 
         await self._mirror.transact(decide, "score")
         return late

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
-from exactmerge.formats.names import check_site_name
+from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.scores import (
     BEST,
     CSV_HEADINGS,
@@ -27,6 +27,7 @@ from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Line, Subject
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
+from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.changing import ChangeQuery, change
 from exactmerge.server.gateway.scores.ranker import rank_now
@@ -105,12 +106,17 @@ async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_time
 async def file_score(call: Call) -> None:
     """Say how good a version is on this site's records. Repeating it is safe, and no round is touched."""
     site, number, score = call.site or "", call.number("version"), await call.json(NewScore, limits.SITE_JSON_BYTES)
+
+    def check_token() -> None:
+        check_site_token(call.services.view, SiteName(call.path("model"), site), call.token)
+
     call.services.check_serving()
     turn, manifest = await _turn(call), await _manifest(call, number, score.manifest)
     model = call.model
     filing.check_named(model, number, score.manifest)
     if not score.public_records:
         check_not_private(filing.why_private(model, site))
+    check_token()  # The name may be another site's by now.
     enrolment = enrolment_of(call.services.view, model.name, site)
     metrics = tuple(sorted(score.metrics))
     subject = Subject(number, manifest, number <= model.version, metrics)
@@ -119,7 +125,10 @@ async def file_score(call: Call) -> None:
     view, is_timed = call.services.view, score.measured_at is not None
     is_alone = is_timed and call.score_turn and not filing.may_have_scored(view, model, line.site, turn)
     checked_at = view.revision if is_alone else await _check_not_overtaken(call, subject, line, is_timed)
-    while not await call.services.desk.file(model, subject, line, checked_at):
+    while True:
+        check_token()
+        if await call.services.desk.file(model, subject, line, site, checked_at):
+            return
         checked_at = await _check_not_overtaken(call, subject, line, is_timed)
 
 
