@@ -3,9 +3,12 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from exactmerge import ExactMergeError, Refused
-from exactmerge.client.admin.backup import back_up, restore
+from exactmerge import Admin, ExactMergeError, Refused, Unavailable
+from exactmerge.client.admin.backup import back_up, prune, restore, snapshots
+from exactmerge.client.admin.backup.archive import Archive
+from exactmerge.client.admin.backup.store import Folder
 from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
@@ -170,3 +173,48 @@ def test_a_backup_that_has_lost_every_snapshot_does_not_pass_for_a_new_one(feder
     with pytest.raises(ExactMergeError, match=f"lacks snapshot {lost}"):
         back_up(federation.admin, folder)
     assert back_up(federation.admin, folder)
+
+
+def status_of(cluster, token):
+    return request(cluster.url, "GET", "/v1/me", token).status
+
+
+@pytest.mark.parametrize("earlier", ["kept", "dropped", "kept, and 0.7.0 took the last"])
+def test_a_snapshot_that_has_a_model_from_an_earlier_one_revives_no_token(federation, start_cluster, earlier):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    stayer, _, erased = (federation.site(name) for name in ("stayer", "revoked", "erased"))
+    erased.push(federation.train(erased.pull(rank=4)), examples=1)
+    first = back_up(auditor(admin), folder).snapshot
+    stayer.push(federation.train(stayer.pull(rank=4)), examples=1)
+    federation.close()
+    admin.revoke_token(model, "revoked"), admin.erase_site(model, "erased")
+    admin.set_policy(model, seal_uploads=True)
+    for path in Path(federation.cluster.dir).glob("node0/data/blobs/*.1.*"):
+        path.unlink()
+    reader = Admin(federation.urls, admin.add_admin("impatient", "auditor"), patience_s=2)
+    with pytest.raises(Unavailable, match="all else that is new"):
+        back_up(reader, folder)
+    (_, was), (name, last) = snapshots(folder)
+    if earlier == "dropped":
+        prune(folder, drop=[first])
+    elif "0.7.0" in earlier:
+        Archive(Folder(folder)).add(replace(last, models=was.models), name)
+    other = admin_of(cluster := start_cluster(nodes=1))
+    restore(other, folder)
+    other.confirm_sites(model)
+    assert [status_of(cluster, federation.tokens[site]) for site in ("stayer", "revoked", "erased")] == [200, 401, 401]
+    assert [(row.site, row.excluded) for row in other.round_report(model).sites] == [("erased", True)]
+    assert other.model_status(model).policy.seal_uploads or "0.7.0" in earlier
+
+
+def test_a_name_that_reads_like_a_line_of_the_log_hides_no_other_sites_erasure(federation, start_cluster):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    token = admin.add_sites(model, ["Sisters of Mercy (North)", "erased"])["erased"]
+    back_up(admin, folder)
+    admin.delete_model(model, admin.model_status(model).id)
+    admin.erase_site(model, "erased")
+    back_up(admin, folder)
+    other = admin_of(cluster := start_cluster(nodes=1))
+    restore(other, folder, [model])
+    other.confirm_sites(model)
+    assert status_of(cluster, token) == 401

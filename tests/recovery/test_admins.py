@@ -135,6 +135,24 @@ def test_what_has_expired_since_a_copy_does_not_count_as_lost_after_a_recovery_f
     assert not (newest.not_recomputed or newest.problems or scene.admin.status().blobs_unreachable)
 
 
+def test_nor_does_a_version_that_only_might_have_become_the_best(one_machine):
+    def advance(*losses):
+        for loss in losses:
+            version = scene.push("a").round
+            scene.close()
+            scene.site("a").report(version, {"loss": loss}, 100)
+            until(lambda version=version: scene.admin.model_status(scene.model).best == version, "its rank")
+
+    scene = one_machine(keep_versions=3, best="loss")
+    advance(0.9, 0.8, 0.7)
+    copy = scene.copy_ledger()
+    advance(0.6, 0.5)
+    until(lambda: not scene.blobs(1), "version 1 to expire")
+    scene.choose_copy(copy)
+    assert 1 not in scene.admin.latest(scene.model).kept and scene.admin.model_status(scene.model).best == 3
+    assert not back_up(scene.admin, scene.folder / "backup").gaps
+
+
 def test_changes_that_an_erasure_has_moved_out_of_the_ledger_are_named_as_given_up(one_machine):
     scene = one_machine()
     scene.site("first"), scene.site("second"), scene.push("poisoned")

@@ -372,6 +372,28 @@ def test_sites_are_told_to_wait_between_a_recovery_from_a_snapshot_and_its_resto
     assert codes() == ["unauthorized", "unauthorized"]
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_so_is_one_whose_token_was_made_for_another_model(one_machine, is_deleted):
+    scene = one_machine()
+    token = scene.admin.add_site(scene.model, "a")
+    scene.admin.create_model("heir", base=scene.base)
+    scene.admin.take_over_sites("heir", scene.model)
+    if is_deleted:
+        scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    name = back_up(scene.admin, backup := scene.folder / "backup").snapshot
+
+    def code(token=token):
+        return request(scene.urls[0], "GET", "/v1/me", token).json.get("code")
+
+    scene.recover("--backup", backup, "--from", f"snapshot:{name}")
+    if not is_deleted:
+        restore(scene.admin, backup, [scene.model], snapshot=name)
+    assert code() == "locked"
+    restore(scene.admin, backup, snapshot=name)
+    scene.admin.confirm_sites("heir")
+    assert (code(), code(token[:-4] + "AAAA")) == (None, "unauthorized")
+
+
 def test_an_etcd_ledger_that_lost_every_disk_comes_back_from_the_notes(one_machine):
     scene = one_machine(nodes=2, ledger="etcd")
     scene.advance()

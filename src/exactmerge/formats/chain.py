@@ -54,7 +54,8 @@ def models_naming(line: Action, site: str) -> set[str]:
     """Those that the line is about, if it names such a site."""
     if quote(site) not in line.detail:
         return set()
-    return {leading or inner for leading, inner in re.findall(r"^([\w.-]+): | of ([\w.-]+) \(", line.detail)}
+    words = QUOTED.sub("", line.detail)  # A site's name may read like them.
+    return {leading or inner for leading, inner in re.findall(r"^([\w.-]+): | of ([\w.-]+) \(", words)}
 
 
 def lost(number: int) -> Action:

@@ -69,7 +69,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         for model_id in sorted(ids):
             put(tokens.lock(model_id))
         for name in sorted(old.models.keys() - view.models.keys()):
-            put(tokens.awaited(name, old.models[name].round.model_id))
+            put(tokens.awaited(old.models[name]))
         for node in sorted(view.members):  # Even one that does not start again has the files that an undo needs.
             apply(retention.note_left(view, node, has_any=True))
         for name in sorted(view.admins):

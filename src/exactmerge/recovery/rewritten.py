@@ -70,7 +70,7 @@ def let_go(view: View, later: View) -> Iterator[Delete]:
 
 
 def expired(view: View, later: View, present: Container[str]) -> Iterator[tuple[Model, int]]:
-    """The versions that `later` has let expire, which have lost a file, and which only `keep_versions` would keep."""
+    """The versions that `later` has let expire, which have lost a file, and which the model can do without."""
     gone = (blob for blob, copies in view.blobs.items() if copies.kind == "version" and blob not in later.blobs)
     broken = {(blob.model_id, blob.round) for blob in gone if str(blob) not in present}
     for model in (view.models[name] for name in _continued(view, later)):

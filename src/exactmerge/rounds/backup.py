@@ -360,7 +360,7 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
     lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life and knows_all else ()
     have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
-    facts = [tokens.lock(saved.id)] if saved.locked or have_left or not knows_all else []
+    facts = [tokens.still_locked(view, saved.id)] if saved.locked or have_left or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
     for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]

@@ -39,8 +39,8 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
 
 
 def dispensable_versions(model: Model) -> list[int]:
-    """Those that only `keep_versions` keeps."""
-    return _expired_versions(model, lag=1 - model.versions_kept)
+    """Those that are kept only by `keep_versions`, or in case they become the best."""
+    return sorted(model.versions.keys() - {0, model.version, model.round.restores, model.best, *model.pins})
 
 
 def forget_version(model: Model, number: int) -> list[Delete]:

@@ -5,6 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.facts import LOG_ID, BlobId
@@ -45,6 +46,23 @@ def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedMod
         yield from filter(None, [own.pop(newest[-1].id).backup.model(model.id)])
 
 
+def _standing_in(was: SavedModel, model: SavedModel) -> SavedModel:
+    """With the revocations, the erasures and the seal that came since, which a restore looks for in later snapshots."""
+    since = model.ended - was.ended
+    erased = (entry.upload for site, entry in was.entries.items() if tokens.any_in(since, [tokens.erased(site)]))
+    return replace(
+        was,
+        ended=was.ended.union(since, (tokens.erased(upload)[: tokens.DIGITS] for upload in erased)),
+        policy=replace(was.policy, seal_uploads=was.policy.seal_uploads or model.policy.seal_uploads),
+    )
+
+
+def home_of(model: SavedModel, taken: Snapshot, snapshots: Sequence[Snapshot]) -> Snapshot:
+    """The snapshot whose log goes with the model. That is an earlier one if `taken` could not read the model."""
+    position = model.lives[-1].lineage.position
+    return next((each for each in (taken, *snapshots) if each.backup.lineage.position == position), taken)
+
+
 def all_but(
     backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Snapshot], is_sound: Callable[[SavedModel], bool]
 ) -> Backup:
@@ -63,7 +81,7 @@ def all_but(
             models.append(_without(model, numbers, unreadable))
             gaps += [gap] if numbers else []
             continue
-        models += islice(filter(is_sound, _past(model, earlier)), 1)
+        models += (_standing_in(was, model) for was in islice(filter(is_sound, _past(model, earlier)), 1))
         gaps.append(f"{gap}, and all else that is new in that model")
     volumes = tuple(blob for blob in backup.log_volumes if BlobId(LOG_ID, blob.round, blob.hash) not in unreadable)
     gaps += [f"a part of the log (file {blob.hash[:8]})" for blob in backup.log_volumes if blob not in volumes]

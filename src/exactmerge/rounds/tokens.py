@@ -9,6 +9,7 @@ A token can move between models, so one that is in any model's set has ended for
 
 from collections.abc import Collection, Iterable
 
+import msgspec
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
@@ -150,15 +151,30 @@ def lock(model_id: str) -> Put:
     return Put(f"locked/{model_id}", b"1")
 
 
-def awaited(name: str, model_id: str) -> Put:
-    """The lock of a model that a recovery has left for a restore to bring. Its sites are to wait, and not give up."""
-    return Put(lock(model_id).key, encode(name))
+def awaited(model: Model) -> Put:
+    """The lock of a model that a recovery has left for a restore to bring. Its sites are to wait, and not give up.
+
+    It has the model's name, and after that the names in the tokens that it has taken over.
+    """
+    made_for = {each.moved.made_for for each in model.sites.values() if each.moved and each.token_hash}
+    return Put(lock(model.round.model_id).key, encode([model.name, *sorted(made_for)] if made_for else model.name))
+
+
+def still_locked(view: View, model_id: str) -> Put:
+    """For a restore under way, whose sites are awaited until it ends."""
+    key = lock(model_id).key
+    return Put(key, view.raw[key].value or b"") if key in view.raw else lock(model_id)
 
 
 def is_awaited(view: View, name: str) -> bool:
-    if name in view.models:
-        return view.models[name].version < 0 and view.models[name].round.model_id in view.locked
-    return any(view.raw[lock(model_id).key].value == encode(name) for model_id in view.locked - view.gone)
+    model = view.models.get(name)
+    finished = {each.round.model_id for each in view.models.values() if each.version >= 0}
+    for model_id in view.locked - view.gone - finished:
+        names = msgspec.json.decode(view.raw[lock(model_id).key].value or b"1")
+        own, *made_for = names if isinstance(names, list) else [names]
+        if name in made_for or (model.round.model_id == model_id if model else name == own):
+            return True
+    return False
 
 
 def how_to_unlock(name: str) -> str:

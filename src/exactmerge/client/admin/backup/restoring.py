@@ -211,7 +211,8 @@ def restore(
         if snapshot is None and (lost := lost_snapshot(archive, archive.series(), cluster)):
             raise Refused(f"{put_back_text(archive, lost)}. To go on, give --snapshot {taken.id}", "conflict")
         lacking = [model for model in chosen if not _is_there(cluster, model)]
-        homes = {model.id: each for each, model in picks} or {model.id: taken for model in lacking}
+        sources = {model.id: each for each, model in picks}
+        homes = {model.id: salvage.home_of(model, sources.get(model.id, taken), found.snapshots) for model in lacking}
         lacking = lacking and _as_later_logs_say(admin, blobs, lacking, homes, found.snapshots)
         moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
