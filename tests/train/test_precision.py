@@ -9,7 +9,8 @@ from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 from exactmerge import Refused
 from exactmerge.train import privacy, steps
 from examples.clinic_notes import CLINICS, training_notes
-from tests.train.federation import TOKENS, Federation, gap
+from tests.train.federation import TOKENS, Federation, gap, take_version
+from tests.train.test_overlap import push_for, step
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -117,3 +118,43 @@ def test_an_evaluation_in_16_bits_is_undone_before_the_model_is_wrapped_to_train
     arguments = TrainingArguments(tmp_path, use_cpu=True, bf16_full_eval=True, prediction_loss_only=True)
     getattr(Trainer(round.model, arguments, callbacks=[round.callback()]), call)(data)
     torch.testing.assert_close(learner.live.trained(), before, rtol=0, atol=0)
+
+
+@pytest.mark.usefixtures("always_short_of_time")
+@pytest.mark.parametrize("caster", ["scoring", "loop"])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_cast_does_not_round_carried_work(cluster, tiny_model, tmp_path, caster, restarts):
+    def join(name):
+        def evaluate(model):
+            cast(name, model, "scoring")
+            return {"score": 1.0}
+
+        learner = federation.learner(name, rank=2, evaluate=evaluate)
+        return learner, learner.rounds(overlap=True)
+
+    def cast(name, model, by):
+        if (name, by) == ("cast", caster):
+            model.to(torch.bfloat16)
+
+    federation, found = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), extras=["norm"]), []
+    sites = {name: join(name) for name in ("cast", "plain")}
+    firsts = {name: next(turns) for name, (_, turns) in sites.items()}
+    push_for(federation.learner("other", rank=2))
+    federation.close()
+    for name, (learner, turns) in sites.items():
+        step(round := firsts[name])
+        if not restarts:
+            round.push(7)
+            step(round := next(turns), 1)
+            learner.trip.brought()
+        cast(name, round.model, "loop")
+        if restarts:
+            assert round.keep()
+            turns.close()
+            learner, turns = join(name)
+            round = next(turns)
+        take_version(round)
+        found.append([parameter.detach().clone() for parameter in learner.live.trained()])
+        assert not round.is_put_off
+        turns.close()
+    torch.testing.assert_close(*found, rtol=0, atol=0)

@@ -1,5 +1,7 @@
 """A file of records that changes between a round's steps and its upload."""
 
+import json
+
 import pytest
 
 from exactmerge import Refused
@@ -82,7 +84,9 @@ def test_a_line_that_is_being_written_waits_until_it_ends_or_the_file_rests(tmp_
     assert read("fever\nsepsis\nra") == ["fever", "sepsis"]
     path.write_text(longer := "fever\nsepsis\nrash\ncough")
     notes.guard()()
-    assert read(longer) == ["fever", "sepsis", "rash"]
+    notes.note_training()
+    assert read(longer) == read(longer) == ["fever", "sepsis", "rash"]
+    notes.note_training()
     assert read(longer) == ["fever", "sepsis", "rash", "cough"]
     assert read(longer + "s\n") == ["fever", "sepsis", "rash", "coughs"]
 
@@ -101,3 +105,31 @@ def test_a_new_batch_keeps_its_last_line_though_the_one_before_had_grown(tmp_pat
         path.write_text(text)
         source.take(source.changed())
     assert source.records == ["three", "four"]
+
+
+@pytest.mark.parametrize("name", ["notes.jsonl", "notes.txt"])
+@pytest.mark.parametrize("buffer_bytes", [1, 7, 23])
+def test_a_file_that_is_written_through_a_buffer_is_followed_to_its_end(tmp_path, name, buffer_bytes):
+    notes = [f"fièvre 休息 {number}" for number in range(9)]
+    lines = notes if name.endswith(".txt") else [json.dumps({"text": note}, ensure_ascii=False) for note in notes]
+    first, whole = ("".join(f"{line}\n" for line in each).encode() for each in (lines[:2], lines))
+    (path := tmp_path / name).write_bytes(first)
+    source, passed = Source(path), []
+    for size in range(len(first), len(whole) + buffer_bytes, buffer_bytes):
+        for _ in range(2):  # as before a round that begins ahead, and when it begins again
+            source.take(source.changed())
+        path.write_bytes(whole[: size + buffer_bytes])
+        source.note_training()
+        passed.append(source.has(source.basis()))
+    assert source.records == notes and passed.count(False) <= len(notes) and passed.count(True) > passed.count(False)
+    assert None not in passed and (name.endswith(".txt") or all(passed))
+
+
+@pytest.mark.parametrize("text", [ONE + HALF, ONE + TWO + HALF + "\n", ONE + TWO + HALF + "\n" + HALF])
+def test_a_file_that_was_cut_or_spoilt_is_refused_at_a_later_read_too(tmp_path, text):
+    (path := tmp_path / "notes.jsonl").write_text(ONE + TWO)
+    (notes := Source(path)).take(notes.changed())
+    path.write_text(text)
+    for each in (notes, Source(path)):
+        with pytest.raises(Refused, match="not valid JSON"):
+            each.changed()

@@ -440,6 +440,8 @@ class Job:
             with files.disk_errors(outbox.folder, "this push"):
                 outbox.keep_basis(model_id, round.number, self._site.name, basis)
 
+        for source in filter(None, (self._source, self._held_out)):
+            source.note_training()
         basis, model_id = self._source.basis(), self._learner.held.stamp.model_id
         round.before_upload = prepare
         round.before_attempt, round.after_upload = self._source.guard(), report

@@ -4,9 +4,11 @@ Each matrix acts as the shared base, plus the frozen tail, plus the adapter that
 so nothing is rounded beyond the shared base itself. Only packed experts have theirs in their weights.
 """
 
+import contextlib
 import functools
 import re
 import warnings
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -263,6 +265,19 @@ class LiveModel:
     def undo_casts(self) -> None:
         if self._attached():
             self._precision.restore(self.model)
+
+    def undo_casts_early(self) -> None:
+        """Between two steps, as the next would. What averages several processes' gradients has its dtypes fixed."""
+        if not torch.distributed.is_initialized():
+            self.undo_casts()
+
+    @contextlib.contextmanager
+    def keeping_dtypes(self) -> Iterator[None]:
+        """Around a user's code that may cast the model, since work that is then put in would be rounded."""
+        before = [parameter.dtype for parameter in self.trained()]
+        yield
+        if before != [parameter.dtype for parameter in self.trained()]:
+            self.undo_casts()
 
     def set_head(self, matrix: int, head: Head, stamp: Stamp, seed: int = 0) -> None:
         """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""

@@ -230,7 +230,7 @@ class Member(Generic[R]):
         """The score and the held-out loss of the version that has just been loaded."""
         if not self.scores_versions:
             return None, None
-        with self.clock.counting(idle=False), evaluating(self.live.model):
+        with self.clock.counting(idle=False), self.live.keeping_dtypes(), evaluating(self.live.model):
             loss = float(self.held_out(self.live.model)) if self.held_out else None
             return self.scorer.measure(self.live.model, self._stamp, loss), loss
 

@@ -83,19 +83,24 @@ class _Number(float):
         self.text = text
 
 
-def read_records(path: Path, field: str | None = None, ignore: Collection[str] = ()) -> list[Record]:
-    """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out."""
-    records = [record_of(value, field, ignore, where) for where, value in read_values(path, field)]
+def read_records(
+    path: Path, field: str | None = None, ignore: Collection[str] = (), ended_lines: bool = False
+) -> list[Record]:
+    """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out.
+
+    `ended_lines` leaves out whatever follows the last line break.
+    """
+    records = [record_of(value, field, ignore, where) for where, value in read_values(path, field, ended_lines)]
     if not any(records):
         raise Refused(f"{path.name} has no text to train on")
     return [record for record in records if record]
 
 
-def read_values(path: Path, field: str | None = None) -> Iterator[tuple[str, Any]]:
+def read_values(path: Path, field: str | None = None, ended_lines: bool = False) -> Iterator[tuple[str, Any]]:
     """Each JSON value or line of text, after its place in the file."""
     if (suffix := path.suffix.lower()) in TABLE_SUFFIXES:
         raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
-    text, name = _read_text(path), path.name
+    text, name = _read_text(path, ended_lines), path.name
     if field or suffix in JSON_SUFFIXES or JSON_START.match(text) or (suffix != ".txt" and JSON_STRINGS.match(text)):
         return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field))
     if separator := separator_of(text):
@@ -106,12 +111,14 @@ def read_values(path: Path, field: str | None = None) -> Iterator[tuple[str, Any
     return ((f"{name}, line {number}", line.lstrip("\ufeff")) for number, line in enumerate(text.split("\n"), 1))
 
 
-def _read_text(path: Path) -> str:
+def _read_text(path: Path, ended_lines: bool) -> str:
     try:
-        with path.open(encoding="utf-8-sig") as file:
-            text = "" if path.stat().st_size > FILE_BYTES else file.read(FILE_BYTES + 1)
-            if file.read(1):
-                raise Refused(f"{path.name} is over the limit of {FILE_BYTES} bytes; use the Learner with a data set")
+        with path.open("rb") as file:
+            data = None if path.stat().st_size > FILE_BYTES else file.read(FILE_BYTES + 1)
+        if data is None or len(data) > FILE_BYTES:
+            raise Refused(f"{path.name} is over the limit of {FILE_BYTES} bytes; use the Learner with a data set")
+        data = data[: data.rfind(b"\n") + 1] if ended_lines else data
+        text = data.decode("utf-8-sig").replace("\r\n", "\n").replace("\r", "\n")
     except OSError as error:
         raise Refused(f"cannot read {quote(str(path))}: {error.strerror}") from error
     except UnicodeDecodeError:

@@ -153,6 +153,7 @@ class Round:
         learner, ends = self._learner, self._step_ends
         ends.append(time.monotonic())
         step_s = max(ends[i] - ends[i - 1] for i in range(min(2, len(ends) - 1), len(ends)))
+        learner.live.undo_casts_early()  # Or a switch or a save would take rounded values.
         if self._awaited and all(learner.group.each("time_is_up", self._awaited.is_back)):
             self._take_version(self._awaited)
             pause_s = time.monotonic() - ends[-1]
@@ -171,6 +172,7 @@ class Round:
         """Between two steps: save them for a restart, and let the last upload arrive. False if none can resume them."""
         learner = self._learner
         can_resume = all(learner.group.each("keep", lambda: self.is_ahead or self._carries))
+        learner.live.undo_casts_early()
 
         def save() -> None:
             if can_resume and not self.is_put_off and self._may_be_carried():

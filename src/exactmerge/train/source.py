@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from exactmerge.client.site.basis import Basis, Withdrawn
+from exactmerge.errors import Refused
 from exactmerge.train.records import FILE_BYTES, Record, read_records
 
 log = logging.getLogger(__name__)
@@ -23,25 +24,33 @@ class Source:
         self._size = 0  # once it had been read
         self._hashes = b""
         self._left_out_a_line = False
+        self._has_rested = False  # whether a training has passed since the file last changed
+        self._was_ended = True  # by a line break, when it was read
         self.records: list[Record] = []
 
     def changed(self) -> list[Record] | None:
         """The records as they are now, unless they are those in `records`. Only one process of a site may ask."""
         before, self._digest = self._digest, self._look()
         is_same = self._is_pipe or (self._digest is not None and self._digest == before)
-        if self.records and is_same and not self._left_out_a_line:
+        if self.records and is_same and not (self._left_out_a_line and self._has_rested):
             return None
         ended_at = self._size_if_ended()
-        records = read_records(self.path, self._field, self._ignore)
+        records, is_cut = self._read(self._hashes)
         with suppress(OSError):
             self._size = self.path.stat().st_size
         still_grows = self._left_out_a_line and records[: len(self.records)] == self.records
         is_being_written = not is_same and (still_grows or _continues_the_last(self.records, records))
-        self._left_out_a_line = is_being_written and ended_at != self._size and len(records) > 1
-        if self._left_out_a_line:  # Or the rest of it would count as an edit, in each round again.
+        self._has_rested, self._was_ended = False, ended_at == self._size
+        if not is_cut and is_being_written and not self._was_ended and len(records) > 1:
+            records, is_cut = records[:-1], True  # Or the rest of it would count as an edit, in each round again.
+        self._left_out_a_line = is_cut
+        if is_cut:
             log.warning("the last line of %s may be half written, so it waits for a later round", self.path)
-            records.pop()
         return records
+
+    def note_training(self) -> None:
+        """Two reads may be only a moment apart. A file that is the same after a training has come to rest."""
+        self._has_rested = True
 
     def take(self, records: list[Record] | None) -> bool:
         """What `changed` gave, in this process or another. True if there was a change."""
@@ -61,7 +70,7 @@ class Source:
         """Whether the file has all of those records now, or None if it is another batch. Any thread may ask."""
         if _has_all(self._hashes, basis.records) and basis.begins(self.path):  # The same file may be read otherwise.
             return True
-        now = self.records if self._is_pipe else read_records(self.path, self._field, self._ignore)
+        now = self.records if self._is_pipe else self._read(basis.records)[0]
         if _has_all(held := _hashes(now), basis.records):
             return True
         is_unrelated = _each(held).isdisjoint(_each(basis.records)) and not basis.begins(self.path)
@@ -76,6 +85,18 @@ class Source:
                 raise Withdrawn(f"records were removed from {self.path}, so the work on them is not sent")
 
         return check
+
+    def _read(self, known: bytes) -> tuple[list[Record], bool]:
+        """True if an unreadable last line is left out. That takes the `known` records before it, or the file is cut."""
+        try:
+            return read_records(self.path, self._field, self._ignore), False
+        except Refused:
+            if known and not self._is_pipe:
+                with suppress(Refused):
+                    records = read_records(self.path, self._field, self._ignore, ended_lines=True)
+                    if _has_all(_hashes(records), known if self._was_ended else known[:-HASH_BYTES]):
+                        return records, True
+            raise
 
     def _size_if_ended(self) -> int | None:
         """None unless the file ends with a line break."""
