@@ -174,3 +174,19 @@ def test_the_line_break_before_a_marker_is_no_part_of_an_answer():
     (piece,) = tokenize([Conversation(CHAT)], tokenizer, 99, completions_only=True)
     covered = tokenizer.convert_ids_to_tokens([label for label in piece.labels if label >= 0])
     assert "".join(covered) == "rest<|end|>water<|end|>\n<|eos|>"
+
+
+@pytest.mark.parametrize("field", [{"label": False}, {"loss_scale": 0}, {"scores": [0.5]}], ids=str)
+@pytest.mark.parametrize("chat_template", [None, template()])
+@pytest.mark.parametrize("in_a_part", [False, True])
+def test_a_messages_unknown_number_or_truth_value_is_refused(covered, field, chat_template, in_a_part):
+    answer = CHAT[1] | ({"content": [{"text": "rest"} | field]} if in_a_part else field) | {"index": 1, "turn_id": 2}
+    with pytest.raises(Refused, match=f"--ignore '{next(iter(field))}'"):
+        covered(chat_template, [CHAT[0], answer])
+    assert covered(chat_template, [CHAT[0], answer], ignore=field) == covered(chat_template, CHAT[:2])
+
+
+@pytest.mark.parametrize("is_error", [False, True])
+def test_one_that_the_template_reads_is_not(covered, is_error):
+    chat = [CHAT[0] | {"is_error": is_error}, CHAT[1]]
+    assert ("scan" in covered(template(before="{{ 'scan' if m.is_error }}"), chat)) == is_error

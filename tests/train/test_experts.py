@@ -17,8 +17,9 @@ from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import apart, outputs, tiny
-from tests.train.federation import Federation, take_version
+from tests.train.federation import Federation, gap, take_version
 from tests.train.test_extras import curl
+from tests.train.test_overlap import step
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
 USUAL = ["q_proj", "k_proj", "v_proj", "o_proj", "gate_proj", "up_proj", "down_proj"]
@@ -255,3 +256,15 @@ def test_creating_a_model_states_what_its_experts_cost(cluster, tmp_path, capsys
         assert not run(["model", "create", name, "--base", str(tmp_path), *options])
         costs.append(re.findall(r"about .*? up", "".join(capsys.readouterr())))
     assert costs[0] == costs[1][::-1] and len(set(costs[0])) == 2
+
+
+def test_packed_experts_without_their_adapter_are_not_passed_off_as_the_version(cluster, tmp_path):
+    federation = federate(cluster, tmp_path)
+    step(round := next(turns := federation.learner("site", rank=2).rounds()))
+    with round.model.disable_adapter():
+        assert gap(round.model, federation.merged().float()) < 1e-5
+    round.push(1)
+    federation.close()
+    with pytest.raises(Refused, match="no reference model"), (round := next(turns)).model.disable_adapter():
+        pass
+    assert gap(round.model, federation.merged().float()) < 1e-5

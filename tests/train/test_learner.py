@@ -274,6 +274,25 @@ def test_with_its_fresh_adapter_off_the_model_is_the_merged_one_extras_too(clust
         learner.rank = 4 if round.number < 2 else 2
 
 
+@pytest.mark.parametrize("kind", ["llama", "gpt2"])
+def test_so_it_is_with_an_adapter_that_holds_a_part_of_the_version(cluster, tiny_model, tmp_path, kind):
+    targets = ["all-linear", "embed_tokens", "lm_head"]
+    federation = Federation(
+        cluster, tmp_path, tiny_model(kind), targets, extras=["norm" if kind == "llama" else "ln_f"]
+    )
+    learner = federation.learner("site", rank=4)
+    for round in learner.rounds(4):
+        train(learner, round)
+        for model in (round.model, copy.deepcopy(round.model)):
+            with model.disable_adapter():
+                assert gap(model, federation.merged()) < 1e-5
+        train(learner, round)
+        assert not round.push(5).unverified
+        federation.close()
+        assert gap(round.model, federation.merged()) < 1e-5
+        learner.rank, learner.targets = 2, None if round.number < 3 else ["q_proj" if kind == "llama" else "c_attn"]
+
+
 def test_a_frozen_reference_adapter_may_be_added_in_each_round(cluster, tiny_model, tmp_path):
     federation = Federation(cluster, tmp_path, tiny_model(), extras=["norm"])
     learner = federation.learner("site", rank=4)

@@ -106,3 +106,11 @@ def test_a_mistake_is_refused_and_leaves_nothing(options, said, tmp_path):
     with pytest.raises(Refused, match=said):
         simulate(map(json.loads, lines), tmp_path / "absent", out=tmp_path / "out", **options)
     assert not (tmp_path / "out").exists()
+
+
+def test_nan_in_a_row_is_an_empty_cell_as_in_a_file(tmp_path):
+    nan = float("nan")
+    rows = [{"instruction": "Dose?", "input": nan, "output": 4}, {"messages": [{"role": "user", "content": nan}]}]
+    (path := tmp_path / "rows.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    given, saved = (read(each, None, (), Split.parse("iid"), None)[0] for each in (rows, path))
+    assert [chat.messages for chat in given] == [chat.messages for chat in saved]

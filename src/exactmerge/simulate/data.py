@@ -2,6 +2,7 @@
 
 import json
 import logging
+import math
 from collections.abc import Collection, Hashable, Iterable
 from pathlib import Path
 from typing import Any
@@ -37,7 +38,7 @@ def read(
     elif hasattr(data, "keys"):  # The names of its columns or parts would pass for records.
         raise Refused(f"a {type(data).__name__} is no list of records; give its rows, or one of its splits")
     else:
-        values = [(f"record {number}", value) for number, value in enumerate(data, 1)]
+        values = [(f"record {number}", _without_nan(value)) for number, value in enumerate(data, 1)]
     label = split.field
     if split.kind == "dirichlet" and not label:
         label = next((name for name in LABEL_FIELDS if all(key_in(value, name) for _, value in values)), None)
@@ -55,6 +56,15 @@ def read(
     else:
         labels = [None] * len(records)
     return records, labels
+
+
+def _without_nan(value: Any) -> Any:
+    """It is a table's empty cell, as in a file."""
+    if isinstance(value, dict):
+        return {key: _without_nan(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_without_nan, value))
+    return None if isinstance(value, float) and math.isnan(value) else value
 
 
 def _label(value: Any, name: str, where: str) -> str:

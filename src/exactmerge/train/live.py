@@ -94,6 +94,7 @@ class LiveModel:
         self._body_forwards: dict[Any, Any] = {}  # by their code
         self._wrappers: dict[int, Any] = {}
         self._begun: dict[int, Factors] = {}  # the adapter as its version has it
+        self._leads: dict[int, tuple[Any, Factors]] = {}
         self._wholes: dict[int, torch.Tensor] = {}
         self._originals: dict[int, torch.Tensor] = {}  # of the wholes, which act while the adapter is off
         self._whole_starts: dict[int, Array] = {}
@@ -228,6 +229,7 @@ class LiveModel:
             self.model.register_forward_pre_hook(self._precision, prepend=True)
             self.model.register_forward_pre_hook(keep_averaging)
             self.model.base_model.__class__ = tail.TailedLoraModel
+            vars(self.model.base_model)[tail.LEADS] = self._leads = {}
             self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self._whole_names.items()}
@@ -283,6 +285,7 @@ class LiveModel:
         """Split the head between the adapter and the tail. `seed` is for an adapter that starts afresh."""
         start_rank = stamp.start_rank(self.layout, matrix)
         self._folded.discard(matrix)
+        self._leads.pop(matrix, None)
         if matrix in self._layers:
             tail.put(self._layers[matrix], as_tensor(head.b[:, start_rank:]), as_tensor(head.a[start_rank:]))
         if matrix in self._wrappers:
@@ -291,6 +294,8 @@ class LiveModel:
             b, a = starting_factors(leading, wrapper.r[ADAPTER_NAME], scale, matrix if start_rank else seed + matrix)
             self._begun[matrix] = Factors(b, a, scale, start_rank)
             self.set_factors(matrix, b, a)
+            if b.any():
+                self._leads[matrix] = self._layers.get(matrix), self._begun[matrix]
 
     def begun(self) -> dict[int, Factors | Array]:
         """The adapter and the extras, as the version has them."""

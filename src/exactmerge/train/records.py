@@ -280,7 +280,8 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
             raise Refused(f"{where}: the field 'tools' must be a list")
     _check_marks(left, ignore, where)
     for key in left:
-        _check_figures(key, left[key], where)
+        if is_figure(key, left[key]):
+            raise unfollowed(key, where)
         is_empty = not any(texts_in(left[key])) or (_plain(key) in TURNS_FIELDS and left[key] == "[]")
         if not (is_empty or is_label(_plain(key), left[key]) or _repeats(body, left, key)):
             raise Refused(
@@ -293,15 +294,18 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     return _as_record(body, tools, where)
 
 
-def _check_figures(key: str, value: Any, where: str) -> None:
+def is_figure(key: str, value: Any) -> bool:
     """A number may be a finding that the answer rests on, and a truth value may say that the answer is wrong."""
     if _plain(key) in (*MARKS, *TURNS_FIELDS) or is_label(_plain(key), value) or any(texts_in(value)):
-        return
-    if any(isinstance(leaf, int | float) for leaf in _leaves(value)):
-        raise Refused(
-            f"{where}: the field {quote(key)} would be neither trained on nor followed. Move it into the record's "
-            f"text, or remove any records that it marks as bad and leave it out with --ignore {quote(key)}"
-        )
+        return False
+    return any(isinstance(leaf, int | float) for leaf in _leaves(value))
+
+
+def unfollowed(key: str, where: str) -> Refused:
+    return Refused(
+        f"{where}: the field {quote(key)} would be neither trained on nor followed. Move it into the record's "
+        f"text, or remove any records that it marks as bad and leave it out with --ignore {quote(key)}"
+    )
 
 
 def _check_marks(left: dict[str, Any], ignore: Collection[str], where: str) -> None:
@@ -436,6 +440,8 @@ def _content(value: Any, ignore: Collection[str], where: str, within: str = "") 
 
 def _part_text(part: dict[str, Any], ignore: Collection[str], where: str) -> str:
     for key, item in part.items():
+        if _plain(key) not in ignore and is_figure(key, item):
+            raise unfollowed(key, where)
         if key != "text" and _plain(key) not in (*ignore, *MARKS) and any(prose_in({key: item})):
             raise Refused(
                 f"{where}: the text in {quote(key)}, within a message's content, would not be trained on. Move it "

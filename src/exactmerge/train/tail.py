@@ -11,15 +11,21 @@ from peft.tuners.tuners_utils import BaseTunerLayer
 
 from exactmerge.errors import Refused
 from exactmerge.train import experts, extras
-from exactmerge.train.weights import Kept, quantized_bits
+from exactmerge.train.weights import Kept, as_tensor, quantized_bits
 
 UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
+LEADS = "_leads"  # on the model: by matrix, its layer (None for packed experts) and its adapter's part of the version
+NO_VERSION = (
+    "with the adapter off, packed experts would lack a part of the version, so this is no reference model. "
+    "Make a new trainer in each round, or give the Learner fresh=True"
+)
 
 
 def install(layer: Any, kind: str) -> None:
     layer.register_buffer("tail_b", None, persistent=False)
     layer.register_buffer("tail_a", None, persistent=False)
     layer.tail_transposed = kind != "linear"
+    layer.shown_lead = None  # while the adapter is off
     layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
 
 
@@ -35,6 +41,20 @@ def drop(layer: Any) -> None:
 
 class TailedLoraModel(LoraModel):
     """A model that leaves PEFT takes its tails along in its weights, so that it is whole when it is saved."""
+
+    def disable_adapter_layers(self) -> None:
+        """Trainers take the model with its adapter off for their reference, so that must be the whole version."""
+        leads = vars(self)[LEADS].values()
+        if any(layer is None for layer, _ in leads):
+            raise Refused(NO_VERSION)
+        super().disable_adapter_layers()
+        for layer, lead in leads:
+            layer.shown_lead = tuple(as_tensor(each).to(layer.weight.device) for each in (lead.scale * lead.b, lead.a))
+
+    def enable_adapter_layers(self) -> None:
+        super().enable_adapter_layers()
+        for layer in _layers(self):
+            layer.shown_lead = None
 
     def merge_adapter(self, *arguments: Any, **options: Any) -> None:
         """Subtracting the adapter again would not give the weights back, so they are kept aside."""
@@ -89,16 +109,21 @@ def _working_dtype(output: torch.Tensor) -> torch.dtype:
     return torch.float32 if output.dtype == torch.float16 else output.dtype
 
 
+def _beside(layer: Any) -> list[tuple[torch.Tensor, torch.Tensor]]:
+    """Each B and A that acts beside the layer."""
+    found = [] if layer.tail_b is None else [(layer.tail_b, layer.tail_a)]
+    return found if layer.shown_lead is None else [*found, layer.shown_lead]
+
+
 def _add(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
-    if layer.tail_b is None:
-        return output
-    x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], layer.tail_b, layer.tail_a))
-    return (output + x @ a.T @ b.T).to(output.dtype)
+    for factors in _beside(layer):
+        x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], *factors))
+        output = (output + x @ a.T @ b.T).to(output.dtype)
+    return output
 
 
 def _add_to_embedding(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
-    if layer.tail_b is None:
-        return output
-    rows, b = (tensor.to(_working_dtype(output)) for tensor in (layer.tail_a.T[inputs[0]], layer.tail_b))
-    tail: torch.Tensor = rows @ b.T * getattr(layer, "embed_scale", 1)  # Gemma scales what it looks up.
-    return (output + tail).to(output.dtype)
+    for b, a in _beside(layer):
+        rows, b = (tensor.to(_working_dtype(output)) for tensor in (a.T[inputs[0]], b))
+        output = (output + rows @ b.T * getattr(layer, "embed_scale", 1)).to(output.dtype)  # Gemma scales its rows.
+    return output

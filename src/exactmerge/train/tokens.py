@@ -4,6 +4,7 @@ import copy
 import functools
 import json
 import operator
+import re
 import sys
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
@@ -21,9 +22,11 @@ from exactmerge.train.records import (
     Message,
     Place,
     Record,
+    is_figure,
     is_label,
     prose_in,
     texts_in,
+    unfollowed,
 )
 from exactmerge.train.thinking import going_on_from
 
@@ -108,6 +111,7 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
     if isinstance(record, str):
         tokens, _ = _tokens(record, tokenizer, templated=False, located=False)
         return tokens, tokens
+    _check_figures(record, tokenizer)
     numbers = [number for number in _picked(record, completions_only) if not _is_empty(record.messages[number])]
     if tokenizer.chat_template:
         text = _render(tokenizer, record)
@@ -202,6 +206,13 @@ def _by_template(tokenizer: Any, chat: Conversation, prompt: bool) -> str:
         return str(tokenizer.apply_chat_template(chat.messages, tokenize=False, **options))
     except (TemplateError, TypeError, ValueError) as error:
         raise Refused(f"{chat.where}: the model's chat template does not take this conversation: {error}") from error
+
+
+def _check_figures(chat: Conversation, tokenizer: Any) -> None:
+    """A message's number or truth value passes only if the template reads that field."""
+    for field in dict.fromkeys(name for each in chat.messages for name in each if is_figure(name, each[name])):
+        if not (tokenizer.chat_template and re.search(rf"[.'\"]{re.escape(field)}\b", str(tokenizer.chat_template))):
+            raise unfollowed(field, chat.where)
 
 
 def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
