@@ -1,6 +1,6 @@
 # Leads about sites, records, weights and budgets
 
-All runs were model-run, on tiny models and the CPU.
+All runs were model-run, on the CPU, and on tiny models unless another is named.
 
 ## Records that only another trainer has seen
 
@@ -50,6 +50,7 @@ We erased a site at five moments, and enrolled its folder again under the same n
 
 | Lead | Outcome |
 |---|---|
+| `train` on all 4,100 example notes exceeds the default `max_update` on a tiny random base | Not so on SmolLM2-135M-Instruct. With the default options it took 513 steps, to a mean loss of 0.88, and the upload was accepted with no flag. |
 | Padding changes RWKV's answers | [A bug](bugs/padding-changes-answers.md), also for BART. |
 | Another process pulls between the loading of the base and of the adapter | The first step stops with `wrong_start`. |
 | A chat template is edited in `work/base` | The run has no proof. |

@@ -1,12 +1,15 @@
 """A round's callback under a Trainer that outlives the round, or that has a seed for each process."""
 
+from contextlib import nullcontext
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 from torch.utils.data import DataLoader
 from transformers import Trainer, TrainerControl, TrainerState, TrainingArguments, set_seed
 
+from exactmerge import Refused
 from exactmerge.train import Round
 from exactmerge.train.callback import RoundCallback
 from tests.train.federation import TOKENS
@@ -57,3 +60,16 @@ def test_processes_that_were_seeded_apart_stay_apart():
 
 def test_processes_that_were_seeded_alike_stay_alike():
     assert draws(42, 2) == draws(42, 2)
+
+
+@pytest.mark.parametrize(("warmup_steps", "rate", "steps"), [(0, 1e-3, 1), (5, 1e-3, 2), (0, 0.0, 8)])
+def test_a_trainer_without_time_is_stopped_once_it_has_something_to_push(federation, warmup_steps, rate, steps):
+    round = next(federation.learner("site", rank=2).rounds())
+    options = {"warmup_steps": warmup_steps, "learning_rate": rate, "per_device_train_batch_size": 1}
+    arguments = TrainingArguments(federation.folder, use_cpu=True, save_strategy="no", **options)
+    data = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 20
+    trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
+    with mock.patch.object(type(round), "seconds_left", 0.0):
+        assert trainer.train().global_step == steps
+    with nullcontext() if rate else pytest.raises(Refused, match="has not changed"):
+        assert round.push(len(data)).examples == steps

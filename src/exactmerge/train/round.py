@@ -163,7 +163,7 @@ class Round:
                 learner.carrier.save(self._done, self.order, learner.check)
         self._follow()
         had_reason = self._may_stop_early
-        is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left)[0]
+        is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left and not self._warms_up())[0]
         self._may_stop_early = had_reason or is_up
         self._stopped_at = self._step_ends[-1] if is_up else None
         return is_up
@@ -350,6 +350,12 @@ class Round:
                 self.begin(arrival.deadline, arrival.upload_bytes)
                 self.take_work(arrival.fate)
             self.is_put_off = False
+
+    def _warms_up(self) -> bool:
+        """A first step may have a rate of 0, and a loss scaler skips a few. A push would then be refused."""
+        if self.is_put_off or len(self._step_ends) == self._step_ends.maxlen:
+            return False
+        return frozen.fingerprint(self._learner.live.trained()) == self._untrained
 
     def _own_claim(self, examples: int, was_stopped: bool) -> Claim:
         # After a restart, a Trainer takes the same records again or counts its steps from before.
