@@ -19,7 +19,7 @@ Model-run tests left these as suspicions.
 | The repeat of a restore by 0.3.0 is refused | [A bug](bugs/repeated-restore-of-an-earlier-release.md), also from 0.4.0 and 0.6.0 |
 | `recover --from` a member with a damaged fact leaves the cluster down | Run for each of three members. It founded the ledger from a sound one, with the version and the open round's upload |
 | A recovery drops an expired version whose files are on a silent node | [A bug](bugs/recovery-unlists-a-silent-nodes-version.md) |
-| A prune on running nodes with etcd, under load | Four sites pushed throughout, with rounds of 6 s and of 0.5 s. All 236 receipts counted once, each new version passed its audit, and no file of a given-up round stayed. In the slow run all three nodes joined again |
+| A prune on running nodes with etcd, under load | Four sites pushed throughout three runs, with rounds of 6, 2 and 0.5 s. All 304 receipts counted once, no audit found a fault, and no file of a given-up round stayed. In the two slower runs all three nodes joined again |
 | After a dead host is replaced, plain `recover` is refused | So it is, and it names `--from`, which lost nothing. The manual now says so |
 | An erasure of a model beside a prune. A damaged list in `condemned/`. A bad record of TLS from S3. | Mended earlier, with tests in `test_pruning.py`, `test_backup_faults.py` and `test_bucket.py` of `tests/ops` |
 | The repeat of a stored score is refused once its held merge is replaced | Only read. The score stays stored. |

@@ -102,3 +102,4 @@ Six tests of the members had [a steady leader](#faults-of-the-tests), so no chan
 | A log with writes past its commit mark | If the leader steps down before it has logged all four, the scene is set again on new members |
 
 No assertion on the product is repeated or loosened. `test_contract.py` keeps its steady leader.
+All twelve cases passed 50 times in a row, eight runs at a time, beside 57 to 75 runnable threads on 32 cores.

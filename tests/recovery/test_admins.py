@@ -86,6 +86,31 @@ def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_publish
     assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable
 
 
+@pytest.mark.parametrize("way_back", ["copy", "snapshot", "snapshot on a new cluster", "namesake"])
+def test_going_back_to_a_round_sets_aside_the_upload_of_a_site_that_was_erased_after_it(
+    one_machine, start_cluster, way_back
+):
+    scene = one_machine(keep_uploads=2)
+    folder = scene.folder / "backup"
+    if way_back == "namesake":
+        scene.admin.add_site(scene.model, "leaver"), scene.admin.erase_site(scene.model, "leaver")
+    scene.push("leaver"), scene.push("stayer")
+    copy, name = scene.copy_ledger(), back_up(auditor(scene.admin), folder).snapshot
+    scene.close()
+    (scene.admin.revoke_token if way_back == "namesake" else scene.admin.erase_site)(scene.model, "leaver")
+    if way_back == "copy":
+        scene.choose_copy(copy)
+    else:
+        if "cluster" in way_back:
+            back_up(scene.admin, folder)
+            scene.admin = Admin((cluster := start_cluster(nodes=1)).url, cluster.admin_token)
+        else:
+            scene.recover("--backup", folder, "--from", f"snapshot:{name}")
+        restore(scene.admin, folder, snapshot=name)
+    scene.admin.confirm_sites(scene.model)
+    assert scene.admin.close_round(scene.model, wait=True, timeout=60).sites == 1 + (way_back == "namesake")
+
+
 def test_one_from_before_a_restore_and_an_erasure_keeps_the_version_that_the_erased_site_was_in(one_machine):
     scene = one_machine(keep_uploads=2)
     erased = scene.push("leaver").upload

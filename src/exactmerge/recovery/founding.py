@@ -57,6 +57,9 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     for step in ended_tokens.carry_over(view, marks, now):
         apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
+        since = tokens.all_ended(view, model.round.model_id) - tokens.all_ended(old, model.round.model_id)
+        for mark in sorted(tokens.uploads_erased(model.entries, since)):
+            put(tokens.ended(model.round.model_id, mark))
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
         current, without = (current, "") if is_lossless else erasure.set_aside_again(view, model, current)

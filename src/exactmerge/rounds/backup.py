@@ -112,6 +112,9 @@ class SavedModel(Document, frozen=True):
         listed = {(blob.round, blob.hash) for blob in self.blobs}
         return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
 
+    def with_ended(self, later: frozenset[str]) -> "SavedModel":
+        return replace(self, ended=self.ended.union(later, tokens.uploads_erased(self.entries, later - self.ended)))
+
     def sets_aside(self, site: str) -> bool:
         return self.round.sets_aside(site, self.round.number)
 
@@ -362,6 +365,9 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
     facts = [tokens.still_locked(view, saved.id)] if saved.locked or have_left or not knows_all else []
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
+    facts += [
+        tokens.ended(saved.id, each) for each in sorted(tokens.uploads_erased(saved.entries, ended - saved.ended))
+    ]
     for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]

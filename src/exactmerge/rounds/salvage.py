@@ -5,7 +5,6 @@ from itertools import islice
 
 from msgspec.structs import replace
 
-from exactmerge.rounds import tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.facts import LOG_ID, BlobId
@@ -48,13 +47,8 @@ def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedMod
 
 def _standing_in(was: SavedModel, model: SavedModel) -> SavedModel:
     """With the revocations, the erasures and the seal that came since, which a restore looks for in later snapshots."""
-    since = model.ended - was.ended
-    erased = (entry.upload for site, entry in was.entries.items() if tokens.any_in(since, [tokens.erased(site)]))
-    return replace(
-        was,
-        ended=was.ended.union(since, (tokens.erased(upload)[: tokens.DIGITS] for upload in erased)),
-        policy=replace(was.policy, seal_uploads=was.policy.seal_uploads or model.policy.seal_uploads),
-    )
+    policy = replace(was.policy, seal_uploads=was.policy.seal_uploads or model.policy.seal_uploads)
+    return replace(was.with_ended(model.ended), policy=policy)
 
 
 def home_of(model: SavedModel, taken: Snapshot, snapshots: Sequence[Snapshot]) -> Snapshot:

@@ -7,7 +7,7 @@ until the admin has confirmed the list.
 A token can move between models, so one that is in any model's set has ended for all of them.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
+from exactmerge.rounds.facts import Entry
 from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import Model, View
 
@@ -74,6 +75,14 @@ def taken_over(model_id: str, by_id: str) -> Put:
 def erased(site_or_upload: str) -> str:
     """Stands in the set for an erased site's name, or for the upload that its erasure has set aside."""
     return digest(encode(["erased", site_or_upload]))
+
+
+def uploads_erased(entries: Mapping[str, Entry], since: Collection[str]) -> set[str]:
+    """Digests for the uploads of the sites that were erased `since` these entries were saved.
+
+    An erasure marks only an upload to the round under way, and going back can make an earlier round that again.
+    """
+    return {erased(entry.upload)[:DIGITS] for site, entry in entries.items() if any_in(since, [erased(site)])}
 
 
 def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:

@@ -111,7 +111,7 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     others = (other.ended for each in every if (other := each.backup.model(model.id)))
     own = {enrolment.token_hash[: tokens.DIGITS] for enrolment in model.sites.values() if enrolment.token_hash}
     elsewhere = (other.ended & own for each in every for other in each.backup.every_model)
-    return replace(model, ended=model.ended.union(*others, *elsewhere))
+    return model.with_ended(frozenset[str]().union(*others, *elsewhere))
 
 
 def _as_later_logs_say(

@@ -1,0 +1,17 @@
+# After going back one round, an erased site's upload was merged
+
+**Found by:** a model-run test of the operator's tools.
+
+**How it showed:** A round was backed up and published, and one of its sites was erased. After "Going back to a backup", the restore
+named the site as erased, and the round was published again with its upload. After a recovery from a copy of the ledger, the round waited for that upload.
+
+**Cause:** An erasure marks only the upload to the round under way. Going back made an earlier round that again.
+
+**Fix:** Wherever a saved model meets the marks of a later history, an erasure that it did not know of marks its site's upload.
+That is in a recovery, in a restore on both sides, and in a snapshot with a gap. An erasure that it knew of was a namesake's, and changes nothing.
+
+Marking the uploads of all kept versions at the erasure was rejected by reading. It misses expired rounds, and erasures on a cluster that was restored from an older snapshot.
+
+**Test:** `test_going_back_to_a_round_sets_aside_the_upload_of_a_site_that_was_erased_after_it` in `tests/recovery/test_admins.py`.
+
+**Cost:** By reading, the second erasure of one name leaves no new mark, so only the logs can show that one.
