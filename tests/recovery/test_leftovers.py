@@ -15,6 +15,19 @@ from tests.recovery.scenes import KILLED_AT, noted, recover, running
 from tests.rounds.toy import Toy
 
 NAME = "clinic-that-leaves"
+# Runs a node that joins again at once, and is forgotten just before that write.
+FORGOTTEN = """
+from exactmerge.cli.main import main
+from exactmerge.rounds import admin
+from exactmerge.server.node.membership import Membership
+usual = Membership.join
+async def join(self):
+    await usual(self)
+    await self._mirror.transact(lambda view: admin.forget_node(view, self._name, 0, disk_lost=True))
+    await usual(self)
+Membership.join = join
+main()
+"""
 
 
 def left(scene):
@@ -54,6 +67,16 @@ def test_nor_is_one_that_has_not_started_since_the_recovery(one_machine):
         with pytest.raises(Refused, match="recover --prune"):
             scene.admin.forget_node("node2")
         scene.admin.forget_node("node2", disk_lost=True)
+
+
+def test_a_node_that_joins_again_does_not_undo_its_being_forgotten(one_machine):
+    scene = one_machine(nodes=3)
+    down(scene.cluster.dir)
+    with running(scene.node(0)), running(scene.node(1)), running(scene.node(2, FORGOTTEN)):
+        log = scene.folder / "node2.log"
+        until(lambda: "was removed" in log.read_text() or "joined the cluster" in log.read_text(), "its second joining")
+        assert "was removed" in log.read_text()
+        until(lambda: [node.name for node in scene.admin.status().nodes] == ["node0", "node1"], "it to be unlisted")
 
 
 def test_they_count_as_used_and_go_with_their_model(one_machine):
