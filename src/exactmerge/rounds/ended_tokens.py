@@ -1,11 +1,12 @@
 """The one thing that passes between histories: a token that has ended in any of them has ended in all."""
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 from functools import partial
 
 from exactmerge.rounds import admin, tokens
 from exactmerge.rounds.intents import Decide
 from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.lineage import STRETCH, Position
 from exactmerge.rounds.view import Model, View
 
 AT_ONCE = 100  # in one transaction, to stay within etcd's limit
@@ -33,6 +34,20 @@ def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
             ):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
+
+
+def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position) -> Callable[[str], bool]:
+    """Says of a site whether a deleted heir has ended its token since a snapshot, which has `seen` these marks."""
+    heirs, own = tokens.heirs(view, model_id) - {model_id}, tokens.all_ended(view, model_id)
+    later = (each for each in heirs if tokens.any_in(own - seen, [tokens.TAKEN_OVER + each]))
+    unseen = set[str]().union(*(tokens.heirs(view, each) for each in later))
+    is_same_ledger = view.revision_of(f"{STRETCH}/{taken_at.stretch}") >= taken_at.revision > 0
+    since = {heir: 0 if heir in unseen else taken_at.revision for heir in heirs if heir in unseen or is_same_ledger}
+    deletions = [(heir, number + 1) for heir in since for number in range(tokens.deletions_known(view, heir))]
+    return lambda site: any(
+        view.revision_of(tokens.ended(heir, tokens.all_before(site, number)).key) > since[heir]
+        for heir, number in deletions
+    )
 
 
 def _last_deletion(model_id: str, marks: Set[str]) -> int:
