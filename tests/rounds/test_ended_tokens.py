@@ -3,7 +3,7 @@
 import pytest
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, ended_tokens, erasure, takeover
+from exactmerge.rounds import admin, ended_tokens, erasure, lineage, takeover
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Put, Transaction
 from tests.rounds.toy import Toy
@@ -52,3 +52,16 @@ def test_it_stays_ended_though_a_deleted_model_had_taken_it_over(ending, heirs):
     assert go_back(toy, before) == {("m", "z"), ("other", "x")}
     toy.keys = latest
     assert (("m", "x") in go_back(toy, after)) == (ending == "rotated")
+
+
+@pytest.mark.parametrize("ending", [None, *ENDINGS])
+def test_an_undo_ends_the_later_token_only_of_a_site_that_was_shut_out_meanwhile(ending):
+    toy = Toy()
+    toy.put("model/m", lineage.forked(toy.model().round, 1))
+    copy = dict(toy.keys)
+    assert toy.act(admin.set_token(toy.view(), "m", "x", "the later token", 0))
+    later = dict(toy.keys)
+    assert go_back(toy, copy) == {("m", "y"), ("m", "z")}
+    toy.put("model/m", lineage.forked(toy.model().round, 2))
+    assert not ending or toy.act(ENDINGS[ending](toy.view()))
+    assert (("m", "x") in go_back(toy, later)) == (ending is None)

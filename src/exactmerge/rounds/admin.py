@@ -14,6 +14,7 @@ from exactmerge.formats.review import SettingChanges
 from exactmerge.rounds import (
     expiry,
     exposure,
+    given_up,
     last_copies,
     obstacles,
     participation,
@@ -145,6 +146,8 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     )
     if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
         writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
+    if model.version >= 0:
+        writes += (expiry.at_deletion(view, model),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
@@ -231,7 +234,10 @@ def _revoked_elsewhere(view: View, name: str, site: str, token_hash: str) -> lis
     ]
 
 
-def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
+def set_token(
+    view: View, name: str, site: str, token_hash: str | None, now: float, is_carried: bool = False
+) -> Transaction | None:
+    """`is_carried` says that only this token has ended, in another history. The site's token there is to stay."""
     key, old = f"site/{name}/{site}", enrolment_of(view, name, site)
     if old.erased and token_hash:
         raise Refused(
@@ -248,6 +254,8 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
         facts += [tokens.ended(model_id, old.token_hash), *_revoked_elsewhere(view, name, site, old.token_hash)]
     for each in sorted(tokens.heirs(view, model_id)) if old.moved_to else [model_id]:
         facts += tokens.ended_after_deletion(view, each, site)
+    if not is_carried and (token_hash is None or token_hash != old.token_hash):
+        facts += given_up.ending(view.model(name), site)
     writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
     guards = tuple(view.unchanged(fact.key) for fact in facts if fact.key.startswith("site/"))
     transaction = Transaction(guards, (*writes, *forgotten)) if writes else None

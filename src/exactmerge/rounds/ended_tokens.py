@@ -3,7 +3,7 @@
 from collections.abc import Callable, Set
 from functools import partial
 
-from exactmerge.rounds import admin, tokens
+from exactmerge.rounds import admin, given_up, tokens
 from exactmerge.rounds.intents import Decide
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.lineage import STRETCH, Position
@@ -25,12 +25,14 @@ def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
     digests = {key.rpartition("/")[2] for key in keys}
     for name, model in view.models.items() if keys else ():
         unseen, at_heirs = _unseen_deletions(view, model, marks), _heirs_deletions(model, marks, owners)
+        own = tokens.ended(model_id := model.round.model_id, "").key
+        forks = given_up.forks_in(key.removeprefix(own) for key in marks)
         for site, enrolment in model.sites.items():
-            hashed = enrolment.token_hash
-            gone_with_heir = (tokens.ended(heir, tokens.all_before(site, number)).key for heir, number in at_heirs)
-            if hashed and (
+            by_name = [tokens.ended(heir, tokens.all_before(site, number)) for heir, number in at_heirs]
+            by_name += [tokens.ended(model_id, mark) for mark in given_up.marks_for(site, forks)]
+            if (hashed := enrolment.token_hash) and (
                 tokens.any_in(digests, [hashed, *(tokens.all_before(site, number) for number in unseen)])
-                or any(key in marks and key not in view.raw for key in gone_with_heir)
+                or any(each.key in marks and each.key not in view.raw for each in by_name)
             ):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
@@ -72,7 +74,7 @@ def _revoke(view: View, name: str, site: str, token_hash: str, now: float) -> Tr
     model = view.models.get(name)
     if model is None or model.version < 0 or site not in model.sites or model.sites[site].token_hash != token_hash:
         return None
-    return admin.join(view, name, site) or admin.set_token(view, name, site, None, now)
+    return admin.join(view, name, site) or admin.set_token(view, name, site, None, now, is_carried=True)
 
 
 def _mark(_: View, keys: list[str]) -> Transaction:

@@ -33,7 +33,7 @@ from exactmerge.rounds.view import Model, View
 # Of a lifetime. A token is renewed at an age between these that follows from its hash, so the sites spread out.
 EARLIEST, LATEST = 1 / 8, 1 / 4
 UNHEARD_S = 120.0  # A renewal that is dated so long after a change may be from a node that had not heard of it.
-SEALING = "sealing"
+SEALING, LIFETIME = "sealing", "lifetime"
 
 
 class Terms(Struct, frozen=True):
@@ -300,6 +300,17 @@ def saved(view: View, model: Model) -> dict[str, str]:
     met = (_met_key(model.name, each.token_hash or "") for each in model.sites.values())
     keys = (_terms_key(model.name), _changes_key(model.name), *seen, *met)
     return {key.rpartition("/")[2]: (view.raw[key].value or b"").decode() for key in keys if key in view.raw}
+
+
+def at_deletion(view: View, model: Model) -> Write:
+    key, changes = f"{LIFETIME}/{model.round.model_id}", lifetimes(view, model.name)
+    return Put(key, encode(changes[-1])) if changes else Delete(key)
+
+
+def changed_since(view: View, model_id: str, facts: Mapping[str, str]) -> bool:
+    """Whether the deleted model had a lifetime that its snapshot has not seen, under which tokens may have expired."""
+    last, seen = view.raw.get(f"{LIFETIME}/{model_id}"), _decoded(facts.get("changes", "{}").encode()).lifetimes
+    return last is not None and msgspec.json.decode(last.value or b"", type=Lifetime) not in seen
 
 
 def restored(name: str, facts: Mapping[str, str]) -> list[Put]:

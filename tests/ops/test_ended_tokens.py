@@ -1,0 +1,75 @@
+"""A restore revives no token that has ended without its digest at hand."""
+
+import pytest
+
+from exactmerge.client.admin.backup import back_up, restore
+from tests.client.federation import Federation
+from tests.ops.test_backup import admin_of
+
+
+@pytest.fixture
+def federation(start_cluster, tmp_path):
+    federation = Federation(start_cluster(nodes=1), tmp_path, max_rank=16)
+    federation.admin.add_sites(federation.model, ["leaver", "stayer"])
+    return federation
+
+
+def delete(admin, *models):
+    for model in models:
+        admin.delete_model(model, admin.model_status(model).id)
+
+
+def valid(admin, model):
+    return [site.name for site in admin.sites(model) if not site.revoked]
+
+
+@pytest.mark.parametrize("knows_heir", [False, True])
+def test_an_erasure_at_a_deleted_heir_holds_when_the_old_model_is_restored(federation, knows_heir):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    admin.create_model("heir", federation.base)
+    if knows_heir:
+        admin.take_over_sites("heir", model), admin.take_over_sites(model, "heir")
+    back_up(admin, folder)
+    admin.take_over_sites("heir", model)
+    delete(admin, model, "heir")
+    admin.erase_site("heir", "leaver")
+    restore(admin, folder, [model])
+    assert valid(admin, model) == ["stayer"]
+
+    admin.rotate_token(model, "leaver")
+    back_up(admin, folder)
+    delete(admin, model)
+    restore(admin, folder, [model])
+    assert valid(admin, model) == ["leaver", "stayer"]
+
+
+@pytest.mark.parametrize("is_backed_up", [False, True])
+def test_a_revocation_after_the_restore_of_an_older_snapshot_holds_for_a_later(federation, start_cluster, is_backed_up):
+    old, new = federation.admin, admin_of(start_cluster(nodes=1))
+    model, folder = federation.model, federation.folder / "backup"
+    older = back_up(old, folder).snapshot
+    old.rotate_token(model, "leaver"), old.rotate_token(model, "stayer")
+    later = back_up(old, folder).snapshot
+    restore(new, folder, snapshot=older)
+    new.revoke_token(model, "leaver")
+    if is_backed_up:
+        back_up(new, folder)
+    delete(new, model)
+    restore(new, folder, snapshot=later)
+    assert valid(new, model) == ["stayer"]
+
+    new.rotate_token(model, "leaver")
+    last = back_up(new, folder).snapshot
+    delete(new, model)
+    restore(new, folder, snapshot=last)
+    assert valid(new, model) == ["leaver", "stayer"]
+
+
+def test_a_snapshot_from_before_a_lifetime_comes_back_locked(federation):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    before = back_up(admin, folder).snapshot
+    admin.set_policy(model, token_lifetime="1d")
+    after = back_up(admin, folder).snapshot
+    for snapshot, locked in ((after, ()), (before, (model,))):
+        delete(admin, model)
+        assert restore(admin, folder, snapshot=snapshot).locked == locked
