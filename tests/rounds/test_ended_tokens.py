@@ -57,6 +57,7 @@ def test_it_stays_ended_though_a_deleted_model_had_taken_it_over(ending, heirs):
 @pytest.mark.parametrize("ending", [None, *ENDINGS])
 def test_an_undo_ends_the_later_token_only_of_a_site_that_was_shut_out_meanwhile(ending):
     toy = Toy()
+    toy.put("site/m/x", Enrolment("its own token", number=1))
     toy.put("model/m", lineage.forked(toy.model().round, 1))
     copy = dict(toy.keys)
     assert toy.act(admin.set_token(toy.view(), "m", "x", "the later token", 0))
