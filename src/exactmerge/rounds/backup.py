@@ -21,7 +21,20 @@ from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, books, erasure, expiry, history, participation, people, rules, tokens, trail
+from exactmerge.rounds import (
+    admin,
+    books,
+    ended_tokens,
+    erasure,
+    expiry,
+    given_up,
+    history,
+    participation,
+    people,
+    rules,
+    tokens,
+    trail,
+)
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import (
     LOG_ID,
@@ -39,7 +52,7 @@ from exactmerge.rounds.facts import (
 )
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.rounds.lineage import Lineage, Position, forked
+from exactmerge.rounds.lineage import NOWHERE, Lineage, Position, forked
 from exactmerge.rounds.view import Model, View
 
 Withheld = Literal["role", "sealed"]
@@ -227,7 +240,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         withheld=withheld,
         metrics=tuple(item for _, item in sorted(model.means.items())),
         lives=_lives(view, model),
-        ended=tokens.for_snapshot(view, model),
+        ended=(ended := tokens.for_snapshot(view, model)).union(given_up.outlived(model, ended)),
         locked=model.round.model_id in view.locked,
         expiry=expiry.saved(view, model),
         books=books.saved(view, model.name),
@@ -363,7 +376,10 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
     lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life and knows_all else ()
     have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
-    facts = [tokens.still_locked(view, saved.id)] if saved.locked or have_left or not knows_all else []
+    is_in_doubt = have_left or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
+    facts = [tokens.still_locked(view, saved.id)] if saved.locked or is_in_doubt else []
+    forks = given_up.forks_in(ended)
+    at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, life.lineage.position if life else NOWHERE)
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
     facts += [
         tokens.ended(saved.id, each) for each in sorted(tokens.uploads_erased(saved.entries, ended - saved.ended))
@@ -373,7 +389,8 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
         if site in saved.entries and tokens.any_in(ended, map(tokens.erased, earlier)):
             facts.append(tokens.ended(saved.id, tokens.erased(saved.entries[site].upload)))
-        if tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
+        by_name = hashed and (at_heirs(site) or given_up.has_ended(site, hashed, forks, ended))
+        if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
             enrolment = replace(enrolment, token_hash=None)
         elif keeper := tokens.keeper(view, site, hashed):
             enrolment = replace(enrolment, token_hash=None, moved=None, moved_to=keeper.name)
