@@ -5,6 +5,8 @@ import pytest
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import Federation
 from tests.ops.test_backup import admin_of
+from tests.ops.test_expiry import Programme
+from tests.ops.tools import until
 
 
 @pytest.fixture
@@ -65,7 +67,7 @@ def test_a_revocation_after_the_restore_of_an_older_snapshot_holds_for_a_later(f
     assert valid(new, model) == ["leaver", "stayer"]
 
 
-def test_a_snapshot_from_before_a_lifetime_comes_back_locked(federation):
+def test_a_snapshot_from_before_a_lifetime_comes_back_locked(federation, caplog):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
     before = back_up(admin, folder).snapshot
     admin.set_policy(model, token_lifetime="1d")
@@ -73,3 +75,54 @@ def test_a_snapshot_from_before_a_lifetime_comes_back_locked(federation):
     for snapshot, locked in ((after, ()), (before, (model,))):
         delete(admin, model)
         assert restore(admin, folder, snapshot=snapshot).locked == locked
+        assert ("had another lifetime" in caplog.text) == bool(locked)
+
+
+def test_a_revocation_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_cluster):
+    old, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    first = back_up(old, folder).snapshot
+    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    old.revoke_token("heir", "leaver"), old.take_over_sites(model, "heir")
+    delete(old, "heir")
+    old.create_model("heir", federation.base), old.add_site("heir", "stayer"), old.revoke_token("heir", "stayer")
+    delete(old, "heir")
+    back_up(old, folder)
+    restore(new := admin_of(start_cluster(nodes=1)), folder, snapshot=first)
+    assert valid(new, model) == ["stayer"]
+
+
+@pytest.mark.parametrize("goes_on", [True, False])
+def test_an_erasure_at_the_deleted_old_model_spares_a_site_that_goes_on_at_the_heir(federation, goes_on):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    admin.create_model("heir", federation.base), admin.take_over_sites("heir", model)
+    back_up(admin, folder)
+    delete(admin, model, *["heir"] * (not goes_on))
+    admin.erase_site(model, "leaver")
+    delete(admin, *["heir"] * goes_on)
+    restore(admin, folder, ["heir"])
+    assert valid(admin, "heir") == ["leaver"] * goes_on + ["stayer"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no snapshot has its digest, and no line its name")
+def test_an_erasure_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_cluster):
+    old, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    first = back_up(old, folder).snapshot
+    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    old.erase_site("heir", "leaver")
+    delete(old, "heir")
+    back_up(old, folder)
+    restore(new := admin_of(start_cluster(nodes=1)), folder, snapshot=first)
+    assert valid(new, model) == ["stayer"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the admin can say which of those had been renewed")
+def test_a_token_that_expired_under_a_later_lifetime_stays_dead_though_the_list_is_confirmed(start_cluster, tmp_path):
+    programme = Programme(start_cluster, tmp_path)
+    admin, model, _ = programme.admin, programme.model, programme.site("a")
+    back_up(admin, folder := tmp_path / "backup")
+    admin.set_policy(model, token_lifetime="30d")
+    programme.go_to(40)
+    until(lambda: programme.me(programme.tokens["a"]).status == 401, "the token to expire")
+    delete(admin, model)
+    restore(admin, folder), admin.confirm_sites(model)
+    assert programme.me(programme.tokens["a"]).status == 401

@@ -80,22 +80,46 @@ class Afterwards:
     def _revoked(self, log: list[Action], sites: dict[str, str]) -> Sites:
         found = Sites()
         for later in self._logs:
-            reused = set[str]()
+            reused, came = set[str](), dict[str, dict[str, set[str]]]()  # by model and site, the homes that it has left
             for line in _since(log, later):
                 name, _, text = line.detail.partition(": ")
                 if line.action == "create_model":
                     reused.add(name)
-                elif line.action in ("revoke_token", "rotate_token") and text in sites and name not in reused:
-                    found.add((name, sites[text]))
+                    came.pop(name, None)
+                elif line.action == "take_over_sites":
+                    source = text.rpartition(", from ")[2]
+                    for each in _texts(line):
+                        came.setdefault(name, {})[each] = came.get(source, {}).get(each, set()) | {source} - reused
+                elif line.action in ("revoke_token", "rotate_token") and text in sites:
+                    found |= {(home, sites[text]) for home in came.get(name, {}).get(text, set()) | {name} - reused}
         return found
+
+    def _outlasted(self, log: list[Action], model: SavedModel) -> set[str]:
+        """The models whose every later erasure came while this one was there. None can have ended a token of it."""
+        during, others = set[str](), set[str]()
+        for later in self._logs:
+            undecided = set[str]()
+            for line in _since(log, later):
+                name = line.detail.partition(": ")[0]
+                if line.action == "erase_name":
+                    undecided.add(name)
+                elif line.action == "delete_model" and line.detail.startswith(f"{model.name}: id {model.id},"):
+                    during, undecided = during | undecided, set()
+                elif line.action == "erase_site":
+                    others.add(name)
+                elif line.action == "restore" and name == model.name:
+                    others |= undecided
+            others |= undecided
+        return during - others - {model.name}
 
     def heeded(self, models: Iterable[SavedModel], backup: Backup, log: list[Action]) -> Iterable[SavedModel]:
         """These models of that snapshot, with the marks by which a restore keeps such sites out."""
         sites = {quote(site): site for model in backup.every_model for site in model.sites}
         erased = self._erased(log, sites)
-        ended = erased | self._revoked(log, sites)
+        revoked = self._revoked(log, sites)
         for model in models:
-            marks = list[str]()
+            marks, outlasted = list[str](), self._outlasted(log, model)
+            ended = revoked | {(name, site) for name, site in erased if name not in outlasted}
             for site, enrolment in model.sites.items():
                 if enrolment.token_hash and any((name, site) in ended for name in _homes(backup, model, site)):
                     marks.append(enrolment.token_hash)

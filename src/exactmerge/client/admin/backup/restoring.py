@@ -106,6 +106,16 @@ def _warn_of_erased(restored: SavedModel) -> None:
         )
 
 
+def _warn_of_lifetime(model: SavedModel, every: Sequence[Snapshot]) -> None:
+    last = (each.backup.model(model.id) for each in snapshots.tips([it for it in every if it.backup.model(model.id)]))
+    if any(each and each.policy.token_lifetime_s not in (None, model.policy.token_lifetime_s) for each in last):
+        log.warning(
+            "the tokens of %s had another lifetime after this snapshot, and those that expired under it are back; "
+            "revoke them before `site confirm`, and set --token-lifetime again",
+            model.name,
+        )
+
+
 def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
     """Those that any snapshot knows of, also at a model that has taken them over."""
     others = (other.ended for each in every if (other := each.backup.model(model.id)))
@@ -220,6 +230,7 @@ def restore(
     for model in present:
         if model.name in restored:
             _warn_of_erased(model)
+            _warn_of_lifetime(model, found.snapshots)
     return replace(
         Summary.of(place, taken, chosen),
         moved_bytes=moved_bytes,
