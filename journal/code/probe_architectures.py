@@ -20,7 +20,15 @@ from transformers.models.auto import modeling_auto
 
 from exactmerge.train import frozen
 from exactmerge.verify.trainer import probing
+from journal.code.probe_limits import split_sums
 from tests.train.architectures import outputs, tiny
+
+WAYS = {
+    "harmless": lambda _, __, output: output,
+    "other rounding": split_sums,
+    "harmful": lambda _, __, output: output + torch.rand_like(output),
+    "last position": lambda _, __, out: torch.cat([out[:, :-1], out[:, -1:].flip(-1)], 1) if out.ndim == 3 else out,
+}
 
 
 def judged(kind, folder, dtype):
@@ -33,10 +41,16 @@ def judged(kind, folder, dtype):
     probe, held = probing.Probe(lambda: model), SimpleNamespace(weights={})
     found = {"plain": probe.objection(held, lambda: None, True), "altered": bool(probe._judged[0])}
     layers = [each for each in model.modules() if isinstance(each, torch.nn.Linear | torch.nn.Conv2d)]
-    for name, shift in (("harmless", 0), ("harmful", 1)):
-        for layer in layers:
-            layer.register_forward_hook(lambda _, __, out, by=shift: out + torch.rand_like(out) if by else out)
-        found[name] = probe.objection(held, lambda: None, True)
+    tower = [each for path, each in model.named_modules() if "vis" in path and type(each) is torch.nn.Linear]
+    for name, hook in WAYS.items():
+        with contextlib.ExitStack() as undo:
+            for layer in layers:
+                undo.enter_context(layer.register_forward_hook(hook))
+            found[name] = probe.objection(held, lambda: None, True)
+    for layer in tower:
+        layer.forward = lambda inputs, own=layer.forward: own(inputs).flip(-1)
+    if tower:
+        found["tower"] = probe.objection(held, lambda: None, True)
     return found
 
 
@@ -44,7 +58,7 @@ def attempt(name):
     found = {"class": name}
     resource.setrlimit(resource.RLIMIT_DATA, (5 << 30,) * 2)
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    signal.alarm(20)
+    signal.alarm(60)
     with tempfile.TemporaryDirectory() as folder, torch.no_grad():
         try:
             with torch.device("meta"):
@@ -67,5 +81,5 @@ if __name__ == "__main__":
     tasks = ("", "FOR_IMAGE_CLASSIFICATION_", "FOR_MASKED_LM_", "FOR_CAUSAL_LM_", "FOR_SEQ_TO_SEQ_CAUSAL_LM_")
     tables = (getattr(modeling_auto, f"MODEL_{task}MAPPING_NAMES") for task in (*tasks, "FOR_IMAGE_TEXT_TO_TEXT_"))
     classes = {kind: name for table in tables for kind, name in table.items() if isinstance(name, str)}
-    with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
+    with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
         pool.map(attempt, sys.argv[1:] or sorted(set(classes.values())), 1)

@@ -1,8 +1,11 @@
 """How far right and wrong patches move the probe's answers, in pretrained models. See journal/altered-code.md.
 
+Each figure is at the median position and at the worst.
+
 python -m journal.code.probe_limits MODEL...
 """
 
+import functools
 import logging
 import sys
 import warnings
@@ -11,7 +14,7 @@ import torch
 import transformers
 from torch.nn import functional
 
-from exactmerge.verify.trainer import probing
+from exactmerge.verify.trainer import asking, rounding
 
 
 def is_norm(module):
@@ -54,8 +57,24 @@ def steered_once(module, inputs, output):
         return output + (output.float().std(-1).median() * draw).to(output)
 
 
+def steered_at_the_end(module, inputs, output):
+    if (steered := steered_once(module, inputs, output)) is not None:
+        return torch.cat([output[..., :-1, :], steered[..., -1:, :]], -2)
+
+
+def jitter(dtype):
+    hook = functools.partial(rounding.rounded_otherwise, torch.finfo(getattr(torch, dtype)).eps, 0)
+    hook.__name__ = f"jitter_of_{dtype}"
+    return hook
+
+
 def answers(model):
-    return [probing._answer(body, list(model.parameters())) for body in dict.fromkeys([model, model.base_model])]
+    return list(map(asking.Asker({}, list(model.parameters())).answer, dict.fromkeys([model, model.base_model])))
+
+
+def gaps(here, plain):
+    worst = max(each.max() for each in map(rounding.gaps, here, plain))
+    return f"{max(map(rounding.usual_gap, here, plain)):.2%}/{worst:.2%}"
 
 
 @torch.no_grad()
@@ -65,14 +84,14 @@ def measure(name, dtype):
     norms = list(filter(is_norm, model.modules()))
     for module in model.modules():
         module.is_middle = module is norms[len(norms) // 2]
-    right = (probing._rounded_otherwise, wider, split_sums, products_in_bfloat16)
-    for hook in (*right, other_activation, norms_a_tenth_larger, steered_once):
+    right = (jitter("bfloat16"), jitter("float16"), wider, split_sums, products_in_bfloat16)
+    for hook in (*right, other_activation, norms_a_tenth_larger, steered_once, steered_at_the_end):
         with torch.nn.modules.module.register_module_forward_hook(hook):
-            found[hook.__name__] = max(map(probing._apart, answers(model), plain))
+            found[hook.__name__] = gaps(answers(model), plain)
     model.set_attn_implementation("eager")
-    found["other_attention"] = max(map(probing._apart, answers(model), plain))
+    found["other_attention"] = gaps(answers(model), plain)
     is_finite = [each is not None and bool(each.isfinite().all()) for each in plain]
-    print(name, dtype, is_finite, *(f"{way}={apart:.2%}" for way, apart in found.items()), flush=True)
+    print(name, dtype, is_finite, *(f"{way}={apart}" for way, apart in found.items()), flush=True)
 
 
 if __name__ == "__main__":

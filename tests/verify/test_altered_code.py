@@ -13,7 +13,6 @@ from peft.tuners import lora
 from torch.utils._pytree import tree_leaves
 from torch.utils.checkpoint import checkpoint
 from transformers import AttentionInterface
-from transformers.masking_utils import create_bidirectional_mask
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
@@ -360,36 +359,6 @@ def test_a_hook_that_acts_only_on_some_inputs_ends_the_proof():
     norm = (model := pull.load()).get_base_model().model.norm
     norm.register_forward_hook(lambda _, __, output: len(output) * output)
     assert pull.outcome(model) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe has no input of both text and images")
-def test_a_patch_of_a_part_that_the_probe_does_not_reach_ends_the_proof():
-    pull = Pulled("CLIPModel")
-    mlp = (model := pull.load()).vision_model.encoder.layers[0].mlp
-    mlp.forward = lambda hidden: mlp.fc2(mlp.fc1(hidden))
-    assert pull.outcome(model, run=WithImages(model)) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only code from outside the libraries starts a probe")
-def test_a_patch_by_a_librarys_own_function_ends_the_proof(monkeypatch):
-    pull = Pulled(LLAMA)
-    monkeypatch.setattr(llama, "create_causal_mask", create_bidirectional_mask)
-    assert pull.outcome(pull.load(attn_implementation="eager")) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answers are compared at the median position")
-def test_a_hook_on_the_last_tokens_ends_the_proof():
-    pull = Pulled(LLAMA)
-    norm = (model := pull.load()).get_base_model().model.norm
-    norm.register_forward_hook(lambda _, __, output: torch.cat([output[:, :-3], 2 * output[:, -3:]], 1))
-    assert pull.outcome(model) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the same alterations are measured only once")
-def test_a_hook_that_starts_at_zero_ends_the_proof():
-    pull, strength = Pulled(LLAMA), torch.zeros(())
-    (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
-    assert pull.outcome(model, lambda: strength.add_(1)) != "verified"
 
 
 class Flat(torch.optim.Optimizer):

@@ -2,11 +2,10 @@
 
 import copy
 import functools
-import importlib.util
 import inspect
 import sys
 from collections.abc import Iterable, Iterator, Mapping
-from types import FunctionType, MethodType
+from types import BuiltinFunctionType, FunctionType, MethodType
 from typing import Any
 
 import torch
@@ -16,30 +15,36 @@ from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
 from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
 
 from exactmerge.verify.trainer import branches
+from exactmerge.verify.trainer.published import MODELS, code_in, is_replaced, read_again
 
 # Their wrappers and hooks cast, move, shard, record and add adapters.
 LIBRARIES = sys.stdlib_module_names | {
     *("torch", "transformers", "transformers_modules", "peft", "accelerate", "deepspeed", "bitsandbytes", "kernels"),
-    *("trl", "sentence_transformers", "opacus", "huggingface_hub", "numpy", "exactmerge"),
+    *("trl", "sentence_transformers", "opacus", "huggingface_hub", "safetensors", "numpy", "exactmerge"),
 }
 HOOKS = ("_forward_pre_hooks", "_forward_hooks")
 OF_THE_RUN = {"training", "gradient_checkpointing", "name_or_path"}
 PLAIN = {bool, int, float, str, type(None)}
 ROUTINES = {FunctionType, MethodType, functools.partial}
+LAYERS = (*MODELS, "torch.nn.modules.")
+# As against the libraries' wrappers, this code computes, wherever a script puts it.
+COMPUTING = (*LAYERS, "torch.nn.functional", "torch.utils.checkpoint", "builtins")
 
 Counterparts = Mapping[Module, Module | None]  # for each module of a model, the one that transformers builds there
 
 
 def alterations(parts: Counterparts) -> set[object]:
     """Any of them may be harmless. It takes no device, and is the same for as long as they are."""
-    found: set[object] = {code for table in _global_hooks() for hook in table.values() for code in foreign(hook)}
+    found: set[object] = {code for name in HOOKS for hook in hooks_of(None, name).values() for code in foreign(hook)}
     for place, (module, own) in enumerate(parts.items()):
         state, built = vars(module), vars(own) if own is not None else {}
         changes = [code for table in HOOKS for hook in state[table].values() for code in foreign(hook)]
         changes += [code for value in state.values() if type(value) in ROUTINES for code in foreign(value)]
         changes += foreign(state["forward"]) if "forward" in state else ()
+        changes += ["forward"] if _has_anothers_forward(module) else ()
         if own_class(module) is type(own):
             changes += [name for name, value in _settings(built) if _differs(state.get(name), value)]
+            changes += [name for name, it in _functions(built) if is_replaced(state.get(name), it)]
         elif own is not None and _stands_in(module, own):
             changes.append(own_class(module))
         if branches.is_adapted(module):
@@ -48,7 +53,7 @@ def alterations(parts: Counterparts) -> set[object]:
         found.update((place, change) for change in changes)
     for name in {own_class(module).__module__ for module in parts}:
         found.update(_patches_in(name))
-    return found | {code for each in _attentions(parts) for code in foreign(each)}
+    return found | _other_attentions(parts)
 
 
 def alters_the_adapter(model: Module) -> bool:
@@ -58,15 +63,16 @@ def alters_the_adapter(model: Module) -> bool:
 
 def as_published(kind: Any) -> Any:
     """The class as its file has it, whatever has been assigned to it or to its module since."""
-    return getattr(_read_again(kind.__module__), kind.__name__, kind) if _patches_in(kind.__module__) else kind
+    return getattr(read_again(kind.__module__), kind.__name__, kind) if _patches_in(kind.__module__) else kind
 
 
 def patches_of(model: Module) -> list[Any]:
     """The script's functions that stand in for the model's own."""
     found = [it for module in model.modules() for it in vars(module).values() if callable(it)]
     found += (kinds := set(map(own_class, model.modules())))
-    found += [it for name in {kind.__module__ for kind in kinds} for it in _code_in(name)]
-    return list(filter(foreign, (*found, *_attentions(model.modules()))))
+    found += [it for name in {kind.__module__ for kind in kinds} for it, _ in code_in(name)]
+    found += [it for name in _attentions(model.modules()) for it in _registered(name)]
+    return list(filter(foreign, found))
 
 
 def own_class(module: Module) -> type[Module]:
@@ -75,26 +81,30 @@ def own_class(module: Module) -> type[Module]:
     return bases[-1] if len(bases) == 2 and bases[0].__module__.startswith("torch.distributed.") else type(module)
 
 
+def lift_hooks(parts: Counterparts) -> None:
+    """Only while the model is `on_loan`."""
+    for table in (hooks_of(module, name) for module in (None, *parts) for name in HOOKS):
+        for key in [key for key, hook in table.items() if foreign(hook)]:
+            del table[key]
+
+
 def lift(parts: Counterparts) -> None:
     """Only while the model is `on_loan`. The weights stay where they are."""
-    for table in _global_hooks():
-        _drop_foreign(table)
-    if any(map(foreign, _attentions(parts))):
+    lift_hooks(parts)
+    if _other_attentions(parts):
         _attend_eagerly(parts)
     for module, own in parts.items():
         state = vars(module)
-        for name in HOOKS:
-            _drop_foreign(state[name])
         if branches.is_adapted(module):
             _lift_adapted(module)
         elif own is not None and (type(module) is type(own) or _stands_in(module, own)):
-            routines = {
-                name: it for name, it in vars(own).items() if type(it) is FunctionType or name == "_kernel_funcs"
-            }
-            state = vars(own) | state | dict(_settings(vars(own))) | routines
+            state = vars(own) | state | dict(_settings(vars(own))) | dict(_functions(vars(own)))
+            state |= {name: it for name, it in vars(own).items() if name == "_kernel_funcs"}
             become(module, as_published(type(own)), state)
         if "_old_forward" in state:  # accelerate's wrapper takes the inputs to the module's device, and calls this.
             state["_old_forward"] = MethodType(type(module).forward, module)
+        elif not branches.is_adapted(module) and _has_anothers_forward(module):
+            del state["forward"]
         for name in [name for name, it in state.items() if callable(it) and callable(getattr(type(module), name, 0))]:
             if foreign(getattr(state[name], "func", state[name]) if "_old_forward" in state else state[name]):
                 del state[name]
@@ -108,15 +118,42 @@ def _lift_adapted(layer: Module) -> None:
         become(layer, as_published(kind), vars(layer))
 
 
+def _has_anothers_forward(module: Module) -> bool:
+    """Under whatever wraps it."""
+    state = vars(module)
+    if (forward := state.get("_old_forward", state.get("forward"))) is None:
+        return False
+    own = inspect.unwrap(type(module).forward)
+    is_own = inspect.unwrap(_bare(inner := inspect.unwrap(forward))) is own
+    return getattr(inner, "__self__", module) is not module if is_own else home_of(inner).startswith(COMPUTING)
+
+
+def _bare(thing: Any) -> Any:
+    if isinstance(thing, MethodType | functools.partial):
+        return _bare(thing.__func__ if isinstance(thing, MethodType) else thing.func)
+    return thing
+
+
 def _configured(modules: Iterable[Module]) -> list[dict[str, Any]]:
     return [state for state in map(vars, modules) if isinstance(state.get("config"), PreTrainedConfig)]
 
 
-def _attentions(modules: Iterable[Module]) -> list[Any]:
-    """The functions that their configs name. A script may register its own, under any name."""
-    names = {state["config"]._attn_implementation for state in _configured(modules)}
-    tables = (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS)
-    return [table[name] for table in tables for name in names if name in table]
+def _attentions(modules: Iterable[Module]) -> set[str]:
+    return {state["config"]._attn_implementation for state in _configured(modules)}
+
+
+def _registered(attention: str) -> list[Any]:
+    return [table[attention] for table in (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS) if attention in table]
+
+
+def _other_attentions(modules: Iterable[Module]) -> set[object]:
+    """A script may register any function under any name. transformers' own have their name's word, and a mask."""
+    found: set[object] = set()
+    for name in _attentions(modules):
+        for function in _registered(name):
+            word = getattr(_bare(function), "__name__", "?").partition("_")[0]
+            found.update(foreign(function), () if word in name and name in ALL_MASK_ATTENTION_FUNCTIONS else [name])
+    return found
 
 
 def _attend_eagerly(modules: Iterable[Module]) -> None:
@@ -135,7 +172,12 @@ def _stands_in(module: Module, own: Module) -> bool:
     """As against a library's wrapper of it, or its quantized form."""
     kind = own_class(module)
     is_alike = kind.__name__ == type(own).__name__ and kind.__module__.startswith("transformers.")
-    return is_alike or bool(foreign(kind)) or not (own._parameters or own._modules)
+    is_another = kind.__module__.startswith(LAYERS) and kind is not type(own)
+    return is_alike or is_another or bool(foreign(kind)) or not (own._parameters or own._modules)
+
+
+def _functions(state: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
+    return ((name, it) for name, it in state.items() if type(it) in (FunctionType, BuiltinFunctionType))
 
 
 def _settings(state: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
@@ -152,15 +194,6 @@ def hooks_of(module: Module | None, name: str) -> dict[int, Any]:
     return table
 
 
-def _global_hooks() -> list[dict[int, Any]]:
-    return [hooks_of(None, name) for name in HOOKS]
-
-
-def _drop_foreign(hooks: dict[int, Any]) -> None:
-    for key in [key for key, hook in hooks.items() if foreign(hook)]:
-        del hooks[key]
-
-
 def foreign(thing: Any) -> list[object]:
     """The code in a callable that is none of the libraries'. A wrapper may have taken the name of what it wraps."""
     if isinstance(thing, MethodType):
@@ -168,7 +201,7 @@ def foreign(thing: Any) -> list[object]:
     wrapped = getattr(thing, "__dict__", {}).get("__wrapped__")
     found = foreign(wrapped) if wrapped else []
     if isinstance(thing, functools.partial):
-        calls = (thing.func, *(each for each in thing.args if type(each) in ROUTINES))
+        calls = (thing.func, *(it for it in (*thing.args, *thing.keywords.values()) if type(it) in ROUTINES))
         return found + [code for each in calls for code in foreign(each)]
     code: Any = thing.__code__ if type(thing) is FunctionType else thing if inspect.isclass(thing) else type(thing)
     return found if home_of(thing).partition(".")[0] in LIBRARIES else [*found, code]
@@ -176,30 +209,10 @@ def foreign(thing: Any) -> list[object]:
 
 def home_of(thing: Any) -> str:
     """The name of the module that has a callable's outermost code."""
-    if isinstance(thing, MethodType | functools.partial):
-        return home_of(thing.__func__ if isinstance(thing, MethodType) else thing.func)
-    if type(thing) is FunctionType:
+    if type(thing := _bare(thing)) is FunctionType:
         return str(thing.__globals__.get("__name__", ""))
     return (thing if inspect.isclass(thing) else type(thing)).__module__
 
 
 def _patches_in(name: str) -> list[object]:
-    return [code for each in _code_in(name) for code in foreign(each)]
-
-
-def _code_in(name: str) -> list[Any]:
-    if not name.startswith(("transformers.models.", "transformers.activations", "peft.tuners.lora.")):
-        return []
-    things = list(vars(sys.modules[name]).values())
-    kinds = [it for it in things if isinstance(it, type) and issubclass(it, Module)]
-    things += [it for kind in kinds if kind.__module__ == name for it in vars(kind).values()]
-    return [*kinds, *(it for it in things if type(it) in ROUTINES)]
-
-
-@functools.cache
-def _read_again(name: str) -> Any:
-    """Under a name of its own, since transformers keeps tables by the names of classes."""
-    spec: Any = importlib.util.spec_from_file_location(f"{name}_as_published", sys.modules[name].__file__)
-    sys.modules[spec.name] = module = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(module)
-    return module
+    return [code for it, own in code_in(name) for code in foreign(it) or ([it] if is_replaced(it, own) else [])]

@@ -1,36 +1,28 @@
 """Judges a script's patches and hooks by what they do to the model's answers. See journal/altered-code.md."""
 
-import contextlib
 import copy
-import functools
-import inspect
-from collections.abc import Callable, Iterator
+import threading
+from collections.abc import Callable
 from typing import Any
 
 import torch
 import transformers
-from torch import Tensor
 from torch.nn import Module
 
 from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, alterations, alters_the_adapter, as_published, lift
-from exactmerge.verify.trainer.branches import draw_factors
-from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
-from exactmerge.verify.trainer.instances import instances_of
-from exactmerge.verify.trainer.lending import Watched, on_loan, scripts_hooks
-from exactmerge.verify.trainer.shards import weights_of
-from exactmerge.verify.trainer.traces import Contained
+from exactmerge.verify.trainer.alterations import Counterparts, alterations, alters_the_adapter, as_published
+from exactmerge.verify.trainer.asking import Answers
+from exactmerge.verify.trainer.held import Held
+from exactmerge.verify.trainer.lending import Watched
+from exactmerge.verify.trainer.limits import beyond_rounding
+from exactmerge.verify.trainer.passes import Passes, unwrapped
 from exactmerge.verify.trainer.unsharding import Unsharded
 
-LENGTH = 16
 CAUSES = "through a hook, a patched function, or a module that was edited or replaced"
 UNTRIED = "a hook that the verifier could not try on an input of its own"
-# Of an answer's norm. Another kernel rounds otherwise, and may work in fewer bits than the weights have.
-APART, APART_IN_FEW_BITS = 0.02, 0.1
-ROUNDINGS = 2  # Between those two, the limit is this many times what another rounding does to this very model.
 
 
 class Probe:
@@ -41,10 +33,12 @@ class Probe:
         self._built: dict[str, Module] = {}
         self._judged: tuple[set[object], str | None] | None = None
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
+        self._steps = 0
+        self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
     def begin_anew(self) -> None:
         """For a model that has been put at a start, so that its earlier steps no longer count."""
-        self._judged, self._watched = None, set()
+        self._judged, self._watched, self._steps, self._due_in = None, set(), 0, None
 
     def doubt(self) -> str | None:
         """Why the steps so far have no proof, though later ones may settle it."""
@@ -52,20 +46,33 @@ class Probe:
             return f"{UNTRIED} was not seen to leave a pass as it is. Take a second step, without torch.compile"
         return None
 
-    def objection(self, held: Held, start: Callable[[], Start], is_first: bool) -> str | None:
+    def objection(self, held: Held, start: Callable[[], Start | None], is_first: bool) -> str | None:
+        """Before a step. A hook may gain its effect in training, so it is tried again as the steps' count doubles."""
         if any(each.acts for each in self._watched):
             return f"the model's answers are changed by {UNTRIED}. No upload carries that, so leave it out"
-        self._build()
-        model = self._model()
-        parts = {module: self._built.get(_unwrapped(path)) for path, module in model.named_modules()}
+        parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
-            start = functools.cache(start)
-            reason = self._measure(parts, held, start, is_drawn=False) if found or rewritten_tables(model) else None
-            if found and not reason and alters_the_adapter(model):
-                reason = self._measure(parts, held, start, is_drawn=True)
-            self._judged = found, reason
+            is_altered = found or rewritten_tables(self._model())
+            self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
+        elif found and not self._judged[1] and self._steps.bit_count() == 1:
+            self._judged = found, self._measure(parts, held, start, is_repeat=True)
+        self._due_in = threading.get_ident() if found else None
         return self._judged[1]
+
+    def last_objection(self, held: Held) -> str | None:
+        """To the state that the steps have led to. Another thread cannot borrow the model, nor can a sharder's save."""
+        if self._due_in != threading.get_ident() or held.is_sharded:
+            return None
+        parts, self._due_in = self._parts(), None
+        is_as_trained = not any(each.layer.disable_adapters or each.layer.merged for each in held.adapted.values())
+        if is_as_trained and self._judged and alterations(parts) == self._judged[0]:
+            return self._measure(parts, held, lambda: None, is_repeat=True)
+        return None
+
+    def _parts(self) -> Counterparts:
+        self._build()
+        return {module: self._built.get(unwrapped(path)) for path, module in self._model().named_modules()}
 
     def _build(self) -> None:
         """A model with code of its own has no counterpart."""
@@ -74,138 +81,51 @@ class Probe:
             with quietly(), torch.device("meta"):
                 self._built = dict(kind(copy.deepcopy(model.config)).named_modules())
 
-    def _measure(self, parts: Counterparts, held: Held, start: Callable[[], Start], is_drawn: bool) -> str | None:
-        """A script's own `forward` may take or give other things than the class's, so the body is asked too."""
-        model = self._model()
+    def _measure(
+        self, parts: Counterparts, held: Held, start: Callable[[], Start | None], is_repeat: bool
+    ) -> str | None:
+        """Code that has been tried before is judged only by the answers that it gives."""
+        model, whole = self._model(), None
+        if any(weight.is_shard for weight in held.weights.values()):
+            if not (pulled := start()):
+                return None if is_repeat else f"a sharded model was altered after its pull was replaced, {CAUSES}"
+            whole = Unsharded(held, pulled)
+        # A script's own `forward` may take or give other things than the class's, so the body is asked too.
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
-        modules = (each for each in instances_of(Module) if {"_modules", "training"} <= vars(each).keys())
-        owners = [each for each in modules if each not in parts and model in each.modules()]
-        hooks, weights = scripts_hooks(model), [weight.values() for _, weight in weights_of(model)]
-        whole = Unsharded(held, start()) if any(weight.is_shard for weight in held.weights.values()) else None
-        dtypes = {each.dtype for each in weights}
-
-        def answers(is_lifted: bool, is_rounded_otherwise: bool = False) -> list[Tensor | None]:
-            with (
-                quietly(),
-                torch.compiler.set_stance("force_eager"),
-                on_loan(model, hooks),
-                _evaluating(owners),
-                contextlib.ExitStack() as undo,
-            ):
-                if whole:
-                    whole.install()
-                if is_drawn:
-                    draw_factors(held)
-                if is_lifted:
-                    self._reset_tables()
-                    lift(parts)
-                for module in parts if is_rounded_otherwise else ():
-                    module.register_forward_hook(_rounded_otherwise)
-                with (contained := Contained(undo)):
-                    found = [_answer(body, weights) for body in bodies]
-                dtypes.update(each for each in contained.dtypes if each.is_floating_point)
-                return found
-
-        here, published = answers(is_lifted=False), answers(is_lifted=True)
-        is_answered = any(each is not None for each in here)
-        self._watched |= {each.watch() for each in hooks if each.has_failed or not (each.was_reached and is_answered)}
-        if not is_answered and any(each is not None for each in published):
-            return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
-        if here[-1] is not None and published[-1] is None:
-            return f"the model cannot be run as it is published, {CAUSES}. Leave that out"
-        if (apart := max(map(_apart, here, published))) <= APART:
-            return None
-        if apart <= APART_IN_FEW_BITS and any(each == torch.bfloat16 or each.itemsize == 1 for each in dtypes):
-            # A head may give too few numbers for one pass to show how far rounding moves them.
-            rounding = _apart(answers(is_lifted=True, is_rounded_otherwise=True)[-1], published[-1])
-            if _apart(here[-1], published[-1]) <= max(APART, ROUNDINGS * rounding):
-                return None
-        return (
-            f"the model's answers are {apart:.0%} from those of the published model with the same weights, {CAUSES}. "
-            "No upload carries that, so leave it out"
-        )
-
-    def _reset_tables(self) -> None:
-        if self._built and (tables := rewritten_tables(self._model())):
-            computed = twin.computed(self._built[""], ())
-            for path, (module, leaf) in tables.items():
-                if (values := computed.get(_unwrapped(path))) is not None:
-                    module._buffers[leaf] = values.to(module._buffers[leaf])
+        for is_drawn in (False, True) if alters_the_adapter(model) else (False,):
+            passes = Passes(model, parts, whole, held if is_drawn else None)
+            here, published = passes.altered(bodies), passes.published(bodies)
+            if not is_repeat:
+                untried = (each for each in passes.hooks if each.has_failed or not (each.was_reached and here))
+                self._watched |= {each.watch() for each in untried}
+                if reason := _failure(here, published, bodies[-1]):
+                    return reason
+            if apart := beyond_rounding(passes, bodies, here, published) or _in_other_parts(passes, bodies, parts):
+                return (
+                    f"the model's answers are {apart:.0%} from those of the published model with the same weights, "
+                    f"{CAUSES}. No upload carries that, so leave it out"
+                )
+        return None
 
 
-@functools.cache
-def _unwrapped(path: str) -> str:
-    return COPY.sub("", WRAPPER.sub("", f"{path}."))[:-1]
-
-
-@contextlib.contextmanager
-def _evaluating(owners: list[Module]) -> Iterator[None]:
-    """A script's noise may ask the PeftModel, or a module of its own around that."""
-    with contextlib.ExitStack() as undo:
-        for each in owners:
-            undo.callback(vars(each).update, training=each.training)
-            vars(each)["training"] = False
-        yield
-
-
-def _rounded_otherwise(module: Module, _: Any, output: Any) -> Any:
-    """Each entry moves by up to two units of bfloat16."""
-    if module._modules or not (isinstance(output, Tensor) and output.is_floating_point()):
-        return output
-    draw = torch.rand(output.shape, generator=torch.Generator().manual_seed(0), device="cpu")
-    return (output * (1 + (2 * draw.to(output.device) - 1) * torch.finfo(torch.bfloat16).eps)).to(output.dtype)
-
-
-def _answer(model: Any, weights: list[Tensor]) -> Tensor | None:
-    """As in inference, so that noise for training is no change. None if the model does not take this input."""
-    for module in model.modules():
-        # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.
-        vars(module).update(training=False, support_avx512bf16_for_cpu=False, _rescale_layers=lambda: None)
-    device = weights[0].device
-    half = next((each.dtype for each in weights if each.dtype in (torch.bfloat16, torch.float16)), None)
-    with (
-        contextlib.suppress(Exception),
-        torch.random.fork_rng({each.device for each in weights if each.is_cuda}),
-        torch.autocast(device.type, half, cache_enabled=False) if half else contextlib.nullcontext(),
-    ):
-        answer: Tensor = model(**{name: each.to(device) for name, each in _inputs(model).items()})[0]
-        return None if answer.isnan().all() else answer.float().cpu()
+def _failure(here: Answers, published: Answers, body: Module) -> str | None:
+    if published and not here:
+        return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
+    if body in here and body not in published:
+        return f"the model cannot be run as it is published, {CAUSES}. Leave that out"
+    if body in here and here[body].ndim == published[body].ndim > 2 and here[body].shape[1] > published[body].shape[1]:
+        return f"the model's answers are longer than those of the published model, {CAUSES}. Leave that out"
     return None
 
 
-def _inputs(model: Any) -> dict[str, Tensor]:
-    config, name, draw = model.config, model.main_input_name, torch.Generator().manual_seed(0)
-
-    def tokens() -> Tensor:
-        """Special ones are at either end."""
-        words = config.get_text_config().vocab_size
-        length = min(LENGTH, getattr(config, "max_position_embeddings", None) or LENGTH)
-        return torch.randint(
-            words // 4, words // 2, (1, length if length > 0 else LENGTH), generator=draw, device="cpu"
-        )
-
-    def noise(*shape: int) -> Tensor:
-        return torch.randn((1, *shape), generator=draw, device="cpu")
-
-    def image() -> Tensor:
-        own = getattr(config, "vision_config", config)
-        size = getattr(own, "image_size", 224)
-        return noise(getattr(own, "num_channels", 3), *((size, size) if isinstance(size, int) else size))
-
-    makers: dict[str, Callable[[], Tensor]] = {
-        "input_ids": tokens,
-        "pixel_values": image,
-        "input_values": lambda: noise(16_000),
-        "input_features": lambda: noise(config.num_mel_bins, 2 * config.max_source_positions),
-    }
-    inputs = {name: makers[name]()}
-    if name == "input_ids" and "attention_mask" in inspect.signature(type(model).forward).parameters:
-        inputs["attention_mask"] = torch.ones_like(inputs[name])
-    return inputs | ({"decoder_input_ids": tokens()} if config.is_encoder_decoder else {})
-
-
-def _apart(here: Tensor | None, published: Tensor | None) -> float:
-    """At the median position, since a rounding can send one token to other experts."""
-    if here is None or published is None or here.shape != published.shape:
+def _in_other_parts(passes: Passes, bodies: list[Module], parts: Counterparts) -> float:
+    """Those that are altered, and that the model's input does not reach, as an image tower."""
+    layers = [each for each in parts if each not in passes.reached and each not in bodies and _has_weights(parts[each])]
+    altered = [each for each in layers if alterations({it: parts[it] for it in each.modules()})]
+    if not (others := passes.answering(altered) if altered else []):
         return 0.0
-    return float(((here - published).norm(dim=-1) / published.norm(dim=-1)).nan_to_num(0).median())
+    return beyond_rounding(passes, others, passes.altered(others), passes.published(others))
+
+
+def _has_weights(module: Module | None) -> bool:
+    return module is not None and next(module.parameters(), None) is not None

@@ -124,8 +124,9 @@ class Reach:
         if "globals" in names:
             self._add(table)
         else:
-            self._keep(self._restore_named, table, dict(table), functools.partial(_set_item, table))
-            yield from map(table.get, _variables_in(function.__code__))
+            for name in _variables_in(function.__code__, "STORE_GLOBAL", "DELETE_GLOBAL"):
+                self._keep(_set_item, table, name, table.get(name, ABSENT))
+            yield from map(table.get, _variables_in(function.__code__, "LOAD_GLOBAL", "LOAD_NAME"))
 
     def _add(self, table: Any, setter: Any = None) -> None:
         self._tables.setdefault(id(table), (table, set(), setter or functools.partial(_set_item, table)))
@@ -198,11 +199,11 @@ def _names_in(code: CodeType) -> Iterator[str]:
             yield constant
 
 
-def _variables_in(code: CodeType) -> Iterator[str]:
-    yield from (each.argval for each in dis.get_instructions(code) if each.opname in ("LOAD_GLOBAL", "LOAD_NAME"))
+def _variables_in(code: CodeType, *uses: str) -> Iterator[str]:
+    yield from (each.argval for each in dis.get_instructions(code) if each.opname in uses)
     for constant in code.co_consts:
         if isinstance(constant, CodeType):
-            yield from _variables_in(constant)
+            yield from _variables_in(constant, *uses)
 
 
 def _refill(store: Any, was: Any) -> None:
@@ -220,7 +221,7 @@ def _refill(store: Any, was: Any) -> None:
 
 def _set_item(table: dict[str, Any], name: str, value: Any) -> None:
     if value is ABSENT:
-        del table[name]
+        table.pop(name, None)
     else:
         table[name] = value
 

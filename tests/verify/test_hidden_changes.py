@@ -1,0 +1,299 @@
+"""Changes that the libraries' own code makes, that are at few positions, that come late, or that are in a tower."""
+
+import functools
+import itertools
+import signal
+import threading
+from types import MethodType
+
+import pytest
+import torch
+from accelerate.hooks import AlignDevicesHook, add_hook_to_module
+from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils.checkpoint import checkpoint
+from transformers import AttentionInterface, masking_utils
+from transformers.models.cohere import modeling_cohere as cohere
+from transformers.models.gemma import modeling_gemma as gemma
+from transformers.models.llama import modeling_llama as llama
+from transformers.models.mistral import modeling_mistral as mistral
+from transformers.models.nemotron.modeling_nemotron import NemotronMLP
+from transformers.pytorch_utils import Conv1D
+
+from exactmerge.verify.trainer import probing, published
+from exactmerge.verify.trainer.alterations import foreign
+from exactmerge.verify.trainer.verifier import Verifier
+from tests.train.architectures import TOKENS
+from tests.verify.test_altered_code import OTHER_ANSWERS, WithImages
+from tests.verify.test_matching import LLAMA, Pulled, alone
+
+__all__ = ["alone"]
+pytestmark = pytest.mark.filterwarnings("ignore")
+DTYPES = pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+LIVELY = {"initializer_range": 0.2}
+QWEN = {"text_config": {"rope_parameters": {"rope_type": "default", "rope_theta": 1e4, "mrope_section": [2, 1, 1]}}}
+
+
+def steps(model, count, between=lambda step: None):
+    optimizer = torch.optim.SGD(model.parameters(), 1e-3)
+    for step in range(1, count + 1):
+        model.train()(TOKENS)[0].square().mean().backward()
+        optimizer.step()
+        between(step)
+    return Verifier.of(model.get_base_model())
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "same", "other"),
+    [
+        (llama, "create_causal_mask", masking_utils.create_causal_mask, masking_utils.create_bidirectional_mask),
+        (llama, "rotate_half", mistral.rotate_half, cohere.rotate_half),
+        (llama, "apply_rotary_pos_emb", mistral.apply_rotary_pos_emb, cohere.apply_rotary_pos_emb),
+        (llama.LlamaRMSNorm, "forward", mistral.MistralRMSNorm.forward, cohere.CohereLayerNorm.forward),
+    ],
+    ids=["mask", "function", "function for kernels", "method"],
+)
+def test_a_patch_by_a_librarys_own_function_is_judged(owner, name, same, other, monkeypatch):
+    pull = Pulled(LLAMA, **LIVELY)
+    for patch, expected in ((same, "verified"), (other, OTHER_ANSWERS)):
+        monkeypatch.setattr(owner, name, patch)
+        assert pull.outcome(pull.load(attn_implementation="eager")).startswith(expected)
+
+
+def test_a_mask_may_have_been_patched_before_the_models_file_was_imported(monkeypatch):
+    pull = Pulled(LLAMA)
+    for file in (masking_utils, llama):
+        monkeypatch.setattr(file, "create_causal_mask", masking_utils.create_bidirectional_mask)
+    published.read_again.cache_clear()
+    assert pull.outcome(pull.load(attn_implementation="eager")).startswith(OTHER_ANSWERS)
+
+
+@pytest.mark.parametrize("has_a_mask", [False, True])
+def test_a_librarys_attention_is_judged_under_another_name(has_a_mask, monkeypatch):
+    monkeypatch.setitem(AttentionInterface._global_mapping, "eager_too", llama.eager_attention_forward)
+    if has_a_mask:
+        monkeypatch.setitem(masking_utils.AttentionMaskInterface._global_mapping, "eager_too", masking_utils.eager_mask)
+    pull = Pulled(LLAMA)
+    outcome = pull.outcome(pull.load(attn_implementation="eager_too"))
+    assert outcome.startswith("verified" if has_a_mask else OTHER_ANSWERS)
+
+
+def another_class(body, is_wrong):
+    body.norm.eps, body.norm.__class__ = 1e-6, gemma.GemmaRMSNorm if is_wrong else mistral.MistralRMSNorm
+
+
+def a_class_of_torch(body, is_wrong):
+    weight, body.norm = body.norm.weight, torch.nn.LayerNorm(32, bias=False) if is_wrong else torch.nn.RMSNorm(32)
+    body.norm.weight = weight
+
+
+def another_method(body, is_wrong):
+    kind, mlp = NemotronMLP if is_wrong else mistral.MistralMLP, body.layers[0].mlp
+    mlp.forward = MethodType(kind.forward, mlp)
+
+
+def another_method_under_accelerate(body, is_wrong):
+    another_method(body, is_wrong)
+    add_hook_to_module(body.layers[0].mlp, AlignDevicesHook("cpu"))
+
+
+def another_modules_method(body, is_wrong):
+    body.layers[0].mlp.forward = body.layers[is_wrong].mlp.forward
+
+
+def a_function_of_torch(body, is_wrong):
+    mlp = body.layers[0].mlp
+    mlp.forward = torch.cos if is_wrong else functools.partial(checkpoint, mlp.forward, use_reentrant=False)
+
+
+@pytest.mark.parametrize(
+    "alter",
+    [
+        another_class,
+        a_class_of_torch,
+        another_method,
+        another_method_under_accelerate,
+        another_modules_method,
+        a_function_of_torch,
+    ],
+)
+def test_a_librarys_code_is_judged_in_one_module_too(alter):
+    pull = Pulled(LLAMA, **LIVELY)
+    for is_wrong, expected in ((False, "verified"), (True, OTHER_ANSWERS)):
+        alter((model := pull.load()).get_base_model().model, is_wrong)
+        assert pull.outcome(model).startswith(expected)
+
+
+def test_an_activation_that_is_kept_as_a_function_is_judged():
+    pull = Pulled("BertForMaskedLM", **LIVELY)
+    (model := pull.load()).get_base_model().bert.encoder.layer[0].intermediate.intermediate_act_fn.act = torch.cos
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+@pytest.mark.parametrize(("times", "expected"), [(1, "verified"), (2, OTHER_ANSWERS)])
+def test_a_patch_of_conv1d_is_judged(times, expected, monkeypatch):
+    pull = Pulled("GPT2LMHeadModel")
+    monkeypatch.setattr(Conv1D, "forward", lambda layer, inputs: times * inputs @ layer.weight + layer.bias)
+    assert pull.outcome(pull.load()).startswith(expected)
+
+
+def test_a_function_among_a_partials_keywords_is_found():
+    assert foreign(functools.partial(checkpoint, function=steps)) == [steps.__code__]
+
+
+@pytest.mark.parametrize("kind", [LLAMA, "GPT2LMHeadModel", "Wav2Vec2Model", "MixtralForCausalLM", "CLIPModel"])
+def test_a_plain_model_counts_as_unaltered_also_under_the_libraries_wrappers(kind):
+    model = Pulled(kind).load().get_base_model()
+    for module in model.children():
+        add_hook_to_module(module, AlignDevicesHook("cpu"))
+    model.forward = torch.autocast("cpu")(model.forward)
+    assert not probing.alterations(probing.Probe(lambda: model)._parts())
+
+
+@DTYPES
+@pytest.mark.parametrize("kind", [LLAMA, "MixtralForCausalLM"])
+@pytest.mark.parametrize("place", ["model.layers.0.post_attention_layernorm", "model.norm", "lm_head"])
+def test_a_hook_on_the_last_token_ends_the_proof(place, kind, dtype):
+    pull = Pulled(kind, **LIVELY)
+    layer = (model := pull.load(dtype=dtype)).get_base_model().get_submodule(place)
+    layer.register_forward_hook(lambda _, __, output: at_the_end(-1)(output))
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+def patched(module, change):
+    real = module.forward
+    module.forward = lambda *arguments, **options: change(real(*arguments, **options))
+
+
+def at_the_end(times):
+    return lambda output: torch.cat([output[:, :-1], times * output[:, -1:]], 1)
+
+
+@pytest.mark.parametrize(("times", "expected"), [(1, "verified"), (1.04, OTHER_ANSWERS)])
+def test_a_hook_on_the_last_token_has_no_excuse_in_rounding_even_beside_a_kernel(times, expected):
+    pull = Pulled(LLAMA, **LIVELY)
+    body = (model := pull.load(dtype=torch.bfloat16)).get_base_model().model
+    patched(body.layers[0].mlp, lambda output: output * 1.004)
+    body.norm.register_forward_hook(lambda _, __, output: at_the_end(times)(output))
+    assert pull.outcome(model).startswith(expected)
+
+
+@pytest.mark.parametrize(("times", "expected"), [(1, "verified"), (1.3, OTHER_ANSWERS)])
+def test_a_token_that_a_rounding_sends_to_another_expert_is_told_from_one_that_is_changed(times, expected):
+    def near_ties(tensors):
+        for name in (name for name in tensors if name.endswith(".gate.weight")):
+            tensors[name] = tensors[name][0] + 1e-6 * torch.randn(4, 32)
+        return tensors
+
+    pull = Pulled("MixtralForCausalLM", change=near_ties, num_experts_per_tok=1, num_hidden_layers=1, **LIVELY)
+    layer = (model := pull.load()).get_base_model().model.layers[0]
+    layer.post_attention_layernorm.register_forward_hook(lambda _, __, output: output * (1 + 1e-6))
+    patched(model.get_base_model().lm_head, at_the_end(times))
+    assert pull.outcome(model).startswith(expected)
+
+
+@DTYPES
+def test_a_patch_of_the_last_token_ends_the_proof(dtype):
+    pull = Pulled(LLAMA)
+    patched((model := pull.load(dtype=dtype)).get_base_model().lm_head, at_the_end(1.3))
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+def test_a_soft_prompt_ends_the_proof():
+    pull = Pulled(LLAMA)
+    table = (model := pull.load()).get_input_embeddings()
+    table.register_forward_hook(lambda _, __, output: torch.cat([torch.ones_like(output[:, :2]), output], 1))
+    assert pull.outcome(model).startswith("unverified: the model")
+
+
+def steered(strength):
+    model = Pulled(LLAMA).load()
+    model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
+    return model
+
+
+@pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4), (5, 6)], ids=["at once", "for a while", "at the end"])
+def test_a_hook_that_gains_its_effect_in_training_ends_the_proof(first, last):
+    model = steered(strength := torch.zeros(()))
+    verdict = steps(model, 5, lambda step: strength.fill_(first <= step < last)).verdict()
+    assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
+
+
+def test_a_hook_is_tried_on_the_state_that_is_saved():
+    pull, strength = Pulled(LLAMA), torch.zeros(())
+    (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
+    optimizer_steps = itertools.count()
+    with register_optimizer_step_post_hook(lambda *_: strength.fill_(next(optimizer_steps))):
+        assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+def test_a_logger_is_tried_seldom_and_never_by_another_thread(capsys):
+    (model := Pulled(LLAMA).load()).get_base_model().lm_head.register_forward_hook(lambda *_: print("called"))
+    verifier = steps(model, 20)
+    assert capsys.readouterr().out.count("called") == 20 + len([1, 2, 4, 8, 16])
+    (saver := threading.Thread(target=model.state_dict)).start()
+    saver.join()
+    assert not capsys.readouterr().out
+    model.state_dict(), model.state_dict()
+    assert verifier.verdict().state == "verified" and capsys.readouterr().out.count("called") == 1
+
+
+def test_a_logger_that_fails_in_a_later_try_keeps_the_proof():
+    model, now = Pulled(LLAMA).load(), {"step": 0}
+    norm = model.get_base_model().model.norm
+    norm.register_forward_hook(
+        lambda _, __, output: output.view(*TOKENS.shape, -1).view_as(output) if now["step"] else None
+    )
+    assert steps(model, 3, lambda step: now.update(step=step)).verdict().state == "verified"
+
+
+def test_a_patched_model_may_be_saved_while_its_adapter_is_off():
+    pull = Pulled(LLAMA, **LIVELY)
+    (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda *_: None)
+    for name, each in model.named_parameters():
+        each.data *= 30 if "lora_A" in name else 1
+    verifier = steps(model, 3)
+    with model.disable_adapter():
+        model.state_dict()
+    assert verifier.verdict().state == "verified"
+
+
+STOP = False
+
+
+def test_the_probe_undoes_no_write_of_a_signal_handler(monkeypatch):
+    def look(layer, *_):
+        if not getattr(layer, "training", True):
+            signal.raise_signal(signal.SIGUSR1)
+
+    monkeypatch.setitem(globals(), "STOP", False)
+    (model := Pulled(LLAMA).load()).get_base_model().model.norm.register_forward_hook(look)
+    before = signal.signal(signal.SIGUSR1, lambda *_: globals().update(STOP=True))
+    try:
+        steps(model, 1)
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert STOP
+
+
+@DTYPES
+@pytest.mark.parametrize(
+    ("kind", "config", "part"),
+    [
+        ("CLIPModel", {}, "vision_model.encoder.layers.0.self_attn"),
+        ("CLIPModel", {}, "text_model.encoder.layers.0.self_attn"),
+        ("CLIPModel", {}, "visual_projection"),
+        ("LlavaForConditionalGeneration", {}, "model.vision_tower.encoder.layers.0.mlp"),
+        ("LlavaForConditionalGeneration", {}, "model.multi_modal_projector"),
+        ("Qwen2_5_VLForConditionalGeneration", QWEN, "model.visual.blocks.0.attn"),
+    ],
+)
+def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, config, part, dtype):
+    def forward(*arguments, **options):
+        output = real(*arguments, **options)
+        return times * output if isinstance(output, torch.Tensor) else (times * output[0], *output[1:])
+
+    pull = Pulled(kind, **config)
+    for times, expected in ((1, "verified"), (-30, OTHER_ANSWERS)):  # noqa: B007
+        module = (model := pull.load(dtype=dtype)).get_base_model().get_submodule(part)
+        real, module.forward = module.forward, forward
+        assert pull.outcome(model, run=WithImages(model) if kind == "CLIPModel" else None).startswith(expected)
