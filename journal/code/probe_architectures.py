@@ -48,7 +48,7 @@ def judged(kind, folder, dtype):
                 undo.enter_context(layer.register_forward_hook(hook))
             found[name] = probe.objection(held, lambda: None, True)
     for layer in tower:
-        layer.forward = lambda inputs, own=layer.forward: own(inputs).flip(-1)
+        layer.forward = lambda inputs, own=layer.forward: own(inputs) + 9 * torch.rand_like(own(inputs))
     if tower:
         found["tower"] = probe.objection(held, lambda: None, True)
     return found

@@ -31,7 +31,7 @@ def wider(module, inputs, output):
 
 def split_sums(module, inputs, output):
     """Each product rounds otherwise."""
-    if isinstance(module, torch.nn.Linear):
+    if type(module) is torch.nn.Linear:
         (x, y), (v, w) = inputs[0].chunk(2, -1), module.weight.chunk(2, -1)
         return functional.linear(x, v, module.bias) + functional.linear(y, w)
 

@@ -285,6 +285,7 @@ def test_the_probe_undoes_no_write_of_a_signal_handler(monkeypatch):
         ("LlavaForConditionalGeneration", {}, "model.vision_tower.encoder.layers.0.mlp"),
         ("LlavaForConditionalGeneration", {}, "model.multi_modal_projector"),
         ("Qwen2_5_VLForConditionalGeneration", QWEN, "model.visual.blocks.0.attn"),
+        ("Qwen2_5_VLForConditionalGeneration", QWEN, "model.visual.merger"),
     ],
 )
 def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, config, part, dtype):

@@ -27,7 +27,8 @@ class Asker:
         casting = torch.autocast(self._device.type, half, cache_enabled=False) if half else contextlib.nullcontext()
         with contextlib.suppress(Exception), torch.random.fork_rng(self._gpus), casting:
             if hasattr(module, "main_input_name"):
-                output = module(**{name: each.to(self._device) for name, each in _inputs(module).items()})
+                output = module(**(inputs := {name: each.to(self._device) for name, each in _inputs(module).items()}))
+                output = output.pooler_output if "grid_thw" in inputs else output  # The text model gets only that.
             else:
                 output = module(_states(self._built[module] or module).to(self._device, half))
             answer: Tensor = output if isinstance(output, Tensor) else output[0]
