@@ -10,7 +10,7 @@ import torch
 import transformers
 
 from exactmerge.checkpoints.padding import reads_padding
-from exactmerge.checkpoints.skeleton import auto_classes, quietly
+from exactmerge.checkpoints.skeleton import auto_classes, quietly, read_config
 
 Settings = dict[str, Any]
 
@@ -24,7 +24,7 @@ class Pair:
         self.saved, self.published = own.to_dict(), self._published.to_dict()
         kinds = (getattr(transformers, name) for name in auto_classes(whole) if type(own) is not type(self._published))
         if any(type(own) is kind.config_class for kind in kinds):  # Its type has no classes of its own.
-            self.saved = _typed_like(self.saved, self.published)
+            self.saved = typed_like(self.saved, self.published)
         if own.transformers_version != transformers.__version__:  # Another release has settings that this one lacks.
             self.saved = _known(self.saved, self.published)
         self.reads_padding = any(reads_padding(getattr(transformers, name, None)) for name in whole.architectures or ())
@@ -46,6 +46,17 @@ def part_like(own: Any, whole: Any) -> Any:
     return next((part for part in parts if type(part) is type(own)), whole)
 
 
+def config_options(kind: Any, folder: Path) -> Settings:
+    """For `from_pretrained` of a class that the folder's type borrows, which would read the config as its own kind."""
+    model_type = transformers.PretrainedConfig.get_config_dict(folder)[0].get("model_type", "")
+    if model_type not in transformers.CONFIG_MAPPING or not (own := getattr(kind, "config_class", None)):
+        return {}
+    with quietly():
+        config = read_config(folder, model_type)
+    parts = (config, config.get_text_config(), *(getattr(config, name, None) for name in config.sub_configs))
+    return {"config": config} if kind.__name__ in auto_classes(config) and own not in map(type, parts) else {}
+
+
 def _known(saved: Settings, published: Settings) -> Settings:
     return {
         name: _known(value, published[name]) if _is_config(value) and _is_config(published[name]) else value
@@ -54,9 +65,9 @@ def _known(saved: Settings, published: Settings) -> Settings:
     }
 
 
-def _typed_like(saved: Settings, published: Settings) -> Settings:
+def typed_like(saved: Settings, published: Settings) -> Settings:
     parts = (name for name, value in saved.items() if _is_config(value) and _is_config(published.get(name)))
-    inner = {name: _typed_like(saved[name], published[name]) for name in parts}
+    inner = {name: typed_like(saved[name], published[name]) for name in parts}
     return saved | inner | {"model_type": published["model_type"]}
 
 

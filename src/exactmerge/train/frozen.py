@@ -16,6 +16,7 @@ from safetensors.torch import load_file
 from exactmerge.checkpoints import config
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import rows_of_parts
+from exactmerge.checkpoints.loaded_config import config_options, typed_like
 from exactmerge.checkpoints.names import parameter_name
 from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.checkpoints.skeleton import quietly
@@ -159,6 +160,8 @@ def check_loaded(model: Any, folder: Path, layout: Layout, matrices: Mapping[int
         if name := lacking(twin, state, dict(model.named_modules())):
             refuse({name: GONE})
         settings = _config_of(twin)
+        if type(model.config) is not type(twin.config) and type(model.config) is model.config_class:
+            settings = typed_like(settings, _config_of(model))  # It was loaded by a class that its type borrows.
         undo_cast_in_load(model, twin)
         tokens = built_in_tokens(twin)
         _check_unsaved(model, twin)
@@ -211,7 +214,10 @@ def _published(model: Any, folder: Path, stored: State) -> tuple[Any, State]:
     transformers.logging.set_verbosity_error()  # type: ignore[no-untyped-call]
     try:
         # Only transformers knows how it renames, ties and fuses the keys.
-        twin, found = cast(Any, type(model)).from_pretrained(folder, dtype=dtype, output_loading_info=True)
+        kind = cast(Any, type(model))
+        twin, found = kind.from_pretrained(
+            folder, dtype=dtype, output_loading_info=True, **config_options(kind, folder)
+        )
     finally:
         transformers.logging.set_verbosity(verbosity)
     missing = {name for name in found["missing_keys"] if not name.endswith("num_batches_tracked")}

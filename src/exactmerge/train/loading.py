@@ -1,6 +1,5 @@
 """Makes a model from a folder, in the class that its checkpoint was made for."""
 
-import functools
 import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -10,6 +9,7 @@ from typing import Any
 import torch
 import transformers
 
+from exactmerge.checkpoints.loaded_config import config_options
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.train.group import own_group
@@ -59,7 +59,7 @@ def default_loader(layout: Layout) -> Load:
     kind = getattr(transformers, name, None)
     if not isinstance(kind, type):
         raise Refused(f"transformers {transformers.__version__} has no class {name}; upgrade it")
-    return functools.partial(without_code, kind)
+    return lambda folder: without_code(kind, folder, **config_options(kind, folder))
 
 
 def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
