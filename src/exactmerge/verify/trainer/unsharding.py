@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
@@ -36,7 +37,7 @@ class Unsharded:
         for module in self._model.modules():
             become(module, own_class(module), state := vars(module))
             for name in HOOKS:
-                state[name] = {key: it for key, it in state[name].items() if not _gathers(it)}
+                state[name] = OrderedDict((key, it) for key, it in state[name].items() if not _gathers(it))
             if (inner := module._modules.get("_fsdp_wrapped_module")) is not None:
                 state["forward"] = inner.__call__
             state["_parameters"] = table = _MadeOnUse(state["_parameters"].items())
