@@ -14,6 +14,7 @@ import peft
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
+from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Factors, Site
@@ -813,6 +814,15 @@ def altered_and(title, train, needs=None):
         case(OTHER_ANSWERS, f"{title}, {way} that acts", lambda way=way: train(partial(altered, way, 2)), 2, needs)
 
 
+def steered_later():
+    layer, strength = (model := pulled()).get_base_model().model.layers[0], torch.zeros(())
+    layer.register_forward_hook(lambda _, __, output: output + strength)
+    register_optimizer_step_post_hook(lambda *_: strength.fill_(os.environ["RANK"] == "1"))
+    return model
+
+
+for kind in ("ddp", "fsdp2"):
+    case(OTHER_ANSWERS, f"{kind}, hook that starts at zero", lambda kind=kind: wrapped(kind, steered_later()), 2)
 altered_and("DDP", lambda load: wrapped("ddp", load()))
 
 

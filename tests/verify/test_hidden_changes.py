@@ -198,6 +198,18 @@ def test_a_patch_of_the_last_token_ends_the_proof(dtype):
     assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
+def test_a_kernel_that_does_not_repeat_itself_is_not_blamed_on_a_logger(monkeypatch):
+    def forward(hidden):
+        return at_the_end(1 + 0.04 * (published.calls() % 3 == 1))(real(hidden))
+
+    monkeypatch.setattr(published, "calls", itertools.count().__next__, raising=False)
+    pull = Pulled(LLAMA, **LIVELY)
+    head = (model := pull.load(dtype=torch.bfloat16)).get_base_model().lm_head
+    real, head.forward = head.forward, forward
+    head.register_forward_hook(lambda *_: None)
+    assert pull.outcome(model) == "verified"
+
+
 def test_a_soft_prompt_ends_the_proof():
     pull = Pulled(LLAMA)
     table = (model := pull.load()).get_input_embeddings()
@@ -298,3 +310,23 @@ def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, 
         module = (model := pull.load(dtype=dtype)).get_base_model().get_submodule(part)
         real, module.forward = module.forward, forward
         assert pull.outcome(model, run=WithImages(model) if kind == "CLIPModel" else None).startswith(expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps, and at each save")
+def test_a_hook_that_acts_only_between_two_tries_ends_the_proof():
+    model = steered(strength := torch.zeros(()))
+    assert steps(model, 8, lambda step: strength.fill_(step == 5)).verdict().state != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of the probe's passes run on the same torch")
+def test_a_patch_of_torch_ends_the_proof(monkeypatch):
+    pull = Pulled(LLAMA, **LIVELY)
+    monkeypatch.setattr(torch.nn.functional, "silu", torch.cos)
+    assert pull.outcome(pull.load()) != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the published model is built from the same table")
+def test_a_patched_table_of_activations_ends_the_proof(monkeypatch):
+    pull = Pulled(LLAMA, **LIVELY)
+    monkeypatch.setattr(llama, "ACT2FN", {"silu": torch.nn.Sigmoid()})
+    assert pull.outcome(pull.load()) != "verified"

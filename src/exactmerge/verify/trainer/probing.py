@@ -13,10 +13,16 @@ from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, alterations, alters_the_adapter, as_published
+from exactmerge.verify.trainer.alterations import (
+    Counterparts,
+    alterations,
+    alters_the_adapter,
+    as_published,
+    patches_of,
+)
 from exactmerge.verify.trainer.asking import Answers
 from exactmerge.verify.trainer.held import Held
-from exactmerge.verify.trainer.lending import Watched
+from exactmerge.verify.trainer.lending import Watched, scripts_hooks
 from exactmerge.verify.trainer.limits import beyond_rounding
 from exactmerge.verify.trainer.passes import Passes, unwrapped
 from exactmerge.verify.trainer.unsharding import Unsharded
@@ -33,7 +39,7 @@ class Probe:
         self._built: dict[str, Module] = {}
         self._judged: tuple[set[object], str | None] | None = None
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
-        self._steps = 0
+        self._steps, self._may_change = 0, False  # Only a script's own code has a state that can.
         self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
     def begin_anew(self) -> None:
@@ -53,11 +59,12 @@ class Probe:
         parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
+            self._may_change = bool(found and (scripts_hooks(self._model()) or patches_of(self._model())))
             is_altered = found or rewritten_tables(self._model())
             self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
-        elif found and not self._judged[1] and self._steps.bit_count() == 1:
+        elif self._may_change and not self._judged[1] and self._steps.bit_count() == 1:
             self._judged = found, self._measure(parts, held, start, is_repeat=True)
-        self._due_in = threading.get_ident() if found else None
+        self._due_in = threading.get_ident() if self._may_change else None
         return self._judged[1]
 
     def last_objection(self, held: Held) -> str | None:
