@@ -9,9 +9,11 @@ from types import MethodType
 import pytest
 import torch
 from accelerate.hooks import AlignDevicesHook, add_hook_to_module
+from peft import LoraConfig, get_peft_model
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.checkpoint import checkpoint
-from transformers import AttentionInterface, masking_utils
+from transformers import AttentionInterface, BertModel, masking_utils
 from transformers.models.cohere import modeling_cohere as cohere
 from transformers.models.gemma import modeling_gemma as gemma
 from transformers.models.llama import modeling_llama as llama
@@ -123,6 +125,16 @@ def test_a_librarys_code_is_judged_in_one_module_too(alter):
         assert pull.outcome(model).startswith(expected)
 
 
+@pytest.mark.parametrize(("kind", "expected"), [(torch.nn.SiLU, "verified"), (torch.nn.Sigmoid, OTHER_ANSWERS)])
+def test_the_table_of_activations_is_judged(kind, expected):
+    pull, real = Pulled(LLAMA, **LIVELY), dict.get(llama.ACT2FN, "silu")
+    llama.ACT2FN["silu"] = kind
+    try:
+        assert pull.outcome(pull.load()).startswith(expected)
+    finally:
+        llama.ACT2FN["silu"] = real
+
+
 def test_an_activation_that_is_kept_as_a_function_is_judged():
     pull = Pulled("BertForMaskedLM", **LIVELY)
     (model := pull.load()).get_base_model().bert.encoder.layer[0].intermediate.intermediate_act_fn.act = torch.cos
@@ -147,6 +159,30 @@ def test_a_plain_model_counts_as_unaltered_also_under_the_libraries_wrappers(kin
         add_hook_to_module(module, AlignDevicesHook("cpu"))
     model.forward = torch.autocast("cpu")(model.forward)
     assert not probing.alterations(probing.Probe(lambda: model)._parts())
+
+
+@pytest.mark.parametrize("way", ["module", "forward", "in place", "checkpointed"])
+def test_a_layer_may_be_wrapped_beside_a_logger(way):
+    pull = Pulled(LLAMA)
+    layers = (model := pull.load()).get_base_model().model.layers
+    layers[1].register_forward_hook(lambda *_: None)
+    if way == "module":
+        layers[0].mlp = torch.compile(layers[0].mlp, backend="eager")
+    elif way == "forward":
+        layers[0].mlp.forward = torch.compile(layers[0].mlp.forward, backend="eager")
+    elif way == "in place":
+        layers[0].mlp.compile(backend="eager")
+    else:
+        layers[0].mlp = checkpoint_wrapper(layers[0].mlp)
+    assert pull.outcome(model) == "verified"
+
+
+def test_a_pooler_may_be_taken_out():
+    pull = Pulled("BertModel")
+    (
+        model := get_peft_model(BertModel.from_pretrained("base"), LoraConfig(r=2))
+    ).base_model.model.pooler = torch.nn.Identity()
+    assert pull.outcome(model) == "verified"
 
 
 @DTYPES
@@ -322,11 +358,4 @@ def test_a_hook_that_acts_only_between_two_tries_ends_the_proof():
 def test_a_patch_of_torch_ends_the_proof(monkeypatch):
     pull = Pulled(LLAMA, **LIVELY)
     monkeypatch.setattr(torch.nn.functional, "silu", torch.cos)
-    assert pull.outcome(pull.load()) != "verified"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the published model is built from the same table")
-def test_a_patched_table_of_activations_ends_the_proof(monkeypatch):
-    pull = Pulled(LLAMA, **LIVELY)
-    monkeypatch.setattr(llama, "ACT2FN", {"silu": torch.nn.Sigmoid()})
     assert pull.outcome(pull.load()) != "verified"

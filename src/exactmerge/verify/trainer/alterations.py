@@ -41,8 +41,8 @@ def alterations(parts: Counterparts) -> set[object]:
         changes = [code for table in HOOKS for hook in state[table].values() for code in foreign(hook)]
         changes += [code for value in state.values() if type(value) in ROUTINES for code in foreign(value)]
         changes += foreign(state["forward"]) if "forward" in state else ()
-        changes += ["forward"] if _has_anothers_forward(module) else ()
         if own_class(module) is type(own):
+            changes += ["forward"] if _has_anothers_forward(module) else ()
             changes += [name for name, value in _settings(built) if _differs(state.get(name), value)]
             changes += [name for name, it in _functions(built) if is_replaced(state.get(name), it)]
         elif own is not None and _stands_in(module, own):
@@ -100,11 +100,12 @@ def lift(parts: Counterparts) -> None:
         elif own is not None and (type(module) is type(own) or _stands_in(module, own)):
             state = vars(own) | state | dict(_settings(vars(own))) | dict(_functions(vars(own)))
             state |= {name: it for name, it in vars(own).items() if name == "_kernel_funcs"}
+            is_its_kind = type(module).__name__ == type(own).__name__  # A wrapper's `forward` is rightly another's.
+            if is_its_kind and "_old_forward" not in state and _has_anothers_forward(module):
+                del state["forward"]
             become(module, as_published(type(own)), state)
         if "_old_forward" in state:  # accelerate's wrapper takes the inputs to the module's device, and calls this.
             state["_old_forward"] = MethodType(type(module).forward, module)
-        elif not branches.is_adapted(module) and _has_anothers_forward(module):
-            del state["forward"]
         for name in [name for name, it in state.items() if callable(it) and callable(getattr(type(module), name, 0))]:
             if foreign(getattr(state[name], "func", state[name]) if "_old_forward" in state else state[name]):
                 del state[name]
@@ -172,7 +173,9 @@ def _stands_in(module: Module, own: Module) -> bool:
     """As against a library's wrapper of it, or its quantized form."""
     kind = own_class(module)
     is_alike = kind.__name__ == type(own).__name__ and kind.__module__.startswith("transformers.")
-    is_another = kind.__module__.startswith(LAYERS) and kind is not type(own)
+    needed = {name for name, _ in (*own.named_parameters(recurse=False), *own.named_children())}
+    is_whole = needed <= {*module._parameters, *module._modules}  # A part may be taken out, as a pooler.
+    is_another = is_whole and kind.__module__.startswith(LAYERS) and kind is not type(own)
     return is_alike or is_another or bool(foreign(kind)) or not (own._parameters or own._modules)
 
 

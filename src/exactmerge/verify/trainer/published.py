@@ -11,16 +11,17 @@ from typing import Any
 
 from torch.nn import Module
 
-MODELS = ("transformers.models.", "transformers.activations", "transformers.pytorch_utils")
-FILES = (*MODELS, "peft.tuners.lora.")
 MASKS = "transformers.masking_utils"  # A model's file takes its functions as they are when it is first imported.
+ACTIVATIONS, TABLE = "transformers.activations", "ACT2FN"
+MODELS = ("transformers.models.", ACTIVATIONS, "transformers.pytorch_utils")
+FILES = (*MODELS, "peft.tuners.lora.")
 AGAIN = "_as_published"
 DECORATORS = 4  # are looked through, since a function may be in its own closure
 
 
 def code_in(name: str) -> Iterator[tuple[Any, Any]]:
     """Each function, class and method that is in this file now, with the published one of its name, if any."""
-    if not name.startswith(FILES):
+    if not name.startswith(FILES) or name.endswith(AGAIN):
         return
     file = vars(read_again(name))
     for key, it in list(vars(sys.modules[name]).items()):
@@ -31,6 +32,8 @@ def code_in(name: str) -> Iterator[tuple[Any, Any]]:
                     yield method, inspect.getattr_static(file.get(key), leaf, None)
         elif _is_routine(it):
             yield it, file.get(key)
+        elif key == TABLE and isinstance(it, dict) and key in file:
+            yield from ((dict.get(it, word), own) for word, own in dict.items(file[key]))  # It would build each.
 
 
 def _is_routine(thing: Any) -> bool:
@@ -68,6 +71,8 @@ def read_again(name: str) -> ModuleType:
     spec: Any = importlib.util.spec_from_file_location(name + AGAIN, sys.modules[name].__file__)
     sys.modules[spec.name] = module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
+    if name != ACTIVATIONS and vars(module).get(TABLE) is getattr(importlib.import_module(ACTIVATIONS), TABLE):
+        setattr(module, TABLE, getattr(read_again(ACTIVATIONS), TABLE))
     for key, mask in vars(read_again(MASKS)).items() if name != MASKS else ():
         is_imported = key.startswith("create_") and vars(module).get(key) is getattr(sys.modules[MASKS], key)
         if is_imported and is_replaced(vars(module)[key], mask):

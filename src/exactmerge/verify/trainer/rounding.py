@@ -23,7 +23,7 @@ def gaps(here: Tensor | None, published: Tensor | None) -> Tensor:
     if here is None or published is None or here.shape != published.shape or published.shape[:-1].numel() < 2:
         return torch.zeros((), device="cpu")
     size = published.norm(dim=-1)
-    return ((here - published).norm(dim=-1) / size.clamp(min=size.nan_to_num(0, 0, 0).mean())).nan_to_num(0)
+    return torch.nan_to_num((here - published).norm(dim=-1) / size.clamp(min=size.nan_to_num(0, 0, 0).mean()), 0)
 
 
 def rounded_otherwise(unit: float, seed: int, module: Module, _: Any, output: Any) -> Any:
