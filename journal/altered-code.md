@@ -80,7 +80,58 @@ One process's pass would wait for the others for ever, and a hook is often in on
 Random weights would have spared that read, but the limits are for real ones. Only factors and packed experts are drawn. It ran under FSDP1, FSDP2, and DeepSpeed 0.20.4's ZeRO-3, on the CPU.
 The first try broke ZeRO-3, whose hook hides behind `torch.compiler.disable`. The same tests showed that under DDP [only the saving process was heard](bugs/other-process-is-not-heard.md).
 
+## The libraries' own code
+
+A function of transformers can be a patch too. So each of the model's files is read again at the first step, which took at most 0.07 s, and each function, class and method is compared by where it is written.
+In 575 files of transformers and PEFT, none differed from itself. A snapshot at import was not built, since a script may patch before the verifier is loaded.
+A module's own `forward`, or its class, counts if it is another model's or one of torch's layers. An attention counts if its name is not the function's, or has no mask.
+
+The first form took any `forward` of torch's for a patch, and so removed that of an FSDP1 wrapper. Only a module of the published class is judged that way now, and a part that was taken out is not rebuilt.
+
+## Single positions
+
+The median hid a change to half of the positions. But the worst position is erratic in pretrained models. These are for SmolLM2-135M in bfloat16:
+
+| Change | Median | Worst |
+|---|---|---|
+| Right: split sums | 2.5% | 24% |
+| Right: another attention | 2.0% | 12% |
+| One draw of the jitter | 5.4% | 27% |
+| Wrong: the last token is steered | 0 | 7.8% |
+
+| Option | Outcome |
+|---|---|
+| A fixed limit at the worst position | No number parts the right changes from the wrong one. |
+| Four times the jitter's worst position | Built first. It allows over 100% here. |
+| **At each position, four times the worst of eight draws** | Shipped. The draws stop once all is explained. |
+| **2% for hooks that leave half of the positions exactly as they are** | Shipped. Another rounding would move them all. Both passes must repeat exactly, since a GPU's kernel may not. |
+
+A rounding can send a token to another expert, so the published pass repeats the other's `topk`, `argmax` and `max`. If a kernel makes those choices unseen, only the median and the rule for hooks apply.
+
+On SmolLM2, DistilGPT2, Flan-T5, DINOv2 and a BERT for tagging, none of 140 runs with right changes was refused. They had three dtypes, and 20 inputs for split sums in bfloat16.
+Steering the last token was caught in 11 of 15. It moves Flan-T5 by under 1%, and passed in BERT in bfloat16.
+
+## Trying again
+
+| Option | Outcome |
+|---|---|
+| At each step | Not built. It adds four passes to each step, and a sharded model reads the pull for each. |
+| When a hook's state has changed | Not built. A logger's changes at each step. |
+| **At steps 2, 4, 8 and so on, and at each save** | Shipped, for a script's own hooks and patches. A run of 1,000 steps is tried 10 times, and once for each save. |
+
+A save is not tried in a sharded model, by another thread, with the adapter off or merged, or after a move or cast. In a later try only other answers count, so a logger that fails there keeps the proof.
+
+## Other parts
+
+A part that the model's input does not reach is run alone, if it is altered. A tower gets an image, and any other layer gets random states. If it takes neither, its own parts are tried.
+Keeping the script's real inputs was not built. It would hold a batch of records, and could judge nothing at the first step.
+
+The sweep was then run on 637 classes, of which 493 could be built. None was objected to as loaded, or with a harmless hook. Noise was caught in 486, and noise in the image tower in all 103 that have one.
+A change to each layer's last position was caught in 441. Most of the others are image or audio models, and they were not traced. Split sums were refused once, in RF-DETR in bfloat16.
+Trainer, TRL, Opacus, NEFTune, dropout, checkpointing and `torch.compile` kept the proof over nine steps beside a logger and a noise hook. So did FSDP1, FSDP2 and ZeRO-3 beside a harmless hook.
+
 ## What stays unseen
 
-Whether two programs agree on all inputs cannot be decided, and a test that is expected to fail shows a hook that waits for a batch of two. Also unseen: a hook that is there only
-during the pass, a patch of torch or of a table of functions other than the attentions, and a patch of a part that the input does not reach. These keep their proof.
+Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, and one that acts only between two tries.
+A third shows a patch of torch. Both passes run on the same torch, and its compiled functions have no file to read again.
+Also unseen: a hook that is there only during the pass, a patch of a table of functions other than the attentions and activations, and a part that takes none of the probe's inputs. These keep their proof.

@@ -1,4 +1,4 @@
-# A hook on the last tokens is verified
+# A hook on the last tokens was verified
 
 **Found by:** a model-run test of the probe's fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause:** The probe compares answers at the median of 16 positions, since a rounding can send one token to other experts.
 
-**Fix:** Open. None was built or run, for lack of time. The worst position would serve for a model without experts, but the limits were measured at the median, and might then refuse right kernels.
+**Fix:** [Each position is compared too](../altered-code.md#single-positions), with the same experts chosen in both passes.
 
-**Test:** `test_a_hook_on_the_last_tokens_ends_the_proof`, which is expected to fail, in `tests/verify/test_altered_code.py`.
+**Test:** `test_a_hook_on_the_last_token_ends_the_proof` and the four after it, in `tests/verify/test_hidden_changes.py`.

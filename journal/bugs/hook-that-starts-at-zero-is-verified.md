@@ -1,4 +1,4 @@
-# A hook that starts at zero is verified
+# A hook that starts at zero was verified
 
 **Found by:** a model-run test of the probe's fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause:** The probe measures again only when the set of alterations changes.
 
-**Fix:** Open. None was built or run, for lack of time. It could measure at each save too, but a save may be in one process alone, or among gathered weights, where the probe has never run.
+**Fix:** A script's code is [tried again](../altered-code.md#trying-again) as the count of steps doubles, and at each save.
 
-**Test:** `test_a_hook_that_starts_at_zero_ends_the_proof`, which is expected to fail, in `tests/verify/test_altered_code.py`.
+**Test:** `test_a_hook_that_gains_its_effect_in_training_ends_the_proof` and `test_a_hook_is_tried_on_the_state_that_is_saved`, in `tests/verify/test_hidden_changes.py`.

@@ -1,4 +1,4 @@
-# A patch by a library's own function is verified
+# A patch by a library's own function was verified
 
 **Found by:** a model-run test of the probe's fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause:** Only code from outside the libraries counts as an alteration, so no probe runs.
 
-**Fix:** Open. None was built or run, for lack of time. Each name could be compared with the file as it is read again. That would touch every plain run, so it needs the sweep of architectures first.
+**Fix:** Each function and class of the model's files is [compared with the file](../altered-code.md#the-libraries-own-code) as it is read again. So are the masks, the table of activations, and a module's own class and `forward`.
 
-**Test:** `test_a_patch_by_a_librarys_own_function_ends_the_proof`, which is expected to fail, in `tests/verify/test_altered_code.py`.
+**Test:** `test_a_patch_by_a_librarys_own_function_is_judged` and the five after it, in `tests/verify/test_hidden_changes.py`.

@@ -6,6 +6,6 @@
 
 **Cause:** `foreign` looked at a partial's function, and not at its arguments.
 
-**Fix:** Functions among its positional arguments count too. Keywords are still not searched, since options such as checkpointing's `context_fn` are given that way.
+**Fix:** Functions among its arguments and keywords count too. An option such as checkpointing's `context_fn` then starts a probe, which it passes.
 
-**Test:** the cases `forward_in_a_partial` of `test_altered_code_ends_the_proof_only_if_it_changes_the_answers`, in `tests/verify/test_altered_code.py`.
+**Test:** the cases `forward_in_a_partial` of `test_altered_code_ends_the_proof_only_if_it_changes_the_answers`, in `tests/verify/test_altered_code.py`, and `test_a_function_among_a_partials_keywords_is_found` in `tests/verify/test_hidden_changes.py`.

@@ -17,4 +17,4 @@ targets are now passed over while one of the two is zero.
 
 **Cost.** A quantized FalconMamba or Jamba does train `dt_proj`, and must leave it out. Older models keep their targets.
 
-**Still open.** A layer that only a fused GPU kernel bypasses, such as Bamba's `out_proj`, stays a target.
+**Since then.** Bamba's `out_proj`, which only a fused GPU kernel bypasses, is no target either. The verifier guards any layer that the rule misses.
