@@ -81,5 +81,5 @@ if __name__ == "__main__":
     tasks = ("", "FOR_IMAGE_CLASSIFICATION_", "FOR_MASKED_LM_", "FOR_CAUSAL_LM_", "FOR_SEQ_TO_SEQ_CAUSAL_LM_")
     tables = (getattr(modeling_auto, f"MODEL_{task}MAPPING_NAMES") for task in (*tasks, "FOR_IMAGE_TEXT_TO_TEXT_"))
     classes = {kind: name for table in tables for kind, name in table.items() if isinstance(name, str)}
-    with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
+    with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
         pool.map(attempt, sys.argv[1:] or sorted(set(classes.values())), 1)

@@ -19,7 +19,8 @@ def beyond_rounding(passes: Passes, asked: list[Module], here: Answers, publishe
         return apart
     if all(gaps(here.get(each), published.get(each)).max() <= APART for each in asked):
         return 0.0
-    return _by_hooks(passes, asked, here) or _at_any_position(passes, asked)
+    here = passes.altered(asked, chosen := Routing())
+    return _by_hooks(passes, asked, here, chosen) or _at_any_position(passes, asked, here, chosen)
 
 
 def _at_most_positions(passes: Passes, asked: list[Module], here: Answers, published: Answers) -> float:
@@ -35,20 +36,19 @@ def _at_most_positions(passes: Passes, asked: list[Module], here: Answers, publi
     return most if any(apart[each] > limit for each, limit in limits.items()) else 0.0
 
 
-def _by_hooks(passes: Passes, asked: list[Module], here: Answers) -> float:
+def _by_hooks(passes: Passes, asked: list[Module], here: Answers, chosen: Routing) -> float:
     """Hooks that leave half of the positions exactly as they are do not round otherwise, so they have no excuse."""
-    unhooked = passes.unhooked(asked) if passes.hooks else here
+    unhooked = passes.unhooked(asked, Routing(chosen)) if passes.hooks else here
     for each in asked:
         if (apart := gaps(here.get(each), unhooked.get(each))).median() == 0 and apart.max() > APART:
             # A kernel on a GPU may not give the same sum twice.
             runs = ((passes.altered, here[each]), (passes.unhooked, unhooked[each])) * REPEATS
-            if not any(gaps(run([each]).get(each), first).any() for run, first in runs):
+            if not any(gaps(run(asked, Routing(chosen)).get(each), first).any() for run, first in runs):
                 return float(apart.max())
     return 0.0
 
 
-def _at_any_position(passes: Passes, asked: list[Module]) -> float:
-    here = passes.altered(asked, chosen := Routing())
+def _at_any_position(passes: Passes, asked: list[Module], here: Answers, chosen: Routing) -> float:
     published = passes.published(asked, repeated := Routing(chosen))
     if not repeated.is_followed:
         return 0.0

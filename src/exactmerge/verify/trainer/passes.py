@@ -38,8 +38,8 @@ class Passes:
         with self._lent(is_lifted=False), routing or contextlib.nullcontext():
             return self._answers(asked)
 
-    def unhooked(self, asked: list[Module]) -> Answers:
-        with self._lent(is_lifted=False):
+    def unhooked(self, asked: list[Module], routing: Routing) -> Answers:
+        with self._lent(is_lifted=False), routing:
             lift_hooks(self._parts)
             return self._answers(asked)
 
