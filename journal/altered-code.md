@@ -127,7 +127,8 @@ A part that the model's input does not reach is run alone, if it is altered. A t
 Keeping the script's real inputs was not built. It would hold a batch of records, and could judge nothing at the first step.
 
 The sweep was then run on 645 classes, of which 498 could be built. None was objected to as loaded, or with a harmless hook. Noise was caught in 491, and noise in the image tower in all 103 that have one.
-A change to each layer's last position was caught in 446. Most of the others are image or audio models, and they were not traced. Split sums were refused once, in RF-DETR in bfloat16, which picks its queries by `topk`. The rule for hooks now repeats the choices too, and it passes.
+A change to each layer's last position was caught in 446. Most of the others are image or audio models, and they were not traced. Split sums were refused once, in a random RF-DETR in bfloat16, and by the earlier probe too. Its median position moves by 77%, probably because it orders its queries by `topk`.
+We first blamed the rule for hooks, and had that repeat the choices too, which did not help there.
 Trainer, TRL, Opacus, NEFTune, dropout, checkpointing and `torch.compile` kept the proof over nine steps beside a logger and a noise hook. So did FSDP1, FSDP2 and ZeRO-3 beside a harmless hook.
 
 ## What stays unseen
