@@ -49,5 +49,5 @@ def test_a_learner_may_load_by_the_borrowed_class_only_if_that_reads_the_config_
         return next(iter(learner.rounds(1, overlap=False)))
 
     assert apart(outputs(first_round("in full").model), outputs(load(tmp_path / "in-full/base"))) < 1e-5
-    with pytest.raises(Refused, match="rotary_emb|rope"):
+    with pytest.raises(Refused, match=r"rotary_emb|rope"):
         first_round("with defaults")

@@ -109,8 +109,8 @@ class Probe:
                     return reason
             if apart := beyond_rounding(passes, bodies, here, published) or _in_other_parts(passes, bodies, parts):
                 return (
-                    f"the model's answers are {min(apart, 9.99):.0%} from those of the published model with the same weights, "
-                    f"{CAUSES}. No upload carries that, so leave it out"
+                    f"the model's answers are {min(apart, 9.99):.0%} from those of the published model with the same "
+                    f"weights, {CAUSES}. No upload carries that, so leave it out"
                 )
         return None
 
