@@ -281,9 +281,10 @@ def test_so_it_is_with_an_adapter_that_holds_a_part_of_the_version(cluster, tiny
         cluster, tmp_path, tiny_model(kind), targets, extras=["norm" if kind == "llama" else "ln_f"]
     )
     learner = federation.learner("site", rank=4)
+    kept = learner.model  # A trainer that outlives a change of rank still has this one.
     for round in learner.rounds(4):
         train(learner, round)
-        for model in (round.model, copy.deepcopy(round.model)):
+        for model in (round.model, copy.deepcopy(round.model), kept):
             with model.disable_adapter():
                 assert gap(model, federation.merged()) < 1e-5
         train(learner, round)

@@ -20,6 +20,7 @@ class Timed(Protocol):
 
     number: int
     is_put_off: bool
+    keeps_reference: bool
     share: float  # of its examples that the Trainer got through
     progress: float | None  # of its steps
     timed_step: int | None  # the Trainer's last, so that one with several callbacks asks once in a step
@@ -55,6 +56,8 @@ class RoundCallback(TrainerCallback):
 
     def on_train_end(self, args: Any, state: TrainerState, control: TrainerControl, **_: Any) -> None:
         self._training = False
+        if round := self._under_way():
+            round.keeps_reference = False
 
     def on_train_begin(self, args: Any, state: TrainerState, control: TrainerControl, **given: Any) -> None:
         """Each round's Trainer has the same seed, so one that stops early would always see the same records."""
@@ -71,7 +74,7 @@ class RoundCallback(TrainerCallback):
                 "that were pushed. Give each round an output_dir of its own, or resume no checkpoint",
                 "wrong_start",
             )
-        round.timed_step = None
+        round.timed_step, round.keeps_reference = None, getattr(args, "precompute_ref_log_probs", False)
         self._check_setup(given.get("processing_class"))
         sampler = _sampler(given["train_dataloader"])
         self._shuffled = hasattr(sampler, "__len__") and not isinstance(sampler, SequentialSampler)
@@ -105,10 +108,14 @@ class RoundCallback(TrainerCallback):
         self._hold_back(args, control)
 
     def _hold_back(self, args: Any, control: TrainerControl) -> None:
-        if (round := self._under_way()) and (round.is_ahead or round.is_put_off):
-            control.should_save = False  # It would be of the last version, so this round could never resume it.
-        if round and round.holds_late_work and not args.load_best_model_at_end:
-            control.should_save = False  # The push may drop that work, and the round then begins again.
+        round = self._under_way()
+        # This round could never resume a checkpoint of the last version, or one with late work that its push drops.
+        if round and (
+            round.is_ahead or round.is_put_off or (round.holds_late_work and not args.load_best_model_at_end)
+        ):
+            control.should_save = False
+            if args.save_strategy == "best":  # That saves after an evaluation, whatever a callback has said.
+                control.should_evaluate = False
         # Only the push has time left. But a Trainer that goes back to its best checkpoint must judge the last one.
         if self._late and not args.load_best_model_at_end:
             control.should_evaluate = False

@@ -229,7 +229,9 @@ class LiveModel:
             self.model.register_forward_pre_hook(self._precision, prepend=True)
             self.model.register_forward_pre_hook(keep_averaging)
             self.model.base_model.__class__ = tail.TailedLoraModel
-            vars(self.model.base_model)[tail.LEADS] = self._leads = {}
+            self._leads.clear()
+            # A trainer may have kept an earlier model around the same body, so all of them share these.
+            vars(self.model.base_model)[tail.LEADS] = self._leads
             self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self._whole_names.items()}

@@ -66,6 +66,7 @@ class Round:
         self.idle_share: float | None = None  # of the time from the push before to this round's
         self.claim = Claim()  # of its push
         self.is_put_off = False
+        self.keeps_reference = False  # whether a trainer is under way whose reference could not follow a switch
         self.is_lost = False  # A restore took its upload, so the site may take part in it again.
         # For the first process, on the thread that sends: before any byte leaves, before each try, and once the
         # cluster has answered.
@@ -339,7 +340,7 @@ class Round:
             if is_sound:
                 learner.carrier.note_steps(self._done, self.order)
             follows = all(learner.group.each("switch", lambda: moments.can_follow(learner.live.trained())))
-            if not (arrival and is_sound and follows) or any(rounded):
+            if not (arrival and is_sound and follows) or any(rounded) or self.keeps_reference:
                 log.info("round %d begins again, from its version", self.number)
                 if is_sound:  # A pause may be long.
                     learner.carrier.save(self._done, self.order, learner.check)
@@ -347,6 +348,7 @@ class Round:
                 return
             with moments.turning(learner.live.factors().values()):
                 learner.switch(arrival.prepared)
+                self._untrained = frozen.fingerprint(learner.live.trained())
                 self.begin(arrival.deadline, arrival.upload_bytes)
                 self.take_work(arrival.fate)
             self.is_put_off = False
