@@ -6,7 +6,7 @@
 
 **Cause:** They read the stored ranking. We had feared that thousands of callers would each have all scores read.
 
-**Fix:** A node ranks for those who ask, and writes nothing. It keeps the result until a score, a site, a version or the policy changes. All who come during one pass share the next, and the node rests between passes. If the scores cannot be read in 5 s, the status names no best version, and says why.
+**Fix:** A node ranks for those who ask, and [at first](named-best-is-deleted.md) wrote nothing. It keeps the result until a score, a site, a version or the policy changes. All who come during one pass share the next, and the node rests between passes. If the scores cannot be read in 5 s, the status names no best version, and says why.
 
 | Option | Verdict |
 |---|---|

@@ -467,3 +467,18 @@ def test_nor_do_such_lines_of_a_restore(start_cluster, tmp_path):
     token, body = admin.add_admin("ann", "owner"), encode([Action(1.0, "pin", "held up")])
     assert sent_late(cluster.url, "POST", "/v1/restore/log", token, body, lambda: admin.revoke_admin("ann")) == 401
     assert not any(line.detail == "held up" for line in admin.log())
+
+
+@pytest.mark.parametrize("release", ["unpin", "keep_versions"])
+def test_a_version_that_has_just_become_the_best_is_not_let_go(federation, release):
+    admin, model, site = federation.admin, federation.model, federation.site()
+    admin.set_policy(model, best="loss", keep_versions=8, keep_uploads=0)
+    federation.advance(8)
+    if release == "unpin":
+        for version in range(1, 7):
+            admin.pin(model, version)
+        admin.set_policy(model, keep_versions=2)
+    for version in range(1, 7):
+        site.report(version, {"loss": -version}, 1)
+        admin.unpin(model, version) if release == "unpin" else admin.set_policy(model, keep_versions=8 - version)
+        assert site.latest().best == version

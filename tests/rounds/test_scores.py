@@ -503,12 +503,12 @@ def test_any_node_ranks_the_scores_that_the_first_in_turn_has_not(monkeypatch):
     async def transact(decide, _):
         assert toy.commit(decide(toy.view()))
 
-    async def read_sheets(*_, skips_lost):
+    async def read_sheets(*_, skips_lost, metric):
         return [sheet(0, x=2), sheet(1, x=1)]
 
     monkeypatch.setattr(ranker, "read_sheets", read_sheets)
-    mirror, store = SimpleNamespace(transact=transact), SimpleNamespace(node=node)
-    asyncio.run(ranker.Ranker(SimpleNamespace(view=toy.view(), mirror=mirror, store=store), "m").step())
+    store = SimpleNamespace(node=node, mirror=SimpleNamespace(view=toy.view(), transact=transact))
+    asyncio.run(ranker.Ranker(SimpleNamespace(store=store), "m").step())
     assert toy.model().best == 1
 
 
@@ -556,7 +556,7 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
     assert toy.commit(ranking.rank(toy.view(), "m", 1, [sheet(0, x=1), sheet(1, x=2)], 0))
     view, answers = toy.view(), [Unavailable("no holder is up"), [sheet(0, x=2), sheet(1, x=1)]]
 
-    async def read_sheets(*_, skips_lost):
+    async def read_sheets(*_, skips_lost, metric):
         if isinstance(answer := answers.pop(0), Exception):
             raise answer
         return answer
@@ -564,13 +564,17 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
     async def read_model(model, work):
         return work(view, model)
 
+    async def transact(decide, _):
+        assert toy.commit(decide(view))
+
     async def ask():
-        model, store = view.model("m"), SimpleNamespace(mirror=SimpleNamespace(view=view))
+        model, store = view.model("m"), SimpleNamespace(mirror=SimpleNamespace(view=view, transact=transact))
         asked = standings.Standings(SimpleNamespace(store=store, reporter=SimpleNamespace(read_model=read_model)))
         for expected in ((None, True), (1, False), (1, False)):
             for found in await asyncio.gather(*(asked.if_readable(model) for _ in range(9))):
                 told = status.model_status(view, model.ranked(found), None, 0)
                 assert (told.best, told.unranked) == expected
 
-    monkeypatch.setattr(standings, "read_sheets", read_sheets)
+    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
     asyncio.run(ask())
+    assert toy.model().best == 1  # So it cannot expire.

@@ -61,9 +61,11 @@ class Sheet:
     def size(self) -> int:
         return sum(map(len, self.columns.values()))
 
-    def add(self, batch: Batch, names: Mapping[int, str]) -> None:
+    def add(self, batch: Batch, names: Mapping[int, str], only: str | None = None) -> None:
         lines = [(names[line.site], line) for line in batch.lines if line.site in names]
         for place, metric in enumerate(batch.subject.metrics if lines else ()):
+            if only not in (None, metric):
+                continue
             column = self.columns.setdefault(metric, {})
             for site, line in lines:
                 value = Value(line.measured_at, line.values[place], line.examples, line.turn)
@@ -99,8 +101,10 @@ def mean(values: Collection[Value]) -> float:
     return math.fsum(each.value * each.examples for each in values) / sum(each.examples for each in values)
 
 
-def sheets_of(model: Model, batches: Iterable[Batch], site: str | None = None) -> list[Sheet]:
-    """By version. With `site`, they have only its scores."""
+def sheets_of(
+    model: Model, batches: Iterable[Batch], site: str | None = None, metric: str | None = None
+) -> list[Sheet]:
+    """By version. With `site` or `metric`, they have only its scores."""
     names = {each.number: name for name, each in model.sites.items() if site in (None, name) and not each.erased}
     sheets: dict[tuple[int, str], Sheet] = {}
     for batch in batches:
@@ -108,7 +112,7 @@ def sheets_of(model: Model, batches: Iterable[Batch], site: str | None = None) -
         if key not in sheets:
             is_held = model.held is not None and model.held.manifest == batch.subject.manifest
             sheets[key] = Sheet(*key, "held" if is_held else "withdrawn")
-        sheets[key].add(batch, names)
+        sheets[key].add(batch, names, metric)
         if batch.subject.is_published:
             sheets[key].state = "published"
     return [sheets[key] for key in sorted(sheets) if sheets[key].columns]

@@ -28,6 +28,7 @@ from exactmerge.server.gateway.changing import (
     witnessed,
 )
 from exactmerge.server.gateway.renewing import dating
+from exactmerge.server.gateway.scores.ranker import rank_now
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
@@ -84,6 +85,8 @@ async def set_policy(call: Call) -> api.Policy:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
     now = await dating(call, checked.token_lifetime_s)
+    if changes.keys() & {"keep_versions", "keep_uploads"}:
+        await rank_now(call.services, call.path("model"))
     await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, now), changes)
     return call.model.policy_in_force
 
@@ -179,6 +182,8 @@ async def cap_site(call: Call) -> None:
 async def pin(call: Call) -> None:
     """PUT keeps a version for ever; DELETE lets it expire."""
     name, number, pinned = call.model.name, call.number("version"), call.request.method == "PUT"
+    if not pinned:
+        await rank_now(call.services, name)
     await change(call, about("pin/", number), lambda view: admin.set_pin(view, name, number, pinned, host.wall()))
 
 

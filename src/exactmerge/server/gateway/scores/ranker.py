@@ -1,56 +1,84 @@
 """Keeps a model's ranking up to date with its scores. Every node does, and the first in turn most often."""
 
 import asyncio
+from dataclasses import dataclass
 
+from exactmerge.formats.scores import Goal
 from exactmerge.rounds import placement
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import ranking
-from exactmerge.rounds.view import View
+from exactmerge.rounds.scores.sheets import Sheet
+from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
-from exactmerge.server.gateway.scores.reading import read_sheets
-from exactmerge.server.gateway.services import Services
+from exactmerge.server.gateway.scores.reading import Sources, read_sheets
+from exactmerge.server.store.mirror import Mirror
 
 LOOK_S = 0.25
 STAND_IN = 10  # times as long for each place in turn. The first may be cut off from the scores, and not know it.
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
 
-async def _rank(services: Services, name: str) -> tuple[int, bool]:
-    """Returns how many values it has read, and False if another ranking or a new version came between."""
-    model, before, is_overtaken = services.view.model(name), services.view.revision_of(f"ranking/{name}"), False
-    newest = model.version
-    sheets = await read_sheets(services, model, model.versions, skips_lost=True)
+@dataclass(frozen=True)
+class Evidence:
+    """The kept versions' scores by the policy's metric, and the state in which they were read."""
 
-    def decide(view: View) -> Transaction | None:
-        nonlocal is_overtaken  # That node may have read later scores.
-        is_overtaken = view.revision_of(f"ranking/{name}") != before or view.model(name).version != newest
-        return None if is_overtaken else ranking.rank(view, name, newest, sheets, host.wall())
+    name: str
+    sheets: list[Sheet]
+    newest: int
+    goal: str | None
+    revision: int  # of the stored ranking
 
-    await services.mirror.transact(decide, "rank")
-    return sum(sheet.size for sheet in sheets), not is_overtaken
+    @classmethod
+    async def read(cls, sources: Sources, model: Model) -> "Evidence":
+        state = model.version, model.policy.best, sources.store.mirror.view.revision_of(f"ranking/{model.name}")
+        metric = Goal.of(model.policy.best or "").metric
+        return cls(
+            model.name, await read_sheets(sources, model, model.versions, skips_lost=True, metric=metric), *state
+        )
+
+    @property
+    def size(self) -> int:
+        return sum(sheet.size for sheet in self.sheets)
+
+    async def store(self, mirror: Mirror) -> bool:
+        """False if another ranking, a new version or a new goal came between."""
+        is_overtaken = False
+
+        def decide(view: View) -> Transaction | None:
+            nonlocal is_overtaken  # That node may have read later scores.
+            model = view.model(self.name)
+            state = model.version, model.policy.best, view.revision_of(f"ranking/{self.name}")
+            is_overtaken = state != (self.newest, self.goal, self.revision)
+            return None if is_overtaken else ranking.rank(view, self.name, self.newest, self.sheets, host.wall())
+
+        await mirror.transact(decide, "rank")
+        return not is_overtaken
 
 
-async def rank_now(services: Services, name: str) -> None:
-    """For a rule that acts on the best version. The rankers rest between turns, the longer the more sites score."""
-    while services.view.model(name).policy.best and not (await _rank(services, name))[1]:
-        pass
+async def rank_now(sources: Sources, name: str) -> None:
+    """For a rule that acts on the best version, or lets versions go. The rankers rest between turns."""
+    mirror = sources.store.mirror
+    while (model := mirror.view.models.get(name)) and model.version >= 0 and model.policy.best:
+        if await (await Evidence.read(sources, model)).store(mirror):
+            return
 
 
 class Ranker:
-    def __init__(self, services: Services, name: str) -> None:
+    def __init__(self, services: Sources, name: str) -> None:
         self._services, self._name = services, name
         self._ranked: object = None
 
     async def step(self) -> None:
         services, name = self._services, self._name
-        view = services.view
+        view = (mirror := services.store.mirror).view
         model = view.model(name)
         if model.policy.best is None:
-            await services.mirror.signals(name).milestone.wait(None)
+            await mirror.signals(name).milestone.wait(None)
             return
         state, values = ranking.basis(view, model), 0
         if (state, model.ranking) != self._ranked:  # Another node's ranking may be of earlier scores.
-            values, is_done = await _rank(services, name)
-            self._ranked = (state, services.view.model(name).ranking) if is_done else None
+            evidence = await Evidence.read(services, model)
+            values, is_done = evidence.size, await evidence.store(mirror)
+            self._ranked = (state, mirror.view.model(name).ranking) if is_done else None
         place = placement.rank_of(view, f"ranking/{name}", services.store.node)
         await asyncio.sleep((LOOK_S + values / RANKED_VALUES_PER_S) * (1 + STAND_IN * place))

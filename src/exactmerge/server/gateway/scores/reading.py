@@ -19,7 +19,12 @@ class Sources(Protocol):
 
 
 async def read_sheets(
-    services: Sources, model: Model, versions: Iterable[int], site: str | None = None, skips_lost: bool = False
+    services: Sources,
+    model: Model,
+    versions: Iterable[int],
+    site: str | None = None,
+    skips_lost: bool = False,
+    metric: str | None = None,
 ) -> list[Sheet]:
     batches: list[Batch] = []
     for _, run in groupby(enumerate(sorted(set(versions))), lambda pair: pair[1] - pair[0]):
@@ -28,4 +33,4 @@ async def read_sheets(
         batches += [
             row async for row in binding.rows(services.store, books.Title(model.name, BOOK), Batch, *keys, skips_lost)
         ]
-    return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site))
+    return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site, metric))

@@ -204,4 +204,5 @@ async def request_scores(call: Call) -> tuple[ScoreRequest, ...]:
 async def cancel_requests(call: Call) -> None:
     """Withdraw every request for scores."""
     name = call.model.name
+    await rank_now(call.services, name)
     await change(call, REQUESTS, lambda view: asking.cancel(view, name, host.wall()))

@@ -3,13 +3,17 @@
 import asyncio
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from exactmerge.errors import Unavailable
+from exactmerge.rounds import trail
 from exactmerge.rounds.facts import Ranking
 from exactmerge.rounds.scores import ranking
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
-from exactmerge.server.gateway.scores.reading import Sources, read_sheets
+from exactmerge.server.gateway.scores.ranker import Evidence
+from exactmerge.server.gateway.scores.reading import Sources
+from exactmerge.server.store.mirror import ACTOR
 from exactmerge.server.store.waiting import spawn
 
 VALUES_PER_S = 100_000  # However many ask while a crowd scores, that takes under a quarter of a core.
@@ -54,13 +58,22 @@ class Standings:
         return ranking.basis(view, view.model(name)), view.model(name).ranking
 
     async def _rank(self, name: str, standing: _Standing) -> Ranking:
+        ACTOR.set(lambda: trail.Actor(trail.NODE))  # The end of a programme is not the act of whoever asked.
         async with standing.turn:
             await asyncio.sleep(max(0.0, standing.rests_until - host.now()))
             standing.next = None
-            if (basis := self._basis(name)) != standing.basis:
-                model, reporter = self._sources.store.mirror.view.model(name), self._sources.reporter
-                sheets = await read_sheets(self._sources, model, model.versions, skips_lost=True)
-                standing.ranking = await reporter.read_model(model, lambda _, still: ranking.ranking_by(still, sheets))
-                standing.basis = basis
-                standing.rests_until = host.now() + sum(sheet.size for sheet in sheets) / VALUES_PER_S
+            while (basis := self._basis(name)) != standing.basis:
+                mirror, reporter = self._sources.store.mirror, self._sources.reporter
+                evidence = await Evidence.read(self._sources, model := mirror.view.model(name))
+                found = await reporter.read_model(model, partial(_ranking_by, evidence))
+                standing.rests_until = host.now() + evidence.size / VALUES_PER_S
+                is_for_its_goal = found.by == evidence.goal
+                # Only the stored ranking keeps a version from expiring.
+                if is_for_its_goal and (found.best == model.best or await evidence.store(mirror)):
+                    standing.basis, standing.ranking = basis, found
+                    break
             return standing.ranking
+
+
+def _ranking_by(evidence: Evidence, _: View, model: Model) -> Ranking:
+    return ranking.ranking_by(model, evidence.sheets)
