@@ -168,6 +168,26 @@ def test_a_host_is_replaced_under_a_new_name_with_no_loss_while_it_or_another_is
     assert_whole(hosts, before)
 
 
+def test_a_second_dead_host_is_replaced_though_the_first_ledger_is_kept_and_most_of_its_seats_are_gone(hosts):
+    before = busy(hosts)
+    for old, new, others, steps in (
+        ("mb", "md", ("ma", "mc"), ()),
+        ("mc", "me", ("ma", "md"), ["after_retiring_members"]),
+    ):
+        hosts.kill(old, *others)
+        bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
+        hosts.install(*"abc")
+        hosts.start(new, *others)
+        hosts.wait_until_reachable(but=1)
+        choice = ("--from", hosts.furthest())
+        for step in steps:  # No member runs a ledger after that.
+            hosts.recover(*choice, killed_at=step)
+        assert hosts.recover(*choice)["founded_from"]
+        hosts.wait_for('"ready"')
+        until(lambda: [each.state for each in hosts.admin.status().ledger_members] == ["voting"] * 3, "every member")
+    assert_whole(hosts, before)
+
+
 def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_seats(hosts):
     before = busy(hosts)
     shutil.copytree(hosts.cluster.dir, outdated := hosts.folder / "outdated")

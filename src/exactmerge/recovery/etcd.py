@@ -108,9 +108,11 @@ class EtcdHome:
     async def retire(self, lost: Collection[str]) -> None:
         found = self._found
         for ledger_id in found.ledger_ids:
-            could_start = found.silent or any(copy.seats for copy in found.furthest(ledger_id))
+            # Most seats of one that was replaced long ago may be gone, and its end was settled then.
+            may_be_elsewhere = found.silent and ledger_id not in found.replaced
+            could_start = may_be_elsewhere or any(copy.seats for copy in found.furthest(ledger_id))
             if not await self._seats.retire(ledger_id) and could_start and (doubt := self._doubt(lost)):
-                raise Unavailable(doubt, "no_quorum")
+                raise Unavailable(f"the cluster is stopped until a recovery ends, but {doubt}", "no_quorum")
 
     async def found(self, view: View) -> None:
         await self._seats.found()

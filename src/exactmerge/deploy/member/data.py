@@ -26,6 +26,7 @@ from exactmerge.limits import MIB
 
 KEPT_ASIDE = 3
 UNUSED = "unused"
+LABEL = "charter.json"
 LOG_ROOM_BYTES = 128 * MIB  # etcd reserves its log file, and the next one.
 
 log = logging.getLogger(__name__)
@@ -40,32 +41,41 @@ def _checksum(text: bytes) -> bytes:
     return b"%d" % zlib.crc32(text)
 
 
+def _read_label(path: Path) -> _Label | None:
+    with suppress(FileNotFoundError, msgspec.DecodeError):
+        text, _, checksum = path.read_bytes().partition(b"\n")
+        return msgspec.json.decode(text, type=_Label) if checksum == _checksum(text) else None
+    return None
+
+
 class Data:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self.live = config.dir / "etcd"
         self.changes = 0  # how often that folder has been moved away or made anew
-        self._label = self.live / "charter.json"
+        self._label = self.live / LABEL
         self._joining = self.live / "joining"
         if exists(recovered := config.dir / "etcd.next") and not exists(self.live):
             recovered.rename(self.live)  # A recovery by a release before 0.7.0 was cut short.
 
     def ledger_id(self, found: Log) -> str:
         """Of the live data. Data from before 0.7.0 goes by etcd's own id."""
-        label = self._read_label()
+        label = _read_label(self._label)
         return label.charter.id if label else f"{found.cluster_id:x}" if found.member_id else ""
 
     def charter(self, found: Log) -> Charter | None:
         """None unless the live data is that of this seat."""
-        if label := self._read_label():
+        if label := _read_label(self._label):
             return label.charter if label.seat == self._config.seat else None
         return Charter(self.ledger_id(found), self._config.members) if self._fits_settings(found) else None
 
-    def _read_label(self) -> _Label | None:
-        with suppress(FileNotFoundError, msgspec.DecodeError):
-            text, _, checksum = self._label.read_bytes().partition(b"\n")
-            return msgspec.json.decode(text, type=_Label) if checksum == _checksum(text) else None
-        return None
+    def replaced(self) -> frozenset[str]:
+        """The ledgers in whose place one was founded that it has data of, live or kept."""
+        replaced = set[str]()
+        for folder in (self.live, *self.kept()):
+            with suppress(OSError):  # What cannot be read shows nothing.
+                replaced.update(label.charter.replaces if (label := _read_label(folder / LABEL)) else ())
+        return frozenset(replaced)
 
     def _fits_settings(self, found: Log) -> bool:
         """Whether data from before 0.7.0 is that of a ledger on the seats which the settings list."""

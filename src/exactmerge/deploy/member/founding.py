@@ -60,6 +60,7 @@ class Holding(Struct, frozen=True):
     copies: list[Copy]
     retired: dict[str, dict[str, Seat]]  # each ledger that it has retired, with its seats if it knew them
     reseated: int = 0  # the highest in its settings, and in any charter that it has heard of
+    replaced: frozenset[str] = frozenset()  # the ledgers that an earlier recovery has stopped, and then gone on from
 
 
 class Holdings(Struct, frozen=True):
@@ -67,6 +68,7 @@ class Holdings(Struct, frozen=True):
     silent: list[str]
     copies: list[Copy]
     reseated: int = 0
+    replaced: frozenset[str] = frozenset()
 
     @property
     def ledger_ids(self) -> list[str]:
@@ -112,7 +114,9 @@ class Seats:
         if not is_accounted_for and len(replaced) > len(self._config.members) // 2:  # They may still have the ledger.
             silent += replaced
         answered = [name for seat, name in self._names.items() if seat in holdings]
-        return Holdings(answered, silent, copies, max((each.reseated for each in holdings.values()), default=0))
+        reseated = max((each.reseated for each in holdings.values()), default=0)
+        succeeded = frozenset(ledger_id for each in holdings.values() for ledger_id in each.replaced)
+        return Holdings(answered, silent, copies, reseated, succeeded)
 
     async def _holdings(self) -> dict[Seat, Holding]:
         holdings: dict[Seat, Holding] = {}

@@ -132,7 +132,7 @@ class _Supervisor:
                 Copy(config.name, own.seat, f"kept/{path.name}", path.stem, None, found, path.stem in retired)
             )
         reseated = max(each.reseated for each in (config, own.charter, self._latest) if each)
-        return Holding(own.seat, copies, retired, reseated)
+        return Holding(own.seat, copies, retired, reseated, self._data.replaced())
 
     async def read(self, question: Question) -> Snapshot:
         async with self._busy:
