@@ -7,6 +7,8 @@ import pytest
 
 from exactmerge import ExactMergeError, Unavailable
 from exactmerge.cli.main import run
+from exactmerge.client.admin.backup import restore, snapshots
+from exactmerge.client.admin.backup.taking import back_up
 from exactmerge.deploy import bundle
 from exactmerge.recovery import command
 from exactmerge.recovery.settings import Settings
@@ -61,6 +63,36 @@ def test_what_the_old_ledger_confirms_after_the_listing_is_named_as_given_up(one
     scene.site("late")
     founded = command.recover(Settings.of_folder(scene.cluster.dir), asked, lambda _: scene.push("late"))
     assert f"the uploads of 'late' to round 1 of {scene.model}" in founded.losses
+
+
+def test_uploads_that_a_snapshot_lacks_are_named_by_the_recovery_and_by_the_prune(one_machine):
+    scene = one_machine()
+    scene.admin.set_policy(scene.model, seal_uploads=True)
+    scene.push("a")
+    name = back_up(scene.admin, backup := scene.folder / "backup").snapshot
+    loss, choice = f"the uploads of 'a' to round 1 of {scene.model}", f"snapshot:{name}"
+    assert scene.candidates("--backup", backup)[choice]["models"][scene.model]["uploads"] == 0
+    assert loss in scene.recover("--backup", backup, "--from", choice)["gave_up"]
+    restore(scene.admin, backup, snapshot=name)
+    assert loss in scene.recover("--prune", code=3)["message"]
+
+
+def test_a_model_counts_as_stalled_until_its_restore_has_ended(one_machine):
+    def is_stalled():
+        scraped = request(scene.urls[0], "GET", "/metrics", scene.cluster.admin_token).body.decode()
+        return f'round_stalled{{model="{scene.model}"}} 1' in scraped
+
+    scene = one_machine()
+    name = back_up(scene.admin, backup := scene.folder / "backup").snapshot
+    scene.recover("--backup", backup, "--from", f"snapshot:{name}")
+    assert is_stalled() and scene.admin.status().models_to_restore == [scene.model]
+    scene.admin.run(
+        scene.admin.transport.ask("POST", "/v1/restore/models", object, snapshots(backup)[0].backup.models[0])
+    )
+    assert is_stalled() and not scene.admin.status().models_to_restore
+    restore(scene.admin, backup, snapshot=name)
+    scene.unlock()
+    assert not is_stalled()
 
 
 def test_another_copy_with_the_same_name_is_not_taken_for_the_one_in_use(one_machine):

@@ -77,7 +77,10 @@ def _findings(survey: "Survey") -> dict[str, Any]:
         {
             "name": survey.label(candidate),
             "models": {
-                name: {"version": model.version, "uploads": len(model.accepted)}
+                name: {
+                    "version": model.version,
+                    "uploads": sum(model.blob(each.upload) in candidate.view.blobs for each in model.accepted),
+                }
                 for name, model in sorted(candidate.view.models.items())
             },
             "gives_up": survey.given_up(candidate),

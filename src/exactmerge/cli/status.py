@@ -146,7 +146,9 @@ def cluster_text(status: "ClusterStatus") -> str:
         copies += f"{status.blobs_short_of_copies:,} have fewer and {status.blobs_unreachable:,} cannot be reached."
     else:
         copies += "none is missing."
-    models = [model_text(model) for model in status.models] or ["No models yet; `exactmerge model create` makes one."]
+    models = [model_text(model) for model in status.models]
+    models += [f"Model {name} and its sites wait for `exactmerge restore`." for name in status.models_to_restore]
+    models = models or ["No models yet; `exactmerge model create` makes one."]
     problems = [f"Node {node.name}: {node.problem}." for node in status.nodes if node.problem]
     return "\n".join([*lines, table(rows), *problems, copies, *ledger_lines(status), "", "\n\n".join(models)])
 

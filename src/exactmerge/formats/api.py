@@ -387,6 +387,7 @@ class ClusterStatus(Struct, frozen=True):
     ledger_bytes: int  # of keys and values
     ledger_members: list[LedgerMember] = []  # none with SQLite
     ledger_warning: str | None = None
+    models_to_restore: list[str] = []  # after a recovery from a snapshot
 
 
 class CopyCheck(Struct, frozen=True):

@@ -15,5 +15,6 @@ def add_snapshots(survey: Survey, place: str | Path, key_file: str | Path | None
     for snapshot in snapshots(place, key_file=key_file):
         log = [Put(f"log/{number}", encode(line)) for number, line in enumerate(snapshot.backup.log)]
         ended = [tokens.ended(model.id, token) for model in snapshot.backup.every_model for token in model.ended]
-        survey.add(Candidate(f"snapshot:{snapshot.id}", as_view(snapshot.backup.models, log + ended)))
+        view = as_view(snapshot.backup.models, log + ended)
+        survey.add(Candidate(f"snapshot:{snapshot.id}", view, gaps=snapshot.backup.gaps))
         survey.newest_backup = Witness(position=snapshot.backup.lineage.position)

@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
@@ -43,6 +43,7 @@ class Candidate:
     view: View
     is_quorate: bool = False  # It is the ledger's own data, and enough of its members were read to miss no write.
     word: str = ""  # Once it is chosen with --from, this is what the new ledger records of that.
+    gaps: tuple[str, ...] = ()  # in words, what a snapshot was taken without
 
     @property
     def is_snapshot(self) -> bool:
@@ -274,6 +275,7 @@ class Survey:
         others = (other for other in self.candidates if not other.is_snapshot)
         ends = _ends(other for other in others if candidate.is_snapshot or not other.is_settled_by(view))
         losses += (loss for end in ends for loss in _lacking(view, end.view, self.volumes))
+        losses += (f"{gap}, which the backup could not read" for gap in candidate.gaps)
         for node, seen in (self.witnesses | self.heard).items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
@@ -332,12 +334,13 @@ def _needed_blobs(view: View) -> Iterator[str]:
 
 
 def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
+    unlisted = other.blobs.keys() - view.blobs.keys()
     for name, theirs in other.models.items():
         own = view.models.get(name)
         if own is None or own.round.model_id != theirs.round.model_id:
             yield f"model {name}"
         else:
-            yield from _lacking_of_model(own, theirs)
+            yield from _lacking_of_model(own, theirs, unlisted)
     known = set(map(identity, view.log.values()))
     # Earlier lines have left its ledger. It lacks those of them that were written after the two histories parted.
     first = next(iter(view.log.values())).number if view.log else 0
@@ -356,7 +359,7 @@ def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
         yield f"{others:,}{' more' * bool(named)} of the admin's actions"
 
 
-def _lacking_of_model(own: Model, theirs: Model) -> Iterator[str]:
+def _lacking_of_model(own: Model, theirs: Model, unlisted: Container[BlobId]) -> Iterator[str]:
     forks = set(own.round.forks) ^ set(theirs.round.forks)  # They tell of versions that are no longer kept.
     shared = min([own.version, *(number for number, _ in forks)])
     numbers = [
@@ -369,5 +372,12 @@ def _lacking_of_model(own: Model, theirs: Model) -> Iterator[str]:
         first = min(numbers[0], own.version + 1)
         versions = f"version {first}" if first == theirs.version else f"versions {first} to {theirs.version}"
         yield f"{versions} of {own.name}"
-    if sites := [receipt.site for receipt in theirs.accepted if own.receipt(receipt.site) != receipt]:
+    # A snapshot, or a model that was restored from one, can have an upload's receipt without its file.
+    sites = [
+        receipt.site
+        for receipt in theirs.accepted
+        if own.receipt(receipt.site) != receipt
+        or (theirs.blob(receipt.upload) in unlisted and own.round.number == theirs.round.number)
+    ]
+    if sites:
         yield f"the uploads of {listed(sites, MOST_NAMED)} to round {theirs.round.number} of {own.name}"

@@ -338,4 +338,5 @@ def cluster_status(
         ledger_revision=view.revision,
         ledger_keys=len(view.raw),
         ledger_bytes=sum(len(key) + len(change.value or b"") for key, change in view.raw.items()),
+        models_to_restore=tokens.yet_to_restore(view),
     )

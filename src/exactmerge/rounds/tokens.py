@@ -7,7 +7,7 @@ until the admin has confirmed the list.
 A token can move between models, so one that is in any model's set has ended for all of them.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -175,15 +175,26 @@ def still_locked(view: View, model_id: str) -> Put:
     return Put(key, view.raw[key].value or b"") if key in view.raw else lock(model_id)
 
 
-def is_awaited(view: View, name: str) -> bool:
-    model = view.models.get(name)
+def _unrestored(view: View) -> Iterator[tuple[str, object, list[str]]]:
+    """Each lock without a finished model: its id, its name if it is awaited, and the names in the tokens it took."""
     finished = {each.round.model_id for each in view.models.values() if each.version >= 0}
     for model_id in view.locked - view.gone - finished:
         names = msgspec.json.decode(view.raw[lock(model_id).key].value or b"1")
         own, *made_for = names if isinstance(names, list) else [names]
-        if name in made_for or (model.round.model_id == model_id if model else name == own):
-            return True
-    return False
+        yield model_id, own, made_for
+
+
+def is_awaited(view: View, name: str) -> bool:
+    model = view.models.get(name)
+    return any(
+        name in made_for or (model.round.model_id == model_id if model else name == own)
+        for model_id, own, made_for in _unrestored(view)
+    )
+
+
+def yet_to_restore(view: View) -> list[str]:
+    """The awaited models whose restore has not begun."""
+    return sorted({own for _, own, _ in _unrestored(view) if isinstance(own, str)} - view.models.keys())
 
 
 def how_to_unlock(name: str) -> str:

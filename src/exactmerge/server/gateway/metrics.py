@@ -16,7 +16,7 @@ from prometheus_client.registry import Collector
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import ClusterStatus, LedgerMember
 from exactmerge.formats.review import RoundReport
-from exactmerge.rounds import backup, report, status
+from exactmerge.rounds import backup, report, status, tokens
 from exactmerge.rounds.view import Model, View
 from exactmerge.server.gateway import access
 from exactmerge.server.gateway.call import Access, Call, Routes
@@ -31,7 +31,7 @@ MODEL_GAUGES = {
     "round_open": "1 while the round takes uploads, 0 while it is merged.",
     "round_state_seconds": "How long the round has been open, or closed.",
     "round_overdue_seconds": "How long ago the round under way closed or ran out of time; 0 if it has done neither.",
-    "round_stalled": "1 while the round is past its time, held or out of sites, and waits for more or for the admin.",
+    "round_stalled": "1 while the round is past its time, held or out of sites, or the model is not yet restored.",
     "sites_flagged": "Uploads that count, and stand apart or are copies, in this round and in a version just made.",
     "sites": "Sites with a valid token.",
     "uploads_accepted": "Uploads accepted in the round under way.",
@@ -163,6 +163,8 @@ def _of_models(view: View, now: float, open_for_s: Mapping[str, float], merged: 
             least = model.round.opened_at + open_for_s.get(name, 0.0) if model.round.open else now
             gauges = models[name] = gauges_of(view, model, max(now, least))
             gauges["sites_flagged"] = gauges.get("sites_flagged", 0) + merged.get(name, 0)
+    for name in (*tokens.yet_to_restore(view), *sorted(view.models.keys() - models.keys())):
+        models[name] = {"round_stalled": True}  # No site can work until its restore, or its creation, has ended.
     found = []
     for gauge, help in MODEL_GAUGES.items():
         values = ((name, model[gauge]) for name, model in models.items() if gauge in model)
