@@ -1,5 +1,7 @@
 """Named admins, the log and erasures through recoveries."""
 
+import itertools
+
 import pytest
 
 from exactmerge import Admin, Refused
@@ -8,6 +10,7 @@ from exactmerge.client.admin.backup import restore
 from exactmerge.client.admin.backup.taking import back_up, facts_of
 from exactmerge.deploy.local import down, up
 from exactmerge.recovery import sqlite
+from exactmerge.rounds import books
 from tests.client.federation import contents
 from tests.client.roles import auditor
 from tests.ops.tools import until
@@ -65,6 +68,37 @@ def test_one_from_an_older_copy_keeps_the_lines_and_versions_whose_files_were_wr
     scene.admin.erase_site(scene.model, "second")
     scene.advance()
     assert not back_up(scene.admin, scene.folder / "backup").gaps and scene.admin.verify_log(head)
+
+
+@pytest.mark.parametrize("is_backup_later", [True, False])
+def test_one_from_before_a_deletion_and_a_restore_keeps_its_scores_or_names_their_file(one_machine, is_backup_later):
+    def volumes():
+        return {str(blob) for blob, copies in sqlite.read(scene.ledger).blobs.items() if copies.kind == "records"}
+
+    def score(count):
+        before = volumes()
+        for _ in range(count):
+            site.report(0, {"loss": next(losses)}, 10)
+        until(lambda: volumes() - before, "a volume to be written")
+
+    scene, losses = one_machine(), itertools.count(1)
+    site, backup = scene.site("a"), scene.folder / "backup"
+    scene.site("b").report(0, {"loss": 0.5}, 10)
+    back_up(scene.admin, backup)
+    score(books.LOOSE_ROWS + 1)
+    scores, copy = scene.admin.scores(scene.model), scene.copy_ledger()
+    score(books.AT_ONCE + 1)
+    if is_backup_later:
+        back_up(scene.admin, backup)
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    until(lambda: not scene.blobs(1), "its files to go")
+    restore(scene.admin, backup, [scene.model])
+    if not is_backup_later:  # The volume in its place then has other rows.
+        score(books.LOOSE_ROWS + 1)
+    assert ("own files" in str(scene.choose_copy(copy)["gave_up"])) != is_backup_later
+    if is_backup_later:
+        assert scene.admin.scores(scene.model) == scores
+        assert not back_up(scene.admin, scene.folder / "another").gaps
 
 
 def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_published_round_again(one_machine):

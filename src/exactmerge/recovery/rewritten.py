@@ -8,8 +8,8 @@ from collections.abc import Container, Iterator
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import books, retention
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds import backup, books, retention
+from exactmerge.rounds.facts import BlobId, Volume
 from exactmerge.rounds.ledger import Change, Delete, Put
 from exactmerge.rounds.view import Model, View
 
@@ -22,12 +22,30 @@ def _continued(view: View, later: View) -> list[str]:
     ]
 
 
+def _is_restored_from_it(view: View, later: View, name: str) -> bool:
+    """Whether the later model came back from a snapshot that has all that this one has."""
+    if (theirs := later.models.get(name)) is None or name not in view.models:
+        return False
+    model_id, deletions = view.generation(view.models[name])
+    lives = backup._lives(later, theirs) if theirs.round.model_id == model_id else ()
+    return any(life.deletions == deletions and life.lineage.includes(view.position) for life in lives)
+
+
+def _may_extend(grown: Volume, own: Volume) -> bool:
+    """A restore from a snapshot that lacks a volume puts another in its place."""
+    return grown.first <= own.first and own.last <= grown.last and own.rows <= grown.rows
+
+
 def _successors(view: View, later: View) -> Iterator[tuple[BlobId, BlobId, Put]]:
     """Each blob, the one in its place, and the fact that names that."""
     names = _continued(view, later)
     for key, own in view.volumes.items():
         title = books.Title(*key.split("/")[1:3])
-        if (title == books.LOG or title.model in names) and (grown := later.volumes.get(key)):
+        if (grown := later.volumes.get(key)) and (
+            title == books.LOG
+            or title.model in names
+            or (_is_restored_from_it(view, later, title.model) and _may_extend(grown, own))
+        ):
             start = replace(own, round=grown.round, hash=grown.hash, size=grown.size)
             yield books.blob_of(view, title, own), books.blob_of(later, title, grown), Put(key, encode(start))
     for model, number in _with_other_receipts(view, later):

@@ -326,6 +326,7 @@ def _has_only_joins(view: View, other: View) -> bool:
 
 
 def _needed_blobs(view: View) -> Iterator[str]:
+    yield from (str(blob) for blob, copies in view.blobs.items() if copies.kind == "records")
     for model in view.models.values():
         yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
         for blob, copies in view.blobs.items():
