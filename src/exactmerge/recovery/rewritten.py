@@ -27,7 +27,7 @@ def _is_restored_from_it(view: View, later: View, name: str) -> bool:
     if (theirs := later.models.get(name)) is None or name not in view.models:
         return False
     model_id, deletions = view.generation(view.models[name])
-    lives = backup._lives(later, theirs) if theirs.round.model_id == model_id else ()
+    lives = backup.lives_of(later, theirs) if theirs.round.model_id == model_id else ()
     return any(life.deletions == deletions and life.lineage.includes(view.position) for life in lives)
 
 

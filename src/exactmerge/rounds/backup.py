@@ -201,7 +201,7 @@ def _lineage(view: View) -> Lineage:
     return Lineage(view.position, dict(view.lineage.ends))
 
 
-def _lives(view: View, model: Model) -> tuple[Life, ...]:
+def lives_of(view: View, model: Model) -> tuple[Life, ...]:
     fact = view.raw.get(f"restored/{model.name}")
     past = msgspec.json.decode(fact.value, type=tuple[Life, ...]) if fact and fact.value else ()
     return (*past, Life(view.generation(model).deletions, _lineage(view)))
@@ -239,7 +239,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         lost=lost,
         withheld=withheld,
         metrics=tuple(item for _, item in sorted(model.means.items())),
-        lives=_lives(view, model),
+        lives=lives_of(view, model),
         ended=(ended := tokens.for_snapshot(view, model)).union(given_up.outlived(model, ended)),
         locked=model.round.model_id in view.locked,
         expiry=expiry.saved(view, model),
