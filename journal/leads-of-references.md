@@ -1,4 +1,4 @@
-# Leads about a Learner's reference model and warm-up
+# Leads about a Learner's reference model, warm-up and pause
 
 All runs were model-run, with TRL 1.21 on a tiny Llama and the CPU. The site had rank 4 and another had rank 16.
 We read the reward or the divergence before each round's first step, which is 0 if the reference is the round's version.
@@ -16,3 +16,4 @@ We read the reward or the divergence before each round's first step, which is 0 
 | A switch during the warm-up | [A bug](bugs/switch-in-warm-up.md). |
 | A last push that has counted, with no steps on top, might pass for a change in a round that waits for its version | It does not. |
 | `save_strategy="best"` in a round that is ahead | [A bug](bugs/best-checkpoint-before-the-version.md). |
+| A pause that begins before a round's first `time_is_up()` | It was heard after 0.1 s in a round with a deadline, and after 8.1 s in one without. By our reading, the first poll is then held to its end. Both pushes counted, so we left it. |
