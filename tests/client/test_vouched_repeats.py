@@ -132,6 +132,23 @@ def test_and_so_it_does_after_later_uploads(federation, rank):
                 site.push(adapter, examples)
 
 
+def test_the_search_files_no_refusal_and_is_not_misled_by_an_excluded_upload(federation):
+    federation.advance()
+    site = federation.site()
+    first = federation.train(site.pull(rank=0), fresh_rank=2)
+    receipt = curl(federation, first, f"{VOUCHED}&rank=0")
+    for _ in range(3):
+        federation.close()
+        site.push(federation.train(site.pull(rank=4)), 1)
+    with pytest.raises(Refused, match="already"):
+        site.push(federation.train(site.pull(rank=0), fresh_rank=2), 1)
+    assert [(each.round, each.code) for each in site.refusals()] == [(5, "duplicate")]
+    federation.admin.exclude(federation.model, ["a"])
+    federation.advance()
+    site.pull(rank=4)
+    assert site.push(first, 1).upload == receipt["upload"]
+
+
 NO_RECEIPT = pytest.mark.xfail(strict=True, raises=Refused, reason="it is just like one that was never sent")
 
 

@@ -18,11 +18,12 @@ from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
+from exactmerge.client.http.uploading import look_for_receipt
 from exactmerge.client.http.versions import get_latest, get_version, which_version
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
-from exactmerge.client.site.fates import Fate, Work, decide, undoing_of
+from exactmerge.client.site.fates import Fate, Work, decide, name_of, undoing_of
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.marks import FolderMark, MachineMark
@@ -41,7 +42,7 @@ from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import BEST, Which, check_not_private
-from exactmerge.formats.upload import Cover, check_shapes
+from exactmerge.formats.upload import Cover, adapter_name, check_shapes
 from exactmerge.verify.judging import judge_factors, judge_folder, read_trained
 from exactmerge.verify.pulls import leave
 
@@ -279,7 +280,7 @@ class Site(Client):
                 self.workspace.pushes.keep_adapter(folder)
             return receipt
         except Refused as refusal:
-            for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal):
+            for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal, examples):
                 cover = Cover(self.name, own.version, own.manifest, examples, True, True)
                 try:
                     return told_as_earlier(sender.withhold(refusal, cover, records, version, own))
@@ -402,7 +403,7 @@ class Site(Client):
         return None
 
     def _other_readings(
-        self, folder: Path, version: Unfolded, pulled: Stamp, refusal: Refused
+        self, folder: Path, version: Unfolded, pulled: Stamp, refusal: Refused, examples: int
     ) -> Iterator[tuple[list[Factors | None], Stamp]]:
         """Of an adapter from another pull, which curl or another folder may have brought into its own round.
 
@@ -425,8 +426,17 @@ class Site(Client):
                     start = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
                 fresh = partial(Stamp, pulled.model_id, number, start.published.digest)
                 for each in [own] if own else [fresh(rank, tuple(ranks)) for rank in (0, max(ranks.values()))]:
-                    if records := self._read_if_vouched(folder, start, each):
+                    records = self._read_if_vouched(folder, start, each)
+                    if records and (own or self._went_into(number + 1, name_of(records), examples, now)):
                         yield records, each
+
+    def _went_into(self, round: int, factors: str, examples: int, now: Latest) -> bool:
+        if now.receipt and round == now.receipt.round:
+            return factors == now.factors
+        try:
+            return bool(self.run(look_for_receipt(self.transport, self.model, round, adapter_name(factors, examples))))
+        except Refused as answer:
+            return answer.code == "set_aside"
 
     def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp, rounds: list[int]) -> bool:
         """Of bytes that were pushed to `rounds`. Their time has a say only if no stamp or proof names a start."""

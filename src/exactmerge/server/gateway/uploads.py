@@ -114,6 +114,12 @@ async def put_upload(call: Call) -> Receipt:
             raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
 
+@routes.add("GET", UPLOAD + "/receipt", Access.SITE, query=AdapterQuery, answer=UploadState)
+async def look_for_receipt(call: Call) -> UploadState:
+    """Whether an upload counted in a round to which it may never have been sent. No refusal is recorded."""
+    return UploadState(await _incoming(call).receipt(), 0)
+
+
 @routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)
 async def upload_state(call: Call) -> UploadState:
     """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
