@@ -126,3 +126,19 @@ def test_a_token_that_expired_under_a_later_lifetime_stays_dead_though_the_list_
     delete(admin, model)
     restore(admin, folder), admin.confirm_sites(model)
     assert programme.me(programme.tokens["a"]).status == 401
+
+
+def test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_tokens(federation):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    back_up(admin, folder)
+    delete(admin, model)
+    restore(admin, folder, [model])
+    admin.rotate_token(model, "leaver"), admin.rotate_token(model, "stayer")
+    admin.create_model("new", federation.base)
+    admin.take_over_sites("new", model)
+    back_up(admin, folder)
+    admin.take_over_sites(model, "new")
+    delete(admin, "new", model)
+    admin.erase_site(model, "leaver")
+    restore(admin, folder, ["new"])
+    assert valid(admin, "new") == ["stayer"]

@@ -66,3 +66,16 @@ def test_an_undo_ends_the_later_token_only_of_a_site_that_was_shut_out_meanwhile
     toy.put("model/m", lineage.forked(toy.model().round, 2))
     assert not ending or toy.act(ENDINGS[ending](toy.view()))
     assert (("m", "x") in go_back(toy, later)) == (ending is None)
+
+
+@pytest.mark.parametrize("is_rotated", [True, False])
+def test_a_returning_node_ends_no_token_that_was_given_after_the_recovery(is_rotated):
+    toy = Toy()
+    toy.put("model/m", lineage.forked(toy.model().round, 1))
+    copy = dict(toy.keys)
+    assert toy.act(admin.set_token(toy.view(), "m", "x", "a token that is lost", 0))
+    away, toy.keys = dict(toy.keys), copy
+    toy.put("model/m", lineage.forked(toy.model().round, 2))
+    assert not is_rotated or toy.act(admin.set_token(toy.view(), "m", "x", "the one in its place", 0))
+    recovered, toy.keys = dict(toy.keys), away
+    assert (("m", "x") in go_back(toy, recovered)) == is_rotated

@@ -30,12 +30,18 @@ def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
         for site, enrolment in model.sites.items():
             by_name = [tokens.ended(heir, tokens.all_before(site, number)) for heir, number in at_heirs]
             by_name += [tokens.ended(model_id, mark) for mark in given_up.marks_for(site, forks)]
+            is_named = tokens.any_in(digests, (tokens.all_before(site, number) for number in unseen))
+            is_named = is_named or any(each.key in marks and each.key not in view.raw for each in by_name)
             if (hashed := enrolment.token_hash) and (
-                tokens.any_in(digests, [hashed, *(tokens.all_before(site, number) for number in unseen)])
-                or any(each.key in marks and each.key not in view.raw for each in by_name)
+                tokens.any_in(digests, [hashed]) or (is_named and not _is_newer(view, model, site, marks))
             ):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
+
+
+def _is_newer(view: View, model: Model, site: str, marks: Set[str]) -> bool:
+    """Whether an admin gave the site its token after the model was last put back, and the marks are from before."""
+    return any(each.key in view.raw and each.key not in marks for each in given_up.ending(model, site)[1:])
 
 
 def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position) -> Callable[[str], bool]:
@@ -44,7 +50,7 @@ def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position
     later = (each for each in heirs if tokens.any_in(own - seen, [tokens.TAKEN_OVER + each]))
     unseen = set[str]().union(*(tokens.heirs(view, each) for each in later))
     is_same_ledger = view.revision_of(f"{STRETCH}/{taken_at.stretch}") >= taken_at.revision > 0
-    since = {heir: 0 if heir in unseen else taken_at.revision for heir in heirs if heir in unseen or is_same_ledger}
+    since = dict.fromkeys(heirs, taken_at.revision) if is_same_ledger else dict.fromkeys(heirs & unseen, 0)
     deletions = [(heir, number + 1) for heir in since for number in range(tokens.deletions_known(view, heir))]
     return lambda site: any(
         view.revision_of(tokens.ended(heir, tokens.all_before(site, number)).key) > since[heir]
