@@ -54,6 +54,7 @@ def test_members_that_were_all_rolled_back_are_replaced_from_the_running_nodes(h
         programs.run("cp", "-a", "--sparse=always", hosts.folder / name, hosts.home(name) / "data")
     hosts.start(*MEMBERS)
     hosts.wait_for("rolled back")
+    assert "is refused by the node 'a', 'b', 'c'" in hosts.recover("--prune", code=3)["message"]
     assert hosts.recover()["is_lossless"]
     hosts.wait_for('"ready"')
 

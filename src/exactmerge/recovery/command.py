@@ -23,9 +23,10 @@ from exactmerge.recovery.etcd import EtcdHome
 from exactmerge.recovery.nodes import Nodes, RunningNode, StoppedNode
 from exactmerge.recovery.settings import Settings
 from exactmerge.recovery.sqlite import SqliteHome
-from exactmerge.recovery.survey import Candidate, Survey, name_of, without_mark
+from exactmerge.recovery.survey import MOST_NAMED, Candidate, Survey, name_of, without_mark
 from exactmerge.rounds.facts import Cluster
 from exactmerge.rounds.lineage import NOWHERE
+from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.view import View
 from exactmerge.server.store.folder import Report
 
@@ -206,8 +207,13 @@ class _Recovery:
         return behind
 
     async def _prune(self, survey: Survey) -> None:
-        if survey.in_use is None or not survey.is_accepted:
+        if survey.in_use is None:
             raise Refused("nothing is pruned while the cluster has no working ledger; start it, or recover it first")
+        if survey.objectors:
+            raise Refused(
+                f"nothing is pruned while the ledger is refused by the node {listed(survey.objectors, MOST_NAMED)}. "
+                "Run this with --list, and choose the history that goes on with --from"
+            )
         pruning = survey.pruning(survey.in_use.view)
         if pruning.losses and self.request.prune_id != pruning.id:
             raise Refused(

@@ -141,9 +141,13 @@ class Survey:
         return {each.node: each for each in told if each.node not in self.witnesses}
 
     @property
+    def objectors(self) -> list[str]:
+        """The nodes that refuse the working ledger."""
+        return [node for node, seen in self.witnesses.items() if self.in_use and seen.objection(self.in_use.view)]
+
+    @property
     def is_accepted(self) -> bool:
-        """Whether there is a working ledger that no node objects to."""
-        return self.in_use is not None and not any(seen.objection(self.in_use.view) for seen in self.witnesses.values())
+        return self.in_use is not None and not self.objectors
 
     @property
     def may_run_elsewhere(self) -> bool:
