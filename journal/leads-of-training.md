@@ -58,6 +58,9 @@ We erased a site at five moments, and enrolled its folder again under the same n
 | A `Learner` in two processes under `accelerate launch` | Two verified rounds. The first held all 20 records. |
 | A template writes today's date, and `train` restarts after midnight | The saved work is dropped and trained again. We kept that: other tokens can give other pieces, so the saved order would not tell which records were taken. |
 | A crash cut `trained/` short, and the loop gives `--carry` | [A bug](bugs/cut-save-stops-the-loop.md). We first took the refusal for right. |
+| Records are removed while an upload waits in a node's line | [A bug](bugs/withdrawn-while-in-line.md). |
+| SIGTERM just after an edit, with `--no-overlap` | [A bug](bugs/sigterm-after-an-edit.md). |
+| A killed trainer's folder has other files | [A bug](bugs/a-log-stops-the-loop.md). |
 | `--json` with its output on a full disk | [A traceback](bugs/full-output-gives-a-traceback.md). |
 
 These leads have tests from earlier fixes, which we ran in place of a new trial: steps saved in an outage, shares of two orders, a round that is put off, a plain run after a restore, a private site over its cap, and noise of over 2 GiB.

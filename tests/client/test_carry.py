@@ -491,3 +491,16 @@ def test_a_trainer_that_left_only_checkpoints_does_not_stop_a_loop_that_carries(
     fate = site.pull(4, carry=trained).carried
     assert fate.state == "dropped" and fate.reason.endswith("['checkpoint-10', 'checkpoint-2']")
     assert site.pull(4, carry=trained / "checkpoint-2").carried.state == "late"
+
+
+@pytest.mark.parametrize("other", ["train.log", "completions/completions_00001.parquet", "trainer_log.jsonl"])
+def test_nor_does_one_that_left_other_files_too(federation, site, other):
+    (path := (trained := federation.folder / "output") / other).parent.mkdir(parents=True)
+    path.touch()
+    saved = step(site, 0)
+    close(federation)
+    assert "cut short" in site.pull(4, carry=trained).carried.reason
+    saved.rename(trained / "checkpoint-2")
+    assert site.pull(4, carry=trained).carried.reason.endswith("['checkpoint-2']")
+    (trained / "checkpoint-2").rename(trained / "final")
+    assert refusal(site.pull, 4, carry=trained) == "invalid"

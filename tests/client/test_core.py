@@ -1,6 +1,7 @@
 """Retries and downloads, against servers that misbehave in ways that a real node cannot be made to."""
 
 import asyncio
+import contextlib
 import os
 import random
 import socket
@@ -15,7 +16,7 @@ from exactmerge.client.http import transport as transporting
 from exactmerge.client.http.body import blocks
 from exactmerge.client.http.download import Span, coalesce, download
 from exactmerge.client.http.transport import Transport
-from exactmerge.client.http.uploading import send_upload
+from exactmerge.client.http.uploading import guarded_by, send_upload
 from exactmerge.client.http.versions import get_document
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import NODES_HEADER, Latest, UploadState
@@ -418,3 +419,23 @@ def test_a_body_starts_at_any_offset(offset):
 def test_a_bad_url_is_refused_at_once(url):
     with pytest.raises(Refused, match="URL"):
         Transport(url, "token")
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_an_upload_that_waited_in_line_is_guarded_again_before_its_bytes_leave(serve, is_withdrawn):
+    async def node(request):
+        await asyncio.sleep(1.5)
+        withdrawn.append(is_withdrawn)
+        await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        arrived.append(await request.read())
+        return web.Response(body=encode(RECEIPT))
+
+    def allow():
+        if withdrawn and withdrawn.pop():
+            raise Refused("records were removed")
+
+    withdrawn, arrived = [], []
+    async with Transport(await serve(node), "token") as transport:
+        with pytest.raises(Refused, match="removed") if is_withdrawn else contextlib.nullcontext(), guarded_by(allow):
+            await send_upload(transport, "m", 1, "0", [b"small"])
+    assert arrived == ([] if is_withdrawn else [b"small"])

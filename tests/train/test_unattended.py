@@ -283,6 +283,15 @@ def test_sigterm_pushes_work_that_no_restart_would_resume(command, monkeypatch):
     assert (code, line["steps"], line["examples"], line["accepted"]) == (143, 3, 24, True)
 
 
+def test_sigterm_after_an_edit_starts_no_new_training(federation, command, monkeypatch, tmp_path):
+    def edit_and_terminate(*_):
+        (notes := tmp_path / "notes.txt").write_text(notes.read_text().partition("\n")[2])
+        terminate()
+
+    at_step(monkeypatch, 1, 0.6, edit_and_terminate)
+    assert (*command("--no-overlap")[:2], status(federation).receipt) == (143, [], None)
+
+
 def test_sigterm_does_not_come_between_a_charge_and_its_push(command, monkeypatch):
     charge = privacy.charge
     monkeypatch.setattr(privacy, "charge", lambda *arguments: (terminate(), charge(*arguments))[1])

@@ -223,6 +223,7 @@ class Job:
             except Withdrawn as withdrawal:
                 log.warning("%s; training again", withdrawal)
                 self._learner.carrier.forget()
+                self._stop.strike_if_due()
                 continue
             except Mendable as error:  # A copy, since the traceback holds a step's tensors.
                 refusal = Mendable(str(error), error.code, error.trouble)

@@ -35,20 +35,20 @@ class Stop:
         before = self._is_deferred
         try:
             self._is_deferred = is_deferred
-            self._strike_if_due()
+            self.strike_if_due()
             yield
         finally:
             self._is_deferred = before
-        self._strike_if_due()
+        self.strike_if_due()
 
     def _hear(self, *_: object) -> None:
         """A repeat adds no haste, since a launcher and its service manager may each send one."""
         was_asked, self.is_asked = self.is_asked, True
         if not was_asked:
             self._timer.start()
-        self._strike_if_due()
+        self.strike_if_due()
 
-    def _strike_if_due(self) -> None:
+    def strike_if_due(self) -> None:
         if self.is_asked and not (self._is_deferred or self._has_struck):
             self._has_struck = True
             raise Terminated

@@ -69,6 +69,7 @@ class Body:
         self._cuts: Counter[Range] = Counter()
         self._lapses = 0
         self._cut_bytes = math.inf  # A guess, unlike a proxy's answer, so it holds for this body alone.
+        self.before_bytes: Callable[[], Awaitable[None]] | None = None  # of each request, once a node has invited them
 
     async def ask(self, attempt: Attempt, path: str) -> bytes:
         """What the cluster has of this body."""
@@ -164,6 +165,9 @@ class Body:
 
     async def _stream(self, attempt: Attempt, part: Range) -> AsyncIterator[Buffer]:
         position = part[0]
+        if self.before_bytes:
+            attempt.sending(advanced=False)
+            await self.before_bytes()
         for block in blocks(self._buffers, *part):
             position += len(block)
             gained = position - self.furthest

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextvars import ContextVar
@@ -24,6 +25,8 @@ from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 T = TypeVar("T")
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
+STALE_S = 1.0  # after which a guard is asked again, as an upload's bytes are about to leave
+SLOW_GUARD_S = 3.0  # A node that has invited them would not wait for a much slower one.
 
 # Called in a thread before each try that sends bytes of an upload. It raises to end the upload.
 before_sending: ContextVar[Callable[[], object] | None] = ContextVar("before_sending", default=None)
@@ -56,6 +59,34 @@ def guarded_by(allow: Callable[[], object]) -> Iterator[None]:
         raise halt.args[0] from None
     finally:
         before_sending.reset(token)
+
+
+class _Guard:
+    """For one try, which may wait in a node's line for minutes. See journal/bugs/withdrawn-while-in-line.md."""
+
+    def __init__(self, check: Callable[[], object]) -> None:
+        self._check, self._stale_at = check, math.inf
+        self._halt: _Halted | None = None
+
+    async def ask(self) -> None:
+        began = time.monotonic()
+        await asyncio.to_thread(self._check)
+        self._stale_at = now + STALE_S if (now := time.monotonic()) < began + SLOW_GUARD_S else math.inf
+
+    async def ask_again(self) -> None:
+        self.raise_any_halt()
+        if time.monotonic() > self._stale_at:
+            self._stale_at = math.inf
+            try:
+                await asyncio.to_thread(self._check)
+            except _Halted as halt:
+                self._halt = halt
+                raise
+
+    def raise_any_halt(self) -> None:
+        """aiohttp turns an error in a request's body into a broken connection."""
+        if self._halt:
+            raise self._halt
 
 
 async def send_upload(
@@ -94,10 +125,15 @@ async def send_upload(
             # Socket buffers take bytes long before a node does, so this can advance while `furthest` cannot.
             attempt.touch(advanced=offset > known_offset)
             known_offset = max(known_offset, offset)
-        if check := before_sending.get():
-            await asyncio.to_thread(check)
+        if guard := _Guard(check) if (check := before_sending.get()) else None:
+            await guard.ask()
+            body.before_bytes = guard.ask_again
         query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
-        return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
+        try:
+            return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
+        finally:
+            if guard:
+                guard.raise_any_halt()
 
     unsure = tried_before
 

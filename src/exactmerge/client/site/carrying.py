@@ -35,8 +35,9 @@ from exactmerge.formats.review import asked_epsilon
 from exactmerge.limits import ADAPTER_CONFIG_BYTES
 from exactmerge.verify import judging, proofs
 
-# What PEFT and a Trainer put into a folder before the adapter's weights.
-BEFORE_WEIGHTS = re.compile(r"README\.md|\.tmp.*|(tmp-)?checkpoint-\d+|runs")
+# The only places where a trainer has weights before its last save. Beside them, it may keep any logs.
+UNFINISHED = re.compile(r"\.tmp.*|(tmp-)?checkpoint-\d+")
+WEIGHTS_SUFFIXES = (".safetensors", ".bin", ".npz", ".gguf")
 
 
 def checked_folder(path: str | Path) -> Path:
@@ -53,7 +54,8 @@ def _is_cut_short(folder: Path) -> bool:
     weights, config = folder / starting.ADAPTER_WEIGHTS, folder / starting.ADAPTER_CONFIG
     if not weights.exists():
         with disk_errors(folder, "the work to carry"):
-            return all(BEFORE_WEIGHTS.fullmatch(path.name) for path in folder.iterdir())
+            others = (path for path in folder.iterdir() if not UNFINISHED.fullmatch(path.name))
+            return not any(map(_holds_weights, others))  # Those would show a wrong folder, or another format.
     if not config.exists():
         return True
     with open_file(weights) as tensors, open_file(config) as options:
@@ -63,6 +65,10 @@ def _is_cut_short(folder: Path) -> bool:
         except (Refused, ValueError, RecursionError):
             return True
     return False
+
+
+def _holds_weights(path: Path) -> bool:
+    return any(each.suffix in WEIGHTS_SUFFIXES for each in (path.rglob("*") if path.is_dir() else [path]))
 
 
 def _why_unsaved(folder: Path) -> str:
