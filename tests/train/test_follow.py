@@ -1,6 +1,7 @@
 """`evaluate --follow` through a takeover, a restore, a cut connection and a missed upload."""
 
 import itertools
+import json
 import time
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import Site
+from exactmerge.cli.main import run
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.body import Body
 from exactmerge.train import evaluator, metrics, troubles
@@ -117,3 +119,15 @@ def test_it_pauses_while_the_cluster_misses_the_sites_upload(federation, evaluat
     monkeypatch.setattr(evaluator, "wait_for_version", answer_at_once)
     monkeypatch.setattr(troubles, "time", SimpleNamespace(monotonic=time.monotonic, sleep=end))
     assert evaluate("--follow") == [0]
+
+
+def test_a_last_line_that_grew_is_scored_once_the_file_rests(federation, tmp_path, capsys, monkeypatch):
+    def edit_and_publish():
+        path.write_text("a fever\na cough and a rash")
+        publish_and_end(federation, 2)
+
+    (path := tmp_path / "held.txt").write_text("a fever\na cough")
+    while_scoring(monkeypatch, edit_and_publish)
+    where = ["--dir", str(tmp_path / "site"), "--url", federation.url, "--token", federation.token("site")]
+    assert run(["evaluate", str(path), "--follow", "--json", *where]) == 0
+    assert [json.loads(line)["examples"] for line in capsys.readouterr().out.splitlines()] == [2, 1, 2]

@@ -79,10 +79,14 @@ AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         "patient,text\nPrivate,Rest.",
         "Private,Rest, then walk.\nPrivate,No pain.\n",
         "Patient name,note_text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash,itch.\nCream.\n",
+        "Patient,Überweiser\nPrivate,Lee.\nRest.\nFluids.\nPrivate,Lee.\nCream.\n",
+        "patient,text\nPrivate, rest.\nPrivate, no pain.\n",
+        "id,text\n1001,61 years old\n1002,7 years old\n",
+        pytest.param('"Private"," Rest."\n"Private"," No pain."\n', id="only quotes"),
         pytest.param("Private, rest.\nPrivate, no pain.\n", marks=AS_SENTENCES),
     ],
 )
-def test_so_is_a_table_without_quotes(tmp_path, table):
+def test_so_is_a_table_of_another_make(tmp_path, table):
     with pytest.raises(Refused, match="commas between its columns"):
         read(tmp_path, "notes.txt", table)
 
@@ -93,6 +97,11 @@ def test_so_is_a_table_without_quotes(tmp_path, table):
         ["Fever, cough", "Rest, fluids", "Pain; no rash", "Rash; no pain"],
         ["Give 2,5 mg.", "Give 1,000 ml."],
         ['She said "no pain," and left.', "He said \u201cfine,\u201d and stayed."],
+        ["No fever,no cough", "Give 1,000 ml.", "Rest.", "No pain."],
+        ["It&#39;s mild.", "Rest &amp;fluids."],
+        ["Fever,<br>cough.", "Rest,<br>fluids."],
+        ["Toux\u202f;\u00a0repos.", "Douleur\u202f;\u00a0glace."],
+        ['"No pain", she said.', '"Fine", he said.'],
         ["Dear colleague,", "Kind regards,"],
         ["\tRest.", "\tNo pain."],
         ["RX | 5 mg | no refills", "RX | 9 mg | two refills"],

@@ -156,6 +156,7 @@ class Evaluator:
         with files.locked(site.workspace.folder / ".evaluate.lock"):  # Another's pull would replace the weights.
             start = call(lambda: site.pull(0, version=version))
             found = metrics.score(self._load(start.base), load_tokenizer(start.base), source.records, chosen)
+        source.note_training()
         gc.collect()
         torch.cuda.empty_cache()
         told = {

@@ -3,6 +3,7 @@
 from os.path import commonprefix
 from typing import Any, NamedTuple
 
+from exactmerge.train.answers import TAG
 from exactmerge.train.records import Record
 from exactmerge.train.tokens import _render
 
@@ -49,7 +50,7 @@ def answer_in(written: str, frame: Frame, tokenizer: Any) -> str:
     """The model's reasoning need not be the record's, so the lead is known by its last word."""
     if frame.lead:
         last_word = frame.lead.split()[-1]
-        markers = [marker for _, marker in _markers(last_word, tokenizer)]
+        markers = [marker for _, marker in _markers(last_word, tokenizer)] or TAG.findall(last_word)
         if markers:
             written = written.rpartition(last_word[last_word.rfind(markers[-1]) :])[2]
         else:

@@ -9,26 +9,41 @@ from itertools import pairwise
 SAMPLE_LETTERS = 100_000  # The csv module takes no cell that is much longer.
 EVEN_SHARE = 0.8  # The other rows may be a title, a total or a cell that lacks its quotes.
 SEPARATORS = {",": "commas", "\t": "tabs", ";": "semicolons", "|": "bars"}
-NAME = re.compile(r"([A-Za-z_]\w*([ .-]\w+){0,2})?")  # of a column
-# Punctuation, which a space follows, and the markers of a chat.
-OF_PROSE = re.compile(r"[,;|](?=[\"'\u2019\u201d]? )|<\||\|>")
+NAME = re.compile(r"([^\W\d]\w*([ .-]\w+){0,2})?")  # of a column
+OF_PROSE = re.compile(
+    r"""[,;|](?=[ \xa0\u202f]|<br)  # punctuation
+    | (?<!")[,;|](?=["'\u2019\u201d][ ])  # at the end of a quotation
+    | &\#?\w{2,};  # a letter in HTML
+    | <\| | \|>  # the markers of a chat""",
+    re.VERBOSE,
+)
 
 
 def separator_of(text: str) -> str | None:
     """What sets its columns apart, in words. None unless it has a header, or most lines have as many columns."""
-    sample = OF_PROSE.sub(" ", text[:SAMPLE_LETTERS])
+    sample = text[:SAMPLE_LETTERS]
     return next((name for separator, name in SEPARATORS.items() if _has_columns(sample, separator)), None)
 
 
 def _has_columns(sample: str, separator: str) -> bool:
-    rows = [row for row in csv.reader(io.StringIO(sample), delimiter=separator) if "".join(row).strip()]
-    if len(rows) > 1 and len(rows[1]) > 1 and _is_header(rows[0]):
-        return True  # Its rows may be uneven, since some databases write line breaks without quotes.
-    widths = Counter(len(row) for row in rows if len(row) > 1)
-    for width, count in widths.most_common(1):
-        is_even = count >= max(2, EVEN_SHARE * (len(rows) - 1))
-        return is_even and any(_has_two_cells(row, separator) for row in rows if len(row) == width)
-    return False
+    rows = _rows(OF_PROSE.sub(" ", sample), separator)
+    if len(rows) > 1 and _is_header(rows[0]):
+        if _even_width(_rows(sample, separator)) == len(rows[0]):  # Under a header, a cell may begin with anything.
+            return True
+        if len(rows[1]) > 1 and any(_has_two_cells(row, separator) for row in rows[1:]):
+            return True  # Its rows may be uneven, since some databases write line breaks without quotes.
+    width = _even_width(rows)
+    return any(_has_two_cells(row, separator) for row in rows if len(row) == width)
+
+
+def _rows(sample: str, separator: str) -> list[list[str]]:
+    return [row for row in csv.reader(io.StringIO(sample), delimiter=separator) if "".join(row).strip()]
+
+
+def _even_width(rows: list[list[str]]) -> int | None:
+    """The number of cells that most rows have, if that is two or more."""
+    widths = Counter(len(row) for row in rows if len(row) > 1).most_common(1)
+    return next((width for width, count in widths if count >= max(2, EVEN_SHARE * (len(rows) - 1))), None)
 
 
 def _is_header(row: list[str]) -> bool:

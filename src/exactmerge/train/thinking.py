@@ -5,7 +5,8 @@ A model is served with the prompt, so training must show that. See journal/bugs/
 
 import re
 
-OPENED, CLOSE = re.compile(r"<think>\s*\Z"), "</think>"
+OPEN, CLOSE = "<think>", "</think>"
+OPENED = re.compile(r"<think>\s*\Z")
 OPENING = re.compile(r"\A\s*<think>\s*")
 EMPTY_THOUGHT, CHANNEL = "<|channel>thought\n<channel|>", "<|channel>"  # Gemma's
 

@@ -28,7 +28,7 @@ from exactmerge.train.records import (
     texts_in,
     unfollowed,
 )
-from exactmerge.train.thinking import going_on_from
+from exactmerge.train.thinking import CLOSE, OPEN, going_on_from
 
 IGNORED = -100  # the label that transformers leaves out of the loss
 
@@ -116,7 +116,7 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
     if tokenizer.chat_template:
         text = _render(tokenizer, record)
         _check_whole(record, text, tokenizer)
-        tokens, offsets = _tokens(text, tokenizer, templated=True, located=bool(numbers))
+        tokens, offsets = _chat_tokens(record, text, tokenizer, located=bool(numbers))
         turns = answers.find(record, text, offsets, numbers) if numbers else []
         if completions_only and len(record.messages) - 1 in numbers and answers.next_role_stops:
             stop = _stop_after(record, tokenizer, answers)
@@ -171,6 +171,19 @@ def _tokens(text: str, tokenizer: Any, templated: bool, located: bool) -> tuple[
     return tokens, offsets
 
 
+def _chat_tokens(chat: Conversation, text: str, tokenizer: Any, located: bool) -> tuple[list[int], list[Span]]:
+    """Where an empty block for reasoning is ordinary text, its `></` can be one token, which no prompt ends with."""
+    whole = _tokens(text, tokenizer, templated=True, located=located)
+    prompt = _prompt_of(tokenizer, chat) if OPEN + CLOSE in text else None
+    if not (prompt and prompt.endswith(OPEN) and text.startswith(prompt + CLOSE)):
+        return whole
+    asked, offsets = _tokens(prompt, tokenizer, templated=True, located=located)
+    if whole[0][: len(asked)] == asked:
+        return whole
+    rest, later = _tokens(text.removeprefix(prompt), tokenizer, templated=True, located=located)
+    return asked + rest, offsets + [(len(prompt) + start, len(prompt) + end) for start, end in later]
+
+
 def _other_fields(message: Message) -> list[str]:
     """Those with text beside the content, such as reasoning and tool calls."""
     names = (name for name in message if name not in ("role", "content", "name", "type"))
@@ -193,11 +206,17 @@ def _join(chat: Conversation) -> tuple[str, list[Span]]:
 
 
 def _render(tokenizer: Any, chat: Conversation, prompt: bool = False) -> str:
-    text, roles = _by_template(tokenizer, chat, prompt), [message["role"] for message in chat.messages[-2:]]
-    if not prompt and roles[0] != "assistant" == roles[-1]:
-        with suppress(Refused):  # Then no prompt asks for this answer.
-            return going_on_from(_by_template(tokenizer, chat._replace(messages=chat.messages[:-1]), True), text)
-    return text
+    text = _by_template(tokenizer, chat, prompt)
+    return text if prompt or not (asked := _prompt_of(tokenizer, chat)) else going_on_from(asked, text)
+
+
+def _prompt_of(tokenizer: Any, chat: Conversation) -> str | None:
+    """What asks for the answer that the conversation ends with, if anything does."""
+    roles = [message["role"] for message in chat.messages[-2:]]
+    if roles[0] != "assistant" == roles[-1]:
+        with suppress(Refused):
+            return _by_template(tokenizer, chat._replace(messages=chat.messages[:-1]), True)
+    return None
 
 
 def _by_template(tokenizer: Any, chat: Conversation, prompt: bool) -> str:
