@@ -49,7 +49,7 @@ class Source:
         return records
 
     def note_training(self) -> None:
-        """Two reads may be only a moment apart. A file that is the same after a training or a scoring has come to rest."""
+        """Two reads may be only a moment apart. A file that is the same after a training or a scoring is at rest."""
         self._has_rested = True
 
     def take(self, records: list[Record] | None) -> bool:
