@@ -75,6 +75,8 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
         federation.admin = admin = admin_of(cluster := start_cluster(nodes=1))
         federation.cluster = cluster
     restore(admin, federation.folder / "early")
+    assert admin.model_status(model).policy.hold == (where == "in place")
+    admin.set_policy(model, hold=False)
     admin.close_round(model, wait=True, timeout=120)
     until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
     later = back_up(auditor(admin), folder).snapshot

@@ -61,6 +61,8 @@ def test_a_snapshot_with_a_change_that_the_cluster_has_lost_is_never_pruned(chan
         roll_back(toy, disks)
     else:
         restore_in_place(toy := toy if lost_by == "a restore in place" else Toy(), early)
+    if lifting := admin.set_policy(toy.view(), "m", {"hold": False}, 0):  # A restore in place keeps it.
+        assert toy.commit(lifting)
     advance(toy, rounds)
     snapshots = named(early=early, nightly=nightly, last=snapshot(toy))
     assert pruned(snapshots) == {"early"}

@@ -28,6 +28,6 @@ def test_the_book_of_a_restore_that_was_cut_keeps_no_other_in_the_ledger(start_c
     keys = admin.status().ledger_keys
     assert keys > ROWS
 
-    monkeypatch.setattr(restoring, "_with_later_seal", with_rows)
+    monkeypatch.setattr(restoring, "_with_later_safeguards", with_rows)
     restore(admin, tmp_path / "backup")
     until(lambda: admin.status().ledger_keys < keys + ROWS, "the second model's rows to leave the ledger")

@@ -4,8 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from exactmerge import Unavailable
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.rounds import books
 from tests.client.federation import Federation
+from tests.ops.test_backup_faults import hasty
 from tests.ops.tools import until
 
 
@@ -24,3 +27,11 @@ def test_a_site_is_erased_all_the_same_and_its_history_names_the_gap(start_clust
     assert admin.site_history(model, "leaver").incomplete_until == books.AT_ONCE
     erased = admin.erase_site(model, "leaver")
     assert any(f"up to version {books.AT_ONCE}, of which there is no record" in line for line in erased.stays)
+
+    with pytest.raises(Unavailable, match="some records"):
+        back_up(hasty(federation), folder := tmp_path / "backup")
+    for _ in range(2):
+        admin.delete_model(model, admin.model_status(model).id)
+        restore(admin, folder)
+        assert admin.site_history(model, erased.alias).incomplete_until == books.AT_ONCE
+        back_up(admin, folder)

@@ -1,5 +1,6 @@
 """What an admin may change. Each change and its line in the log are one transaction."""
 
+import math
 import secrets
 from collections.abc import Collection, Mapping, Sequence
 
@@ -22,6 +23,7 @@ from exactmerge.rounds import (
     retention,
     room,
     rules,
+    safeguards,
     sampling,
     settings,
     tokens,
@@ -147,7 +149,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
         writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
     if model.version >= 0:
-        writes += (expiry.at_deletion(view, model),)
+        writes += (expiry.at_deletion(view, model), safeguards.at_deletion(model))
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
@@ -282,18 +284,23 @@ def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transacti
     return joining
 
 
+def _set_limits(view: View, name: str, site: str, changed: Enrolment, *relied_on: str) -> Transaction | None:
+    change = _set(view, f"site/{name}/{site}", encode(changed), *relied_on)
+    if change is None or safeguards.Limits.of(changed) == safeguards.Limits.of(enrolment_of(view, name, site)):
+        return change
+    return Transaction(change.guards, (*change.writes, safeguards.of_site(view.model(name), site, changed)))
+
+
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
     changed = replace(enrolment_of(view, name, site), max_examples=cap)
-    return logged(
-        _set(view, f"site/{name}/{site}", encode(changed)), now, "cap_site", f"{name}: {quote(site)} at {cap}"
-    )
+    return logged(_set_limits(view, name, site, changed), now, "cap_site", f"{name}: {quote(site)} at {cap}")
 
 
 def set_site_settings(view: View, name: str, site: str, changes: SettingChanges, now: float) -> Transaction | None:
     old = enrolment_of(view, name, site)
     own = settings.changed(old.settings, changes)
     settings.check_count(view.model(name).policy.settings, site, own)
-    change = _set(view, f"site/{name}/{site}", encode(replace(old, settings=own)), f"policy/{name}")
+    change = _set_limits(view, name, site, replace(old, settings=own), f"policy/{name}")
     detail = ", ".join(f"{key}={value}" for key, value in changes.items())
     return logged(change, now, "set_site_settings", f"{name}: {quote(site)} with {detail}")
 
@@ -526,7 +533,9 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
 
 
 def start_node(view: View, node: str, member: Member) -> Transaction:
-    """Gives the node a new incarnation."""
+    """Gives the node a new incarnation. It is later than the last, even if the node's clock has gone back."""
+    if last := view.members.get(node):
+        member = replace(member, joined_at=max(member.joined_at, math.nextafter(last.joined_at, math.inf)))
     return Transaction((view.unchanged(f"node/{node}"),), (Put(f"node/{node}", encode(member)),))
 
 

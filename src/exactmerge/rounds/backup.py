@@ -32,6 +32,7 @@ from exactmerge.rounds import (
     participation,
     people,
     rules,
+    safeguards,
     tokens,
     trail,
 )
@@ -77,6 +78,7 @@ class Life(Struct, frozen=True):
 
     deletions: int  # of the model, before this life
     lineage: Lineage
+    unrecorded_until: int = 0  # the last version whose record of who counted was not restored with it
 
 
 class SavedModel(Document, frozen=True):
@@ -128,6 +130,11 @@ class SavedModel(Document, frozen=True):
     def with_ended(self, later: frozenset[str]) -> "SavedModel":
         return replace(self, ended=self.ended.union(later, tokens.uploads_erased(self.entries, later - self.ended)))
 
+    def as_strict_as(self, later: "SavedModel") -> "SavedModel":
+        own = {site: safeguards.Limits.of(each) for site, each in later.sites.items() if not each.erased}
+        policy, sites = safeguards.tightened(self.policy, self.sites, later.policy, own)
+        return replace(self, policy=policy, sites=sites)
+
     def sets_aside(self, site: str) -> bool:
         return self.round.sets_aside(site, self.round.number)
 
@@ -164,6 +171,9 @@ class Backup(Document, frozen=True):
     sources: dict[str, Position] = msgspec.field(default_factory=dict)  # of those `deleted` that had been restored
     series: str = ""  # the same in all snapshots of one backup
     last_snapshots: dict[str, str] = msgspec.field(default_factory=dict)  # by `place_key`; only in a cluster's answer
+    ended: dict[str, frozenset[str]] = msgspec.field(
+        default_factory=dict
+    )  # by id, the sets of the models that it lacks
 
     @property
     def log_sizes(self) -> dict[BlobId, int]:
@@ -269,11 +279,13 @@ def _last_snapshots(view: View) -> dict[str, str]:
     return msgspec.json.decode(fact.value, type=dict[str, str]) if fact and fact.value else {}
 
 
-def note_last(view: View, place: str, snapshot: str, lost: str | None, now: float) -> Transaction | None:
+def note_last(
+    view: View, place: str, snapshot: str, lost: str | None, now: float, follows: str | None = None
+) -> Transaction | None:
     """Nothing inside a storage can show that it was put back as a whole, so the cluster is its witness."""
     known = _last_snapshots(view)
     last, present = known.pop(place, ""), stamp(now)
-    is_late = snapshot[: len(present)] < last[: len(present)] <= present and lost != last
+    is_late = snapshot[: len(present)] < last[: len(present)] <= present and last not in (lost, follows)
     if last == snapshot or is_late:
         return None
     newest = dict([*known.items(), (place, snapshot)][-PLACES:])
@@ -284,6 +296,16 @@ def note_last(view: View, place: str, snapshot: str, lost: str | None, now: floa
 def stamp(at: float) -> str:
     """The start of the id of a snapshot of that time."""
     return f"{datetime.fromtimestamp(at, UTC):%Y%m%d-%H%M%S}"
+
+
+def _ended_without(view: View, models: Iterable[SavedModel]) -> dict[str, frozenset[str]]:
+    """Of the models that were deleted, or that a recovery has given up. An earlier snapshot can bring them back."""
+    found, others = dict[str, set[str]](), {LOG_ID, *(model.id for model in models)}
+    for key in ended_tokens.marks(view):
+        _, model_id, _, mark = key.split("/")
+        if model_id not in others:
+            found.setdefault(model_id, set()).add(mark)
+    return {model_id: frozenset(marks) for model_id, marks in sorted(found.items())}
 
 
 def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
@@ -301,6 +323,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
         last_snapshots=_last_snapshots(view),
+        ended=_ended_without(view, models),
         sources={
             model_id: msgspec.json.decode(fact.value, type=Position)
             for model_id in sorted(view.gone)
@@ -384,7 +407,8 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     facts += [
         tokens.ended(saved.id, each) for each in sorted(tokens.uploads_erased(saved.entries, ended - saved.ended))
     ]
-    for site, enrolment in (saved.sites | dict(participation.numbered(saved.sites, saved.round.number))).items():
+    _, sites = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, saved.sites)
+    for site, enrolment in (sites | dict(participation.numbered(sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
         if site in saved.entries and tokens.any_in(ended, map(tokens.erased, earlier)):
@@ -419,7 +443,8 @@ def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     name = saved.name
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
-    policy = replace(saved.policy, seal_uploads=saved.policy.seal_uploads or admin.SEALED + saved.id in view.raw)
+    policy, _ = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, {})
+    policy = replace(policy, seal_uploads=policy.seal_uploads or admin.SEALED + saved.id in view.raw)
     yield [Put(f"policy/{name}", encode(policy)), Put(f"history/{name}", encode(saved.history))]
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])

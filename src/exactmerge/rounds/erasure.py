@@ -14,7 +14,7 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.rounds import admin, books, exposure, participation, rules, tokens, trail
+from exactmerge.rounds import admin, books, exposure, participation, rules, safeguards, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
@@ -48,7 +48,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
     writes += [Put(key, encode(replace(left, unused=True))), *map(Delete, _own_keys(name, site))]
-    writes.append(tokens.ended(current.model_id, tokens.erased(site)))
+    writes += [tokens.ended(current.model_id, tokens.erased(site)), Delete(safeguards.site_key(current.model_id, site))]
     if not old.erased:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))

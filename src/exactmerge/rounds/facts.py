@@ -32,6 +32,7 @@ restored/MODEL                  the lives of the model that it was restored from
 last_snapshots                  by backup, the last snapshot that was stored in it; see backup.py
 sealed/MODELID                  its uploads were sealed when it was last deleted
 lifetime/MODELID                the last change of its tokens' lifetime when it was last deleted
+safeguards/MODELID              its Policy when it was last deleted; with /DIGEST, a site's Limits. See safeguards.py
 source/MODELID                  the position of the snapshot that it was last restored from
 token/MODELID/ended/DIGEST      a token that no restore may revive; see tokens.py
 expiry/MODEL/ITEM               the key that seals renewals, each token's last, and changed lifetimes; see expiry.py

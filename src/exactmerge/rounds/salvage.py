@@ -5,6 +5,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from exactmerge.rounds import participation, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.facts import LOG_ID, BlobId
@@ -46,9 +47,11 @@ def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedMod
 
 
 def _standing_in(was: SavedModel, model: SavedModel) -> SavedModel:
-    """With the revocations, the erasures and the seal that came since, which a restore looks for in later snapshots."""
-    policy = replace(was.policy, seal_uploads=was.policy.seal_uploads or model.policy.seal_uploads)
-    return replace(was.with_ended(model.ended), policy=policy)
+    """With the revocations, erasures and safeguards that came since, which a restore looks for in later snapshots."""
+    since = model.ended - was.ended
+    erased = {entry.upload for site, entry in was.uploads.items() if tokens.any_in(since, [tokens.erased(site)])}
+    blobs = [blob for blob in was.blobs if blob.kind != "upload" or blob.hash not in erased]
+    return replace(was.with_ended(model.ended).as_strict_as(model), blobs=blobs)
 
 
 def home_of(model: SavedModel, taken: Snapshot, snapshots: Sequence[Snapshot]) -> Snapshot:
@@ -88,16 +91,22 @@ def _erased(model: SavedModel) -> set[int]:
 
 def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> SavedModel:
     """For each volume that it lacks, the rows that an earlier snapshot has, unless a site was erased since."""
+    unrecorded = [life.unrecorded_until for life in model.lives]
     for key, lost in model.lacking_volumes.items():
+        title, regained = Title(*key.split("/")[1:3]), 0
         own = (was for was in _past(model, others) if key not in was.lacking_volumes and _erased(was) == _erased(model))
         for was in islice(own, 1):
-            rows = Title(*key.split("/")[1:3]).rows
+            rows = title.rows
             found = {name: row for name, row in was.books.items() if rows + lost.first <= name <= rows + lost.last}
             model = replace(model, books=found | model.books)
+            regained = len(found)
             if old := was.volumes.get(key):
+                regained += old.rows
                 blob = SavedBlob(old.round, old.hash, "records", old.size)
                 model = replace(model, books=model.books | {key: was.books[key]}, blobs=[*model.blobs, blob])
-    return model
+        if title == Title(model.name, participation.BOOK) and regained < lost.rows:
+            unrecorded.append(int(lost.last))
+    return replace(model, lives=(*model.lives[:-1], replace(model.lives[-1], unrecorded_until=max(unrecorded))))
 
 
 def before(with_gaps: Sequence[Backup], others: Sequence[Snapshot]) -> list[Backup]:

@@ -176,6 +176,10 @@ def _has_all_of(one: Backup, other: Backup) -> bool:
     return set(one.gaps) <= set(other.gaps)
 
 
+def _has_log_of(one: Backup, other: Backup) -> bool:
+    return includes(one, other) or all(identity(last) in map(identity, one.log) for last in other.log[-1:])
+
+
 def surplus(snapshots: Sequence[Snapshot], whole: Collection[str], keep: int) -> list[Snapshot]:
     """All but the last `keep` whole ones of each history, and the last of a model before it was deleted or restored.
 
@@ -188,7 +192,9 @@ def surplus(snapshots: Sequence[Snapshot], whole: Collection[str], keep: int) ->
     for each in sorted(snapshots, key=lambda snapshot: len(later[snapshot.id])):
         heirs = [other for other in kept if _has_all_of(other, each.backup)]
         lives_on = (any(descends(other.model(was.id), was) for other in heirs) for was in each.backup.every_model)
-        if sum(_has_all_of(other, each.backup) for other in later[each.id]) >= keep and all(lives_on):
+        # A model's restore brings the log along. Without models, any cluster's snapshot would follow this one.
+        log_goes_on = bool(each.backup.models) or any(_has_log_of(other, each.backup) for other in heirs)
+        if sum(_has_all_of(other, each.backup) for other in later[each.id]) >= keep and all(lives_on) and log_goes_on:
             found.append(each)
         elif each.id in whole:
             kept.append(each.backup)

@@ -34,6 +34,11 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.names import token_hash
 
+UNSEEN = (
+    "its upload to round %d of %s was not seen to be published, and does not count here. If a restore or a recovery "
+    "has given that model up, it counts nowhere"
+)
+
 log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
@@ -92,6 +97,9 @@ class Workspace:
                 turned = replace(turned, pulls=())
             if last.origin is not None:
                 log.warning("%s was used for another model or cluster; starting afresh", self.folder)
+                for receipt in (each.receipt for each in last.accepted.values()):
+                    if receipt.round > (last.seen or 0):
+                        log.warning(UNSEEN, receipt.round, receipt.model)
                 files.write_checked(self._private / f"history.{last.origin}.json", last)
             files.write_checked(self._history_file(None), turned)
 

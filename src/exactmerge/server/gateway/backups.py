@@ -85,6 +85,7 @@ class StoredSnapshot(Struct):
     snapshot: Id | None = None
     place: Id | None = None  # a digest that stands for the backup
     lost: Id | None = None  # the last snapshot that was stored there, if it is gone without a prune
+    follows: Id | None = None  # the last one there, as the cluster had it when this one was taken
 
 
 @routes.add("POST", "/v1/backup/done", Access.AUDITOR | Access.OWNER, body=StoredSnapshot)
@@ -93,7 +94,7 @@ async def note_backup(call: Call) -> None:
     now, stored, mirror = await call.services.clock.best_guess(), await call.json(StoredSnapshot), call.services.mirror
     await mirror.transact(partial(backup.note_stored, taken_at=min(stored.time, now), now=now))
     if (place := stored.place) and (name := stored.snapshot):
-        await mirror.transact(partial(backup.note_last, place=place, snapshot=name, lost=stored.lost, now=now))
+        await mirror.transact(lambda view: backup.note_last(view, place, name, stored.lost, now, stored.follows))
 
 
 async def _facts(call: Call, kind: type[T]) -> T:

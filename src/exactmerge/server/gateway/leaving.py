@@ -10,7 +10,7 @@ from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, books, erasure, erasure_requests, participation, tokens
+from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, tokens
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.ledger import Guard, Transaction
@@ -45,7 +45,9 @@ async def _history(call: Call, site: str) -> SiteHistory:
     title = Title(model.name, participation.BOOK)
     parts += [each async for each in binding.rows(services.store, title, participation.Part, skips_lost=True)]
     lost = (each for each in books.volumes(services.view, title) if books.is_lost(services.view, title, each))
-    return participation.history(model, site, enrolment, parts, max((int(each.last) for each in lost), default=0))
+    unrestored = (life.unrecorded_until for life in backup.lives_of(services.view, model))
+    lost_until = max([*unrestored, *(int(each.last) for each in lost)])
+    return participation.history(model, site, enrolment, parts, lost_until)
 
 
 @routes.add("DELETE", SITE, Access.OWNER, query=ChangeQuery)

@@ -3,9 +3,10 @@
 import asyncio
 import logging
 from collections.abc import Sequence
+from functools import reduce
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.client.admin.backup.afterwards import Afterwards
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
@@ -24,6 +25,7 @@ from exactmerge.errors import ExactMergeError, Refused, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
 from exactmerge.rounds.obstacles import listed
+from exactmerge.rounds.safeguards import Limits
 from exactmerge.rounds.snapshots import Snapshot
 
 log = logging.getLogger(__name__)
@@ -106,9 +108,15 @@ def _warn_of_erased(restored: SavedModel) -> None:
         )
 
 
+def _newest_states(model: SavedModel, every: Sequence[Snapshot]) -> list[SavedModel]:
+    """One for each of its histories."""
+    tips = snapshots.tips([each for each in every if each.backup.model(model.id)])
+    return [state for each in tips if (state := each.backup.model(model.id))]
+
+
 def _warn_of_lifetime(model: SavedModel, every: Sequence[Snapshot]) -> None:
-    last = (each.backup.model(model.id) for each in snapshots.tips([it for it in every if it.backup.model(model.id)]))
-    if any(each and each.policy.token_lifetime_s not in (None, model.policy.token_lifetime_s) for each in last):
+    last = _newest_states(model, every)
+    if any(each.policy.token_lifetime_s not in (None, model.policy.token_lifetime_s) for each in last):
         log.warning(
             "the tokens of %s had another lifetime after this snapshot, and those that expired under it are back; "
             "revoke them before `site confirm`, and set --token-lifetime again",
@@ -117,11 +125,17 @@ def _warn_of_lifetime(model: SavedModel, every: Sequence[Snapshot]) -> None:
 
 
 def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
-    """Those that any snapshot knows of, also at a model that has taken them over."""
+    """Those that any snapshot knows of, also at a model that has taken them over, or that the snapshot lacks."""
     others = (other.ended for each in every if (other := each.backup.model(model.id)))
     own = {enrolment.token_hash[: tokens.DIGITS] for enrolment in model.sites.values() if enrolment.token_hash}
     elsewhere = (other.ended & own for each in every for other in each.backup.every_model)
-    return model.with_ended(frozenset[str]().union(*others, *elsewhere))
+    erasures = {tokens.erased(site)[: tokens.DIGITS] for site in model.sites}
+    absent = (
+        marks & (own | erasures if model_id == model.id else own)
+        for each in every
+        for model_id, marks in each.backup.ended.items()
+    )
+    return model.with_ended(frozenset[str]().union(*others, *elsewhere, *absent))
 
 
 def _as_later_logs_say(
@@ -136,10 +150,18 @@ def _as_later_logs_say(
     return [found[model.id] for model in models]
 
 
-def _with_later_seal(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
-    last = (each.backup.model(model.id) for each in snapshots.tips([it for it in every if it.backup.model(model.id)]))
-    is_sealed = any(each.policy.seal_uploads for each in (model, *last) if each)
-    return replace(model, policy=replace(model.policy, seal_uploads=is_sealed))
+def _with_later_safeguards(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
+    return reduce(SavedModel.as_strict_as, _newest_states(model, every), model)
+
+
+def _warn_of_safeguards(saved: SavedModel, restored: SavedModel) -> None:
+    was, now = asdict(saved.policy), asdict(restored.policy)
+    kept = [f"{key}={value}" for key, value in now.items() if value != was[key]]
+    both = (site for site in saved.sites if site in restored.sites)
+    if sites := [site for site in both if Limits.of(saved.sites[site]) != Limits.of(restored.sites[site])]:
+        kept.append(f"the cap or epsilon of {listed(sites, 100)}")
+    if kept:
+        log.warning("%s keeps what was made stricter after the snapshot: %s", restored.name, ", ".join(kept))
 
 
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
@@ -210,7 +232,7 @@ def restore(
         blobs = archive.blobs()
         whole = [each for each in found.snapshots if blobs.has_all(each.backup)]
         chosen = [_with_ended_tokens(salvage.with_earlier_records(model, whole), found.snapshots) for model in picked]
-        chosen = [_with_later_seal(model, found.snapshots) for model in chosen]
+        chosen = [_with_later_safeguards(model, found.snapshots) for model in chosen]
         for cause in found.unreadable.values():
             log.warning("%s, so the restore cannot heed the revocations and erasures in it", cause)
         for model in chosen:
@@ -230,6 +252,7 @@ def restore(
     for model in present:
         if model.name in restored:
             _warn_of_erased(model)
+            _warn_of_safeguards(next(each for each in picked if each.id == model.id), model)
             _warn_of_lifetime(model, found.snapshots)
     return replace(
         Summary.of(place, taken, chosen),

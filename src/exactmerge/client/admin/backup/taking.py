@@ -21,7 +21,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
-from exactmerge.rounds import salvage, snapshots
+from exactmerge.rounds import salvage, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedModel, place_key, sizes_of
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted
@@ -70,6 +70,7 @@ class _Run:
         self._sound = set[BlobId]()  # those that it has written, or read back whole
         self._series = archive.series() or [secrets.token_hex(8)]
         self.moved_bytes = 0
+        self._last: dict[str, str] = {}  # the cluster's `last_snapshots` at the look that was saved
         self.lost: str | None = None
 
     def take(self) -> Snapshot:
@@ -83,7 +84,7 @@ class _Run:
                 self._failures[error.blob] += 1
                 continue
             except Refused as refusal:
-                if refusal.code != "not_found":  # Otherwise rounds went on and a blob expired.
+                if refusal.code not in ("not_found", "erased", "sealed"):  # The next look does not offer such a blob.
                     raise
                 cause = "versions expire faster than they can be copied; raise keep_versions, and try again"
             looks += 1
@@ -94,7 +95,7 @@ class _Run:
         archive, blobs = self._archive, self._archive.blobs()
         for model in backup.models:
             model.check()
-        self.lost = lost_snapshot(archive, self._series, backup)
+        self.lost, self._last = lost_snapshot(archive, self._series, backup), backup.last_snapshots
         backup = replace(backup, series=self._series[0], last_snapshots={})
         offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
@@ -127,6 +128,7 @@ class _Run:
         self._archive.keep_series(self._series[0])
         place = place_key(self._archive, self._archive.new_series() if self.lost else self._series[0])
         stored = {"time": snapshot.backup.time, "snapshot": snapshot.id, "place": place, "lost": self.lost}
+        stored["follows"] = self._last.get(place)
         try:
             self._admin.run(self._admin.transport.ask("POST", route("backup", "done"), object, stored))
         except ExactMergeError as error:
@@ -181,6 +183,21 @@ def _warn_of_withheld(backup: Backup) -> None:
             )
 
 
+def _warn_of_erased(backup: Backup, snapshot: str) -> None:
+    """Only a model that stands in as an earlier snapshot has it lists a site whose token has ended."""
+    for model in backup.models:
+        valid = ((site, each.token_hash) for site, each in model.sites.items() if each.token_hash)
+        if any(
+            all(tokens.any_in(model.ended, [mark]) for mark in (hashed, tokens.erased(site))) for site, hashed in valid
+        ):
+            log.warning(
+                "snapshot %s has model %s from before a site was erased, and so that site's name and records. Drop it "
+                "too, once a later one has the model",
+                snapshot,
+                model.name,
+            )
+
+
 def back_up(
     admin: Client, out: str | Path, forget: Sequence[str] = (), *, key_file: str | Path | None = None
 ) -> Summary:
@@ -201,6 +218,7 @@ def back_up(
         with archive.running():
             snapshot = run.take()
         _warn_of_withheld(snapshot.backup)
+        _warn_of_erased(snapshot.backup, snapshot.id)
         if forget:
             with unless_landed(lambda: f"snapshot {snapshot.id} was taken"):
                 archive.erase_models(forget)
