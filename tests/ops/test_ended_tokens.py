@@ -103,7 +103,6 @@ def test_an_erasure_at_the_deleted_old_model_spares_a_site_that_goes_on_at_the_h
     assert valid(admin, "heir") == ["leaver"] * goes_on + ["stayer"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no snapshot has its digest, and no line its name")
 def test_an_erasure_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_cluster):
     old, model, folder = federation.admin, federation.model, federation.folder / "backup"
     first = back_up(old, folder).snapshot
