@@ -10,4 +10,4 @@
 
 **Test:** `test_a_revocation_at_a_later_heir_reaches_a_rebuilt_cluster` and the next in `tests/ops/test_ended_tokens.py`.
 
-**Cost:** Where no log shows that order, such an erasure still ends the token, and the restore names the site. An erasure at the later heir takes the name out of the line on the take-over, so on a rebuilt cluster only the lock guards that case. Its test is expected to fail.
+**Cost:** Where no log shows that order, such an erasure still ends the token, and the restore names the site. An erasure at the later heir takes the name out of the line on the take-over, so a rebuilt cluster knows of it only from [the marks in a later snapshot](snapshot-lacks-marks-of-absent-models.md).
