@@ -12,6 +12,8 @@ That is in a recovery, in a restore on both sides, and in a snapshot with a gap.
 
 Marking the uploads of all kept versions at the erasure was rejected by reading. It misses expired rounds, and erasures on a cluster that was restored from an older snapshot.
 
-**Test:** `test_going_back_to_a_round_sets_aside_the_upload_of_a_site_that_was_erased_after_it` in `tests/recovery/test_admins.py`.
+Setting the upload aside unasked [gave its update away](going-back-gives-away-an-erased-update.md), so the round now waits for the admin.
+
+**Test:** `test_going_back_to_a_round_leaves_the_upload_of_a_site_that_was_erased_after_it_to_the_admin` in `tests/recovery/test_admins.py`.
 
 **Cost:** By reading, the second erasure of one name leaves no new mark, so only the logs can show that one.

@@ -120,8 +120,8 @@ def test_one_from_before_an_erasure_does_not_list_the_erased_upload_to_a_publish
     assert "erased" in found.not_recomputed and not found.problems and not scene.admin.status().blobs_unreachable
 
 
-@pytest.mark.parametrize("way_back", ["copy", "snapshot", "snapshot on a new cluster", "namesake"])
-def test_going_back_to_a_round_sets_aside_the_upload_of_a_site_that_was_erased_after_it(
+@pytest.mark.parametrize("way_back", ["copy", "snapshot", "snapshot on a new cluster", "deletion", "namesake"])
+def test_going_back_to_a_round_leaves_the_upload_of_a_site_that_was_erased_after_it_to_the_admin(
     one_machine, start_cluster, way_back
 ):
     scene = one_machine(keep_uploads=2)
@@ -138,11 +138,40 @@ def test_going_back_to_a_round_sets_aside_the_upload_of_a_site_that_was_erased_a
         if "cluster" in way_back:
             back_up(scene.admin, folder)
             scene.admin = Admin((cluster := start_cluster(nodes=1)).url, cluster.admin_token)
+        elif way_back == "deletion":
+            scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
         else:
             scene.recover("--backup", folder, "--from", f"snapshot:{name}")
         restore(scene.admin, folder, snapshot=name)
     scene.admin.confirm_sites(scene.model)
+    if way_back != "namesake":
+        assert "the erased 'leaver'" in scene.admin.model_status(scene.model).waiting_for
+        for step in (
+            lambda: scene.admin.close_round(scene.model),
+            lambda: scene.admin.exclude(scene.model, ["leaver"]),
+            lambda: scene.admin.erase_site(scene.model, "leaver"),
+        ):
+            with pytest.raises(Refused, match="--accept-exposure"):
+                step()
+        scene.admin.exclude(scene.model, ["leaver"], accept_exposure=True)
+        scene.admin.erase_site(scene.model, "leaver")
     assert scene.admin.close_round(scene.model, wait=True, timeout=60).sites == 1 + (way_back == "namesake")
+
+
+def test_a_held_version_that_comes_back_with_an_erased_sites_upload_can_only_be_given_up(one_machine):
+    scene = one_machine(hold=True)
+    scene.push("leaver"), scene.push("stayer"), scene.close()
+    copy = scene.copy_ledger()
+    scene.admin.approve(scene.model)
+    scene.admin.erase_site(scene.model, "leaver")
+    scene.choose_copy(copy)
+    scene.unlock()
+    with pytest.raises(Refused, match="--accept-exposure"):
+        scene.admin.approve(scene.model)
+    scene.admin.discard_round(scene.model)
+    until(lambda: scene.admin.latest(scene.model).version, "the version")
+    assert scene.admin.model_status(scene.model).versions[-1].sites == 0
+    scene.admin.erase_site(scene.model, "leaver")
 
 
 def test_one_from_before_a_restore_and_an_erasure_keeps_the_version_that_the_erased_site_was_in(one_machine):

@@ -29,7 +29,7 @@ def register(commands: Commands) -> None:
     for parser in (exclude, drop):
         parser.add_argument("sites", nargs="+", metavar="site")
         parser.add_argument(
-            "--accept-exposure", action="store_true", help="even though a site has fetched the held version"
+            "--accept-exposure", action="store_true", help="even though sites may have a merge with these uploads"
         )
     approve = add_model_command(rounds, "approve", "publish the version that is held", _approve)
     approve.add_argument("--manifest", help="only if it is this merge, as `export` and `round report` name it")

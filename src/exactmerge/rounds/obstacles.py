@@ -145,6 +145,23 @@ def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
         )
 
 
+def erased_sites(model: Model) -> list[str]:
+    """Whose uploads came back with the round under way, and wait for the admin; see `erasure.set_aside_again`."""
+    erased = set(model.round.erased)
+    return [receipt.site for receipt in model.counted if receipt.upload in erased] if erased else []
+
+
+def of_erased(model: Model, sites: Sequence[str]) -> Obstacle:
+    number = model.round.number
+    return Obstacle(
+        "exposed_update",
+        f"round {number} has come back with uploads of the erased {listed(sites)}. If a version {number} was published "
+        "with them before, a merge without them gives their updates away to whoever has that. Discard the round, or "
+        "accept that with `round exclude --accept-exposure`",
+        tuple(sites),
+    )
+
+
 def _overweight(model: Model) -> Iterator[Obstacle]:
     tally = _tally(model)
     if over := sorted(tally.over_cap):
@@ -166,6 +183,8 @@ def _overweight(model: Model) -> Iterator[Obstacle]:
 def _find(model: Model) -> Iterator[Obstacle]:
     if not model.round.number or model.round.restores is not None:
         return
+    if erased := erased_sites(model):
+        yield of_erased(model, erased)
     least = min_sites(model)
     if len(model.counted) < least:
         yield _too_few(model, least)

@@ -119,7 +119,7 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         )
     if model.has_ended:
         return f"nothing, since the programme has ended. `exactmerge model reopen {model.name}` lets it go on"
-    if lost:
+    if lost and not obstacles.erased_sites(model):
         return (
             f"{counted(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
             "or the sites must send them again, or an admin must drop them from the closed round"
@@ -216,6 +216,8 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     if found := obstacles.of(model):
         if model.round.open and found[0].code == "too_few_sites":
             return f"more uploads, since it needs at least {obstacles.min_sites(model)}", True
+        if obstacles.erased_sites(model):
+            return "the admin's decision on an erased site's upload", True
         few = found[0].code in ("too_few_sites", "exposed_update")
         cause = "too few sites stand behind its changes" if few else "a site claims too much weight"
         return f"the admin's decision, since {cause}", True

@@ -77,12 +77,20 @@ def erased(site_or_upload: str) -> str:
     return digest(encode(["erased", site_or_upload]))
 
 
+def erased_later(upload: str) -> str:
+    """Stands in the set for an upload whose site was erased at some other time than during its round.
+
+    So a version with it may be out, and a merge without it would then give its update away.
+    """
+    return digest(encode(["erased later", upload]))
+
+
 def uploads_erased(entries: Mapping[str, Entry], since: Collection[str]) -> set[str]:
     """Digests for the uploads of the sites that were erased `since` these entries were saved.
 
     An erasure marks only an upload to the round under way, and going back can make an earlier round that again.
     """
-    return {erased(entry.upload)[:DIGITS] for site, entry in entries.items() if any_in(since, [erased(site)])}
+    return {erased_later(entry.upload)[:DIGITS] for site, entry in entries.items() if any_in(since, [erased(site)])}
 
 
 def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:

@@ -125,5 +125,5 @@ class Afterwards:
                     marks.append(enrolment.token_hash)
                 if (model.name, site) in erased:
                     marks.append(tokens.erased(site))
-                    marks += [tokens.erased(model.entries[site].upload)] if site in model.entries else []
+                    marks += [tokens.erased_later(model.entries[site].upload)] if site in model.entries else []
             yield replace(model, ended=model.ended.union(each[: tokens.DIGITS] for each in marks)) if marks else model
