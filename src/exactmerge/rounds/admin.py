@@ -333,6 +333,8 @@ def _without(model: Model, sites: Sequence[str]) -> Round:
 def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool, *relied_on: Guard) -> Transaction:
     """Two merges that differ by a site give its update to whoever has both."""
     changed = _without(model, sites)
+    if not accepts and (erased := sorted({*obstacles.erased_sites(model)} & {*sites})):
+        raise Refused(obstacles.of_erased(model, erased).message, "exposed_update")
     if model.asked.shown == changed.number:
         if not accepts:
             raise Refused(
@@ -348,6 +350,8 @@ def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool
 
 def _goes_on_without(model: Model, sites: Sequence[str]) -> str:
     despite = ", though a site has fetched its held version" if model.asked.shown == model.round.number else ""
+    if not {*obstacles.erased_sites(model)}.isdisjoint(sites):
+        despite = ", though sites may have a version from before an erasure"
     return f"{model.name}: round {model.round.number} goes on without {_names(sites)}{despite}"
 
 

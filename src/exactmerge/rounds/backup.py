@@ -412,7 +412,7 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
         if site in saved.entries and tokens.any_in(ended, map(tokens.erased, earlier)):
-            facts.append(tokens.ended(saved.id, tokens.erased(saved.entries[site].upload)))
+            facts.append(tokens.ended(saved.id, tokens.erased_later(saved.entries[site].upload)))
         by_name = hashed and (at_heirs(site) or given_up.has_ended(site, hashed, forks, ended))
         if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
             enrolment = replace(enrolment, token_hash=None)

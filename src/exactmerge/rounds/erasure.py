@@ -14,11 +14,10 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.rounds import admin, books, exposure, participation, rules, safeguards, tokens, trail
+from exactmerge.rounds import admin, books, exposure, obstacles, participation, rules, safeguards, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
-from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
 from exactmerge.rounds.view import Model, View
@@ -44,6 +43,8 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
             "that update. First approve or discard the round, or use `round exclude --accept-exposure`",
             "exposed_update",
         )
+    if site in obstacles.erased_sites(model):
+        raise Refused(obstacles.of_erased(model, [site]).message, "exposed_update")
     left = Enrolment(None, first_round=old.first_round, number=old.number, numbered_in=old.numbered_in, erased=True)
     revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
@@ -141,19 +142,23 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
 
 
 def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, str]:
-    """A round that comes back from before some erasures, and words for the log if that changes it.
+    """A round that comes back from before some erasures, and words for the log if that sets uploads aside.
 
     An erasure ends the token. So a site that still has one was let in after it, and has sent that upload anew.
+    An upload that the erasure did not itself set aside may be in a published version. It stops the round instead.
     """
     ended = tokens.all_ended(view, current.model_id)
-    sites = [
-        site
+    uploads = {
+        site: entry.upload
         for site, entry in model.entries.items()
         if entry.round == current.number and not current.sets_aside(site, entry.round)
-        if tokens.any_in(ended, [tokens.erased(entry.upload)]) and not tokens.in_force(view, model, site)
-    ]
-    words = f"round {current.number} goes on without the erased {listed(sites, 100)}" if sites else ""
-    return replace(current, dropped=current.dropped.union(map(tag, sites))), words
+        if not tokens.in_force(view, model, site)
+    }
+    sites = [site for site, upload in uploads.items() if tokens.any_in(ended, [tokens.erased(upload)])]
+    later = (upload for upload in uploads.values() if tokens.any_in(ended, [tokens.erased_later(upload)]))
+    erased = tuple(dict.fromkeys((*current.erased, *later)))
+    words = f"round {current.number} goes on without the erased {obstacles.listed(sites, 100)}" if sites else ""
+    return replace(current, dropped=current.dropped.union(map(tag, sites)), erased=erased), words
 
 
 def receipt_in(receipts: Receipts, site: str) -> Receipt | None:
