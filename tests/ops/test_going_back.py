@@ -78,6 +78,14 @@ def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation
     federation.advance()
 
 
+def sites_after_the_decision(admin, model):
+    """Such an erasure does not show whether the round was published before it."""
+    with pytest.raises(Refused, match="the erased 'leaver'"):
+        admin.close_round(model)
+    admin.exclude(model, ["leaver"], accept_exposure=True)
+    return admin.close_round(model, wait=True).sites
+
+
 def test_a_site_that_is_erased_while_its_model_is_deleted_stays_out_after_a_restore(start_cluster, tmp_path, command):
     federation = Federation(cluster := start_cluster(nodes=1), tmp_path, width=16)
     admin, model = federation.admin, federation.model
@@ -88,7 +96,7 @@ def test_a_site_that_is_erased_while_its_model_is_deleted_stays_out_after_a_rest
     admin.erase_site(model, "leaver")
     said = command(cluster, "restore", "--from", tmp_path / "backup")
     assert [site.revoked for site in admin.sites(model)] == [True, False]
-    assert admin.close_round(model, wait=True).sites == 1 and "site erase" in said
+    assert sites_after_the_decision(admin, model) == 1 and "site erase" in said
 
 
 @pytest.mark.parametrize("deleted_on", ["old", "new", "neither"])
@@ -110,7 +118,7 @@ def test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model(start
     restore(new, folder, [model])
     new.confirm_sites(model)
     assert [site.revoked for site in new.sites(model)] == [True, False]
-    assert new.close_round(model, wait=True).sites == 1
+    assert sites_after_the_decision(new, model) == 1
 
 
 def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluster(federation, start_cluster):
