@@ -13,6 +13,7 @@ from exactmerge.rounds.facts import Volume
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
+from exactmerge.server.gateway import cluster
 from exactmerge.server.gateway.scores import ranker, standings
 from exactmerge.server.gateway.scores.desk import Desk
 from tests.rounds.test_restoring import restore_in_place
@@ -578,3 +579,43 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
     monkeypatch.setattr(ranker, "read_sheets", read_sheets)
     asyncio.run(ask())
     assert toy.model().best == 1  # So it cannot expire.
+
+
+def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(monkeypatch):
+    (toy := Toy(best="loss")).round()
+    assert toy.commit(ranking.rank(toy.view(), "m", 1, sheets := [sheet(0, x=2), sheet(1, x=1)], 0))
+    mirror, reads = SimpleNamespace(view=toy.view()), []
+
+    async def read_sheets(*_, skips_lost, metric):
+        reads.append(metric)
+        return sheets
+
+    async def read_model(model, work):
+        return work(mirror.view, model)
+
+    async def ask():
+        store, reporter = SimpleNamespace(mirror=mirror), SimpleNamespace(read_model=read_model)
+        asked = standings.Standings(SimpleNamespace(store=store, reporter=reporter))
+        return [(await asked.if_readable(toy.model())).best for _ in range(2)]
+
+    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
+    monkeypatch.setattr(Sheet, "size", 10_000_000)
+    monkeypatch.setattr(filing, "turn", lambda *_: object())  # A new score at each look.
+    assert (asyncio.run(ask()), len(reads)) == ([1, 1], 2)
+
+
+def test_no_models_status_waits_for_that_of_another(monkeypatch):
+    waiting, all_wait = [], asyncio.Event()
+
+    async def status_of(_, name):
+        waiting.append(name)
+        if len(waiting) == 3:
+            all_wait.set()
+        await asyncio.wait_for(all_wait.wait(), 30)
+        if name == "deleted":
+            raise Refused("there is no such model", "not_found")
+        return name
+
+    monkeypatch.setattr(cluster, "status_of", status_of)
+    services = SimpleNamespace(view=SimpleNamespace(models=["z", "deleted", "a"]))
+    assert asyncio.run(cluster.status_of_models(services)) == ["a", "z"]

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.formats.api import ClusterStatus, Identity, Usage
+from exactmerge.formats.api import ClusterStatus, Identity, ModelStatus, Usage
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds import admin, status, zones
 from exactmerge.rounds.intents import shown_revision
@@ -14,6 +14,7 @@ from exactmerge.server.gateway.changing import ChangeQuery, about, change
 from exactmerge.server.gateway.models import status_of
 from exactmerge.server.gateway.renewing import renew
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.waiting import all_of
 
 routes = Routes()
 
@@ -62,6 +63,17 @@ async def me(call: Call) -> Identity:
     )
 
 
+async def status_of_models(services: Services) -> list[ModelStatus]:
+    """All at once, since each may wait some seconds for its files."""
+
+    async def unless_deleted(name: str) -> ModelStatus | None:
+        with suppress(Refused):
+            return await status_of(services, name)
+        return None
+
+    return [each for each in await all_of(*map(unless_deleted, sorted(services.view.models))) if each]
+
+
 async def status_of_cluster(services: Services, with_models: bool) -> ClusterStatus:
     problem = None
     try:
@@ -72,10 +84,7 @@ async def status_of_cluster(services: Services, with_models: bool) -> ClusterSta
         services.store.peers.ask_all("GET", "usage", Usage), services.mirror.ledger.members()
     )
     usage = {services.store.node: services.usage(), **of_peers}
-    models = []
-    for name in sorted(services.view.models) if with_models else ():
-        with suppress(Refused):  # It was deleted meanwhile.
-            models.append(await status_of(services, name))
+    models = await status_of_models(services) if with_models else []
     problem = services.mirror.whole_problem or problem or services.problem()
     node = services.store.node
     found = await services.reporter.read(lambda view: status.cluster_status(view, node, problem, usage, models))

@@ -40,6 +40,7 @@ HEADERS = {
 }
 REFUSALS, LATE_SITES = 200, 20
 MEASURE_EVERY_S = 5.0
+RANKING_S = 3.0  # After 5 s the page calls its node silent.
 
 routes = Routes()
 
@@ -183,7 +184,7 @@ async def overview(call: Call) -> web.Response:
         await services.mirror.sync()
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
-    ranking = await services.standings.if_readable(call.model)
+    ranking = await services.standings.if_readable(call.model, RANKING_S)
     work = partial(overview_of, layout=layout, query=query, now=host.wall())
     return _json(await services.reporter.read_model(call.model, lambda view, still: work(view, still.ranked(ranking))))
 

@@ -16,7 +16,8 @@ from exactmerge.server.gateway.scores.reading import Sources
 from exactmerge.server.store.mirror import ACTOR
 from exactmerge.server.store.waiting import spawn
 
-VALUES_PER_S = 100_000  # However many ask while a crowd scores, that takes under a quarter of a core.
+VALUES_PER_S = 100_000  # However many ask while a crowd scores, that takes about a quarter of a core...
+LONGEST_REST_S = 1.0  # ...until it would use up their patience.
 PATIENCE_S = 5.0
 
 
@@ -46,10 +47,10 @@ class Standings:
         standing.next = standing.next or spawn(self._rank(model.name, standing))
         return await asyncio.shield(standing.next)
 
-    async def if_readable(self, model: Model) -> Ranking:
+    async def if_readable(self, model: Model, patience_s: float = PATIENCE_S) -> Ranking:
         """Otherwise one that names no version. A status is wanted most when blobs cannot be read."""
         with suppress(Unavailable, TimeoutError):
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(patience_s):
                 return await self.of(model)
         return Ranking()
 
@@ -66,7 +67,7 @@ class Standings:
                 mirror, reporter = self._sources.store.mirror, self._sources.reporter
                 evidence = await Evidence.read(self._sources, model := mirror.view.model(name))
                 found = await reporter.read_model(model, partial(_ranking_by, evidence))
-                standing.rests_until = host.now() + evidence.size / VALUES_PER_S
+                standing.rests_until = host.now() + min(evidence.size / VALUES_PER_S, LONGEST_REST_S)
                 is_for_its_goal = found.by == evidence.goal
                 # Only the stored ranking keeps a version from expiring.
                 if is_for_its_goal and (found.best == model.best or await evidence.store(mirror)):
