@@ -583,7 +583,8 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
 
 def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(monkeypatch):
     (toy := Toy(best="loss")).round()
-    assert toy.commit(ranking.rank(toy.view(), "m", 1, sheets := [sheet(0, x=2), sheet(1, x=1)], 0))
+    sheets = [sheet(0, x=2), sheet(1, x=1)]
+    assert toy.commit(ranking.rank(toy.view(), "m", 1, sheets, 0))
     mirror, reads = SimpleNamespace(view=toy.view()), []
 
     async def read_sheets(*_, skips_lost, metric):
