@@ -10,4 +10,4 @@
 
 **Test:** `test_a_trainer_that_has_worked_out_its_reference_does_not_go_on_under_another_version` in `tests/train/test_ahead.py`.
 
-**Cost:** Such a round makes its trainer twice.
+**Cost:** Such a round makes its trainer twice, so [the next does not begin ahead](reference-worked-out-twice.md).

@@ -70,3 +70,15 @@ def test_a_trainer_that_has_worked_out_its_reference_does_not_go_on_under_anothe
         trainer.args.precompute_ref_log_probs = True  # as in TRL's DPOConfig
         seen.append((round.number, trainer.train().global_step, bool(round.push(4))))
     assert seen == [(2, 2, False), (2, 4, True)]
+
+
+def test_no_round_begins_ahead_after_one_that_worked_out_its_reference(federation):
+    federation.admin.set_policy(federation.model, close_at=1)
+    arguments = TrainingArguments(federation.folder / "out", use_cpu=True, num_train_epochs=1, save_strategy="no")
+    began_ahead = []
+    for round in federation.learner("site", rank=2).rounds(2, overlap=True):
+        began_ahead.append(round.is_ahead)
+        arguments.precompute_ref_log_probs = True
+        Trainer(round.model, arguments, train_dataset=DATA, callbacks=[round.callback()]).train()
+        round.push(4)
+    assert began_ahead == [False, False]

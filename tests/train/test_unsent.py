@@ -10,6 +10,7 @@ from transformers import Trainer, TrainingArguments
 
 from exactmerge import Refused, Site
 from exactmerge.arithmetic.carry import SHARE
+from exactmerge.client.site import dropped
 from exactmerge.client.site.check import check
 from exactmerge.train import Learner, Round, carrier, watch
 from exactmerge.train.schedule import Schedule
@@ -362,3 +363,21 @@ def test_an_erased_upload_does_not_return_when_its_folder_is_enrolled_again(fede
     other.load_newest()
     assert (federation.folder / "site" / carrier.FOLDER / "work").exists()
     assert gap(start()[1].model, other.model) == 0
+
+
+def test_nor_is_a_model_sent_that_was_first_saved_after_its_late_work_was_dropped(federation, tmp_path):
+    step(first := next(turns := (learner := federation.learner("site", rank=4)).rounds(2, overlap=True)))
+    push_for(federation.learner("other", rank=4))
+    federation.close()
+    first.push(100)
+    step(second := next(turns), 1)
+    take_version(second)
+    second.progress = 1.0
+    assert second.push(3) is None and second.is_put_off
+    dropped.note(learner.site.workspace.folder, [])  # A later drop forgets none.
+    PeftModel.save_pretrained(second.model, after := tmp_path / "after")
+    turns.close()
+    proofs.recent.clear()
+    learner.site.pull(4)
+    with pytest.raises(Refused, match="late work"):
+        learner.site.push(after, 3)

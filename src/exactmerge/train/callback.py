@@ -21,6 +21,7 @@ class Timed(Protocol):
     number: int
     is_put_off: bool
     keeps_reference: bool
+    had_reference: bool
     share: float  # of its examples that the Trainer got through
     progress: float | None  # of its steps
     timed_step: int | None  # the Trainer's last, so that one with several callbacks asks once in a step
@@ -75,6 +76,8 @@ class RoundCallback(TrainerCallback):
                 "wrong_start",
             )
         round.timed_step, round.keeps_reference = None, getattr(args, "precompute_ref_log_probs", False)
+        if round.keeps_reference:
+            round.had_reference = True
         self._check_setup(given.get("processing_class"))
         sampler = _sampler(given["train_dataloader"])
         self._shuffled = hasattr(sampler, "__len__") and not isinstance(sampler, SequentialSampler)

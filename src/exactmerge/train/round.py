@@ -67,6 +67,7 @@ class Round:
         self.claim = Claim()  # of its push
         self.is_put_off = False
         self.keeps_reference = False  # whether a trainer is under way whose reference could not follow a switch
+        self.had_reference = False  # whether there was one at all. The next round's would work it out twice if ahead.
         self.is_lost = False  # A restore took its upload, so the site may take part in it again.
         # For the first process, on the thread that sends: before any byte leaves, before each try, and once the
         # cluster has answered.
@@ -244,7 +245,8 @@ class Round:
         own, late = self._own_claim(examples, stopped_at is not None), self._carried.claim if self._carried else Claim()
         if learner.group.each("push", lambda: late.has_lost_records_by(own))[0]:
             log.warning("this site has fewer examples now, so round %d begins again without its late work", self.number)
-            learner.group.lead("push", lambda: dropped.note(learner.site.workspace.folder))
+            trainings = learner.group.each("push", lambda: learner.verifier.verdict().training)
+            learner.group.lead("push", lambda: dropped.note(learner.site.workspace.folder, trainings))
             self._carry_nothing()
             self.is_put_off = True
             return None
@@ -433,7 +435,7 @@ class Round:
     def _trains_on(self, lap: Lap, was_stopped: bool, deadline: Deadline) -> bool:
         is_last = self._until is not None and self.number >= self._until
         gains = gains_by_training_on(lap, was_stopped, deadline.stop_at - self._begun_at)
-        return self._carries and gains and not (is_last or self._sent)
+        return self._carries and gains and not (is_last or self._sent or self.had_reference)
 
     def _deliver(self, upload: Upload, through: Group | Trip[Any]) -> None:
         learner = self._learner
