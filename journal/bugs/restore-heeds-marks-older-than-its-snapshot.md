@@ -12,3 +12,5 @@ ended the token of each site that had ever been rotated at the taker, though nob
 **Test:** `test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_tokens` in `tests/ops/test_ended_tokens.py`.
 
 **Cost:** Another ledger's revisions cannot be compared, so after a recovery such a mark still ends the token. The restore names the site, and `site rotate` lets it back in.
+That stays open, as an expected failure in `tests/recovery/test_admins.py`. To note the heir's count of deletions at the take-over was rejected by reading, and not tried:
+histories count deletions differently, so it could revive a revoked token.

@@ -254,3 +254,27 @@ def test_changes_that_an_erasure_has_moved_out_of_the_ledger_are_named_as_given_
     for said in map(str, (from_running_node, from_folder, scene.recover("--prune", code=3)["message"])):
         assert "admin's exclude" in said and "seal_uploads" in said
         assert "create_model" not in said and "add_site" not in said and "admin's actions" not in said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two ledgers' revisions do not show which came first")
+def test_a_restore_after_one_keeps_a_token_that_was_rotated_at_a_later_heir_before_the_snapshot(one_machine):
+    def delete(*models):
+        for model in models:
+            scene.admin.delete_model(model, scene.admin.model_status(model).id)
+
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "a")
+    back_up(scene.admin, folder)
+    delete(model)
+    restore(scene.admin, folder, [model])
+    scene.admin.rotate_token(model, "a")
+    scene.admin.create_model("new", scene.base)
+    scene.admin.take_over_sites("new", model)
+    back_up(scene.admin, folder)
+    scene.choose_copy(scene.copy_ledger())
+    scene.admin.confirm_sites("new"), scene.unlock()
+    scene.admin.take_over_sites(model, "new")
+    delete("new", model)
+    restore(scene.admin, folder, ["new"])
+    assert [site.revoked for site in scene.admin.sites("new") if site.name == "a"] == [False]

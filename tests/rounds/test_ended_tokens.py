@@ -25,8 +25,8 @@ def add_model(toy, name):
 
 
 def go_back(toy, keys):
-    marks, toy.keys = ended_tokens.marks(toy.view()), dict(keys)
-    for step in ended_tokens.carry_over(toy.view(), marks, 0):
+    left, toy.keys = toy.view(), dict(keys)
+    for step in ended_tokens.carry_over(toy.view(), [left, toy.view()], 0):
         if transaction := step(toy.view()):
             assert toy.act(transaction)
     models = toy.view().models.items()
@@ -79,3 +79,14 @@ def test_a_returning_node_ends_no_token_that_was_given_after_the_recovery(is_rot
     assert not is_rotated or toy.act(admin.set_token(toy.view(), "m", "x", "the one in its place", 0))
     recovered, toy.keys = dict(toy.keys), away
     assert (("m", "x") in go_back(toy, recovered)) == is_rotated
+
+
+def test_a_later_history_ends_a_rotated_token_that_it_has_never_heard_of():
+    toy = Toy()
+    toy.put("model/m", lineage.forked(toy.model().round, 1))
+    copy = dict(toy.keys)
+    assert toy.act(admin.set_token(toy.view(), "m", "x", "a token that is lost", 0))
+    away, toy.keys = dict(toy.keys), copy
+    toy.put("model/m", lineage.forked(toy.model().round, 2))
+    assert toy.act(admin.set_token(toy.view(), "m", "x", None, 0))
+    assert ("m", "x") not in go_back(toy, away)

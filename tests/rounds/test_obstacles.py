@@ -241,8 +241,8 @@ def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_recove
     older = dict(toy.keys)
     assert toy.commit(admin.join(toy.view(), "m", "c"))
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
-    marks, toy.keys = ended_tokens.marks(toy.view()), older
-    for step in ended_tokens.carry_over(toy.view(), marks, 0):
+    later, toy.keys = toy.view(), older
+    for step in ended_tokens.carry_over(toy.view(), [later], 0):
         assert not (transaction := step(toy.view())) or toy.commit(transaction)
     assert (toy.model().valid_tokens, obstacles.min_sites(toy.model())) == (2, 3)
 

@@ -53,8 +53,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         for model, number in survey.expired(view, later):
             _delete(view, retention.forget_version(model, number))
     views = [candidate.view for candidate in survey.candidates]
-    marks = set[str]().union(*map(ended_tokens.marks, views))
-    for step in ended_tokens.carry_over(view, marks, now):
+    for step in ended_tokens.carry_over(view, views, now):
         apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
         since = tokens.all_ended(view, model.round.model_id) - tokens.all_ended(old, model.round.model_id)

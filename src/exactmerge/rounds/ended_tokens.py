@@ -1,6 +1,6 @@
 """The one thing that passes between histories: a token that has ended in any of them has ended in all."""
 
-from collections.abc import Callable, Set
+from collections.abc import Callable, Sequence, Set
 from functools import partial
 
 from exactmerge.rounds import admin, given_up, tokens
@@ -18,30 +18,40 @@ def marks(view: View) -> set[str]:
     return stored | {tokens.deletion(each, number).key for each, number in view.deletions.items() if each in marked}
 
 
-def carry_over(view: View, marks: Set[str], now: float) -> list[Decide]:
-    """The steps towards a ledger that has these marks, and has revoked each site whose token is among them."""
-    keys, steps = sorted(marks - view.raw.keys()), list[Decide]()
-    owners = {key.split("/")[1] for key in marks}
+def carry_over(view: View, others: Sequence[View], now: float) -> list[Decide]:
+    """The steps towards a ledger that has the marks of the others, and has revoked each site whose token they end.
+
+    A mark by a site's name spares a token that an admin gave after the mark's history was given up.
+    """
+    histories = [(other, marks(other)) for other in others]
+    every = set[str]().union(*(own for _, own in histories))
+    keys, steps = sorted(every - view.raw.keys()), list[Decide]()
     digests = {key.rpartition("/")[2] for key in keys}
     for name, model in view.models.items() if keys else ():
-        unseen, at_heirs = _unseen_deletions(view, model, marks), _heirs_deletions(model, marks, owners)
-        own = tokens.ended(model_id := model.round.model_id, "").key
-        forks = given_up.forks_in(key.removeprefix(own) for key in marks)
+        rivals = set[str]().union(*(own for other, own in histories if not given_up.came_before(other, model)))
+        by_any, by_rivals = _ended_by_name(view, model, every), _ended_by_name(view, model, rivals)
         for site, enrolment in model.sites.items():
-            by_name = [tokens.ended(heir, tokens.all_before(site, number)) for heir, number in at_heirs]
-            by_name += [tokens.ended(model_id, mark) for mark in given_up.marks_for(site, forks)]
-            is_named = tokens.any_in(digests, (tokens.all_before(site, number) for number in unseen))
-            is_named = is_named or any(each.key in marks and each.key not in view.raw for each in by_name)
-            if (hashed := enrolment.token_hash) and (
-                tokens.any_in(digests, [hashed]) or (is_named and not _is_newer(view, model, site, marks))
-            ):
+            is_named = by_rivals if given_up.was_rotated_since(view, model, site) else by_any
+            if (hashed := enrolment.token_hash) and (tokens.any_in(digests, [hashed]) or is_named(site)):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]
 
 
-def _is_newer(view: View, model: Model, site: str, marks: Set[str]) -> bool:
-    """Whether an admin gave the site its token after the model was last put back, and the marks are from before."""
-    return any(each.key in view.raw and each.key not in marks for each in given_up.ending(model, site)[1:])
+def _ended_by_name(view: View, model: Model, marks: Set[str]) -> Callable[[str], bool]:
+    """Says of a site whether one of these marks, which the view lacks, ends whichever token it has."""
+    new, owners = marks - view.raw.keys(), {key.split("/")[1] for key in marks}
+    digests = {key.rpartition("/")[2] for key in new}
+    unseen, at_heirs = _unseen_deletions(view, model, marks), _heirs_deletions(model, marks, owners)
+    own = tokens.ended(model_id := model.round.model_id, "").key
+    forks = given_up.forks_in(key.removeprefix(own) for key in marks)
+
+    def is_named(site: str) -> bool:
+        by_name = [tokens.ended(heir, tokens.all_before(site, number)) for heir, number in at_heirs]
+        by_name += [tokens.ended(model_id, mark) for mark in given_up.marks_for(site, forks)]
+        earlier = (tokens.all_before(site, number) for number in unseen)
+        return tokens.any_in(digests, earlier) or any(each.key in new for each in by_name)
+
+    return is_named
 
 
 def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position) -> Callable[[str], bool]:

@@ -9,7 +9,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import tokens
 from exactmerge.rounds.ledger import Put
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.view import Model, View
 
 FORK = "fork-"
 
@@ -18,6 +18,18 @@ def ending(model: Model, site: str) -> list[Put]:
     """For an admin's revocation or rotation. The first mark tells another history to look for the second."""
     forks = [FORK + digest(encode(fork))[:16] for fork in model.round.forks[-1:]]
     return [tokens.ended(model.round.model_id, each) for each in (*forks, *marks_for(site, forks))]
+
+
+def was_rotated_since(view: View, model: Model, site: str) -> bool:
+    """Whether any token that the site has is from after the model was last put back."""
+    return any(each.key in view.raw for each in ending(model, site)[1:])
+
+
+def came_before(other: View, model: Model) -> bool:
+    """Whether the model was put back since that history, which therefore was given up."""
+    forks = model.round.forks
+    same = (each.round for each in other.models.values() if each.round.model_id == model.round.model_id)
+    return any(each.number and each.forks != forks and each.forks == forks[: len(each.forks)] for each in same)
 
 
 def forks_in(ended: Iterable[str]) -> list[str]:

@@ -113,7 +113,7 @@ class Memory:
 
     async def _end_tokens(self, left: View) -> None:
         """The recovery may not have reached this node."""
-        for step in ended_tokens.carry_over(self._mirror.view, ended_tokens.marks(left), host.wall()):
+        for step in ended_tokens.carry_over(self._mirror.view, [left], host.wall()):
             if step(self._mirror.view):
                 await self._mirror.transact(step)
 
