@@ -16,4 +16,13 @@
 
 **Test:** `test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits` and the next in `tests/rounds/test_scores.py`. The dashboard's 3 s have no test.
 
+We ran two crowds of 7,500 sites once each, on a busy machine, with the page open. Every look at it named the best.
+
+| Scores | Slowest `status` | Slowest `pull --version best` |
+|---|---|---|
+| 8 versions, 16 metrics | 1.0 s of 106 calls | 1.0 s |
+| 76 versions, 1 metric | 5.0 s of 4 calls, which all named the best | 5.3 s |
+
+So with about 600,000 values of the policy's metric, `status` is at the end of its wait.
+
 **Cost:** A pass over 800,000 values takes about 2 s of a core. So while such a crowd scores and callers keep asking, ranking can take two thirds of a node's core. If a pass outlasts the wait, the page and `status` name no best, and say why. `pull --version best` waits for the pass.
