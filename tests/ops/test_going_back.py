@@ -211,6 +211,10 @@ def test_a_snapshot_that_has_a_model_from_an_earlier_one_revives_no_token(federa
     restore(other, folder)
     other.confirm_sites(model)
     assert [status_of(cluster, federation.tokens[site]) for site in ("stayer", "revoked", "erased")] == [200, 401, 401]
+    assert [each.sites for each in other.round_report(model).obstacles if each.code == "exposed_update"] == [
+        ("erased",)
+    ]
+    other.exclude(model, ["erased"], accept_exposure=True)
     assert [(row.site, row.excluded) for row in other.round_report(model).sites] == [("erased", True)]
     assert other.model_status(model).policy.seal_uploads or "0.7.0" in earlier
 
