@@ -261,21 +261,99 @@ def steered(strength):
 
 @pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4), (5, 6)], ids=["at once", "for a while", "at the end"])
 def test_a_hook_that_gains_its_effect_in_training_ends_the_proof(first, last):
-    model = steered(strength := torch.zeros(()))
-    verdict = steps(model, 5, lambda step: strength.fill_(first <= step < last)).verdict()
+    model = steered(strength := torch.zeros((), requires_grad=True))
+    verdict = steps(model, 5, lambda step: strength.data.fill_(first <= step < last)).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
 
 
 def test_a_hook_is_tried_on_the_state_that_is_saved():
-    pull, strength = Pulled(LLAMA), torch.zeros(())
+    pull, strength = Pulled(LLAMA), torch.zeros((), requires_grad=True)
     (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
     optimizer_steps = itertools.count()
-    with register_optimizer_step_post_hook(lambda *_: strength.fill_(next(optimizer_steps))):
+    with register_optimizer_step_post_hook(lambda *_: strength.data.fill_(next(optimizer_steps))):
         assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
-def test_a_logger_is_tried_seldom_and_never_by_another_thread(capsys):
+@pytest.mark.parametrize("way", ["hook", "patch"])
+def test_a_module_that_is_trained_beside_the_adapter_ends_the_proof(way):
+    body, side = (model := Pulled(LLAMA).load()).get_base_model().model, torch.nn.Linear(32, 32, bias=False)
+    side.weight.data.zero_()
+    if way == "hook":
+        body.norm.register_forward_hook(lambda _, __, output: output + side(output))
+    else:
+        patched(body.norm, lambda output: output + side(output))
+    verdict = steps(model, 3, lambda _: side.weight.data.add_(0.1 * torch.eye(32))).verdict()
+    assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
+
+
+@pytest.mark.parametrize(("name", "expected"), [("attention_dropout", "verified"), ("scaling", OTHER_ANSWERS)])
+@pytest.mark.parametrize("late", [3, 5], ids=["before a try", "before the save"])
+def test_a_setting_is_judged_again_once_it_has_another_value(name, expected, late):
+    attention = (model := Pulled(LLAMA, **LIVELY).load()).get_base_model().model.layers[0].self_attn
+    first = getattr(attention, name)
+    verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= late else 1e-4))).verdict()
+    assert f"{verdict.state}: {verdict.reason}".startswith(expected)
+
+
+def beside_a_trained_head(model):
+    """It gives a loss of the script's own, and changes no answer."""
+    head, losses = torch.nn.Linear(32, 1), []
+    model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: losses.append(head(output)))
+
+
+@pytest.mark.parametrize("beside", [lambda _: None, beside_a_trained_head], ids=["alone", "beside a head"])
+def test_an_attention_may_follow_the_records_of_each_packed_batch(beside, monkeypatch):
+    def packed(_, query, key, value, mask, **__):
+        record = (at := torch.arange(query.shape[2])) >= batch["end"]
+        allowed = (record[:, None] == record) & (at[:, None] >= at)
+        return torch.nn.functional.scaled_dot_product_attention(query, key, value, allowed).transpose(1, 2), None
+
+    monkeypatch.setitem(AttentionInterface._global_mapping, "packed", packed)
+    model, batch = Pulled(LLAMA, **LIVELY).load(attn_implementation="packed"), {"end": 30}
+    beside(model)
+    assert steps(model, 3, lambda _: batch.update(end=4)).verdict().state == "verified"
+
+
+@pytest.mark.parametrize("beside", [lambda _: None, beside_a_trained_head], ids=["alone", "beside a head"])
+def test_a_scripts_own_dropout_may_rise_from_zero(beside):
+    model, drop = Pulled(LLAMA).load(), torch.nn.Dropout(0.0)
+    model.get_input_embeddings().register_forward_hook(lambda _, __, output: drop(output))
+    beside(model)
+    assert steps(model, 3, lambda _: setattr(drop, "p", 0.2)).verdict().state == "verified"
+
+
+@pytest.mark.parametrize(("left", "right"), [(0, 5), (5, 0)])
+def test_a_hook_may_pad_the_batch(left, right):
+    def pad(_, arguments, options):
+        tokens = options["input_ids"]
+        inputs = {"input_ids": tokens, "attention_mask": torch.ones_like(tokens)}
+        return arguments, options | {name: torch.nn.functional.pad(it, (left, right)) for name, it in inputs.items()}
+
+    pull = Pulled(LLAMA, **LIVELY)
+    (model := pull.load()).get_base_model().model.register_forward_pre_hook(pad, with_kwargs=True)
+    assert pull.outcome(model) == "verified"
+
+
+@pytest.mark.parametrize("register", ["register_forward_pre_hook", "register_forward_hook"])
+def test_a_hook_with_keywords_may_remove_itself_in_a_try(register):
+    def look(*passing):
+        seen.append(len(passing))
+        if len(seen) == 2:
+            handle.remove()
+
+    model, seen = Pulled(LLAMA).load(), []
+    handle = getattr(model.get_base_model().model.norm, register)(look, with_kwargs=True)
+    assert steps(model, 3).verdict().state == "verified" and seen == [3 if "pre" in register else 4] * 2
+
+
+def test_a_logger_is_tried_once(capsys):
     (model := Pulled(LLAMA).load()).get_base_model().lm_head.register_forward_hook(lambda *_: print("called"))
+    assert steps(model, 5).verdict().state == "verified" and capsys.readouterr().out.count("called") == 5 + 1
+
+
+def test_a_hook_that_learns_is_tried_seldom_and_never_by_another_thread(capsys):
+    model, own = Pulled(LLAMA).load(), torch.zeros((), requires_grad=True)
+    model.get_base_model().lm_head.register_forward_hook(lambda *_: print("called", own))
     verifier = steps(model, 20)
     assert capsys.readouterr().out.count("called") == 20 + len([1, 2, 4, 8, 16])
     (saver := threading.Thread(target=model.state_dict)).start()
@@ -291,12 +369,13 @@ def test_a_logger_that_fails_in_a_later_try_keeps_the_proof():
     norm.register_forward_hook(
         lambda _, __, output: output.view(*TOKENS.shape, -1).view_as(output) if now["step"] else None
     )
+    beside_a_trained_head(model)
     assert steps(model, 3, lambda step: now.update(step=step)).verdict().state == "verified"
 
 
 def test_a_patched_model_may_be_saved_while_its_adapter_is_off():
     pull = Pulled(LLAMA, **LIVELY)
-    (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda *_: None)
+    beside_a_trained_head(model := pull.load())
     for name, each in model.named_parameters():
         each.data *= 30 if "lora_A" in name else 1
     verifier = steps(model, 3)
@@ -350,8 +429,29 @@ def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps, and at each save")
 def test_a_hook_that_acts_only_between_two_tries_ends_the_proof():
+    model = steered(strength := torch.zeros((), requires_grad=True))
+    assert steps(model, 8, lambda step: strength.data.fill_(step == 5)).verdict().state != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schedule's state cannot be told from a batch's")
+def test_a_hook_that_the_loop_turns_up_ends_the_proof():
     model = steered(strength := torch.zeros(()))
-    assert steps(model, 8, lambda step: strength.fill_(step == 5)).verdict().state != "verified"
+    assert steps(model, 4, strength.fill_).verdict().state != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bfloat16's rounding moves one position as far")
+def test_a_small_patch_of_the_last_token_ends_the_proof_in_bfloat16():
+    pull = Pulled(LLAMA, **LIVELY)
+    patched((model := pull.load(dtype=torch.bfloat16)).get_base_model().lm_head, at_the_end(1.05))
+    assert pull.outcome(model) != "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any change of under 2% passes as another rounding")
+def test_a_slight_steering_of_the_last_token_ends_the_proof():
+    pull = Pulled(LLAMA)
+    norm = (model := pull.load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: at_the_end(1.01)(output))
+    assert pull.outcome(model) != "verified"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="both of the probe's passes run on the same torch")

@@ -56,6 +56,13 @@ def alterations(parts: Counterparts) -> set[object]:
     return found | _other_attentions(parts)
 
 
+def edited_settings(parts: Counterparts) -> list[tuple[Module, str, Any]]:
+    """Each with its published value."""
+    pairs = ((module, own) for module, own in parts.items() if own is not None and own_class(module) is type(own))
+    found = ((module, name, value) for module, own in pairs for name, value in _settings(vars(own)))
+    return [(module, name, value) for module, name, value in found if _differs(vars(module).get(name), value)]
+
+
 def alters_the_adapter(model: Module) -> bool:
     layers = filter(branches.is_adapted, model.modules())
     return bool(alterations({each: None for layer in layers for each in (layer, *branches.parts_of(layer))}))

@@ -15,6 +15,8 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 from exactmerge.verify.trainer.alterations import HOOKS, become, foreign, hooks_of, patches_of
 from exactmerge.verify.trainer.traces import Reach
 
+TABLES = ("_forward_", "_backward_", "_global_forward_", "_global_backward_")
+
 
 @dataclass
 class Hook:
@@ -68,15 +70,30 @@ def scripts_hooks(model: Module) -> list[Hook]:
     ]
 
 
+def learned_by_its_code(model: Module) -> list[Tensor]:
+    """The trainable tensors outside the model that its hooks and patches can get at."""
+    hooks = [hooks_of(each.module, each.table)[each.key] for each in scripts_hooks(model)]
+    if not (code := hooks + patches_of(model)):
+        return []
+    reached, inside = Reach(code, modules := set(model.modules())).reached, set(model.parameters())
+    found = {each for each in reached if issubclass(type(each), Tensor)}
+    outside = (each for each in reached if issubclass(type(each), Module) and each not in modules)
+    found.update(weight for each in outside for weight in each.parameters())
+    return [each for each in found - inside if each.is_leaf and each.requires_grad]
+
+
 @contextlib.contextmanager
 def on_loan(model: Module, hooks: list[Hook]) -> Iterator[None]:
     """Whatever is set on its modules meanwhile is undone, and so is what its hooks and patches keep."""
     with contextlib.ExitStack() as undo:
-        reaches = [Reach([hooks_of(each.module, each.table)[each.key]], [each.module]) for each in hooks]
-        for reach in (Reach(patches_of(model), model.modules()), *(each for each in reaches if each.is_reversible)):
+        # Loggers on many layers share one store, which is walked once.
+        joint = _reach_of(hooks)
+        reaches = [joint if joint.is_reversible else _reach_of([each]) for each in hooks]
+        reversible = dict.fromkeys(each for each in reaches if each.is_reversible)
+        for reach in (Reach(patches_of(model), model.modules()), *reversible):
             undo.callback(reach.restore)
         # A hook may remove itself, by a handle that knows the table which is not lent.
-        for table in (hooks_of(module, name) for module in (None, *model.modules()) for name in HOOKS):
+        for table in _hook_tables(model):
             undo.callback(table.update, dict(table))
             undo.callback(table.clear)
         for module in list(model.modules()):
@@ -87,6 +104,16 @@ def on_loan(model: Module, hooks: list[Hook]) -> Iterator[None]:
             table = hooks_of(hook.module, hook.table)
             table[hook.key] = _tolerant(table[hook.key], hook, reach.is_reversible)
         yield
+
+
+def _reach_of(hooks: list[Hook]) -> Reach:
+    return Reach([hooks_of(each.module, each.table)[each.key] for each in hooks], [each.module for each in hooks])
+
+
+def _hook_tables(model: Module) -> Iterator[dict[int, Any]]:
+    """Beside the hooks, torch keeps tables of how each is called."""
+    for state in map(vars, (torch.nn.modules.module, *model.modules())):
+        yield from (it for name, it in state.items() if name.startswith(TABLES) and isinstance(it, dict))
 
 
 def _lent(value: Any) -> Any:

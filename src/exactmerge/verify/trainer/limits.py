@@ -17,10 +17,15 @@ def beyond_rounding(passes: Passes, asked: list[Module], here: Answers, publishe
     """How far apart the answers are, or 0 if another rounding explains that."""
     if apart := _at_most_positions(passes, asked, here, published):
         return apart
-    if all(gaps(here.get(each), published.get(each)).max() <= APART for each in asked):
+    if are_alike(asked, here, published):
         return 0.0
     here = passes.altered(asked, chosen := Routing())
     return _by_hooks(passes, asked, here, chosen) or _at_any_position(passes, asked, here, chosen)
+
+
+def are_alike(asked: list[Module], these: Answers, those: Answers) -> bool:
+    pairs = [(these.get(each), those.get(each)) for each in asked]
+    return all(usual_gap(*pair) <= APART and gaps(*pair).max() <= APART for pair in pairs)
 
 
 def _at_most_positions(passes: Passes, asked: list[Module], here: Answers, published: Answers) -> float:

@@ -5,12 +5,13 @@ import functools
 from collections.abc import Iterable, Iterator
 
 import torch
+from torch import Tensor
 from torch.nn import Module
 
 from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, lift, lift_hooks
+from exactmerge.verify.trainer.alterations import Counterparts, edited_settings, lift, lift_hooks
 from exactmerge.verify.trainer.asking import Answers, Asker
 from exactmerge.verify.trainer.branches import draw_factors
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
@@ -41,6 +42,15 @@ class Passes:
     def unhooked(self, asked: list[Module], routing: Routing) -> Answers:
         with self._lent(is_lifted=False), routing:
             lift_hooks(self._parts)
+            return self._answers(asked)
+
+    def shaken(self, asked: list[Module], learned: list[Tensor]) -> Answers:
+        """With the script's code and its state, but other values in what it learns, and the published settings."""
+        with self._lent(is_lifted=False):
+            for module, name, value in edited_settings(self._parts):
+                vars(module)[name] = value
+            for each in learned:
+                each.data.mul_(-2)
             return self._answers(asked)
 
     def published(self, asked: list[Module], routing: Routing | None = None, seed: int | None = None) -> Answers:

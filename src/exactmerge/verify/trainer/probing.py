@@ -18,12 +18,12 @@ from exactmerge.verify.trainer.alterations import (
     alterations,
     alters_the_adapter,
     as_published,
-    patches_of,
+    edited_settings,
 )
 from exactmerge.verify.trainer.asking import Answers
 from exactmerge.verify.trainer.held import Held
-from exactmerge.verify.trainer.lending import Watched, scripts_hooks
-from exactmerge.verify.trainer.limits import beyond_rounding
+from exactmerge.verify.trainer.lending import Watched, learned_by_its_code
+from exactmerge.verify.trainer.limits import are_alike, beyond_rounding
 from exactmerge.verify.trainer.passes import Passes, unwrapped
 from exactmerge.verify.trainer.unsharding import Unsharded
 
@@ -39,7 +39,9 @@ class Probe:
         self._built: dict[str, Module] = {}
         self._judged: tuple[set[object], str | None] | None = None
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
-        self._steps, self._may_change = 0, False  # Only a script's own code has a state that can.
+        self._steps = 0
+        self._learned: list[torch.Tensor] = []
+        self._settings: list[object] = []  # the values of the edited ones, when they were last tried
         self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
     def begin_anew(self) -> None:
@@ -53,18 +55,18 @@ class Probe:
         return None
 
     def objection(self, held: Held, start: Callable[[], Start | None], is_first: bool) -> str | None:
-        """Before a step. A hook may gain its effect in training, so it is tried again as the steps' count doubles."""
+        """Before a step. What may gain its effect in training is tried again as the steps' count doubles."""
         if any(each.acts for each in self._watched):
             return f"the model's answers are changed by {UNTRIED}. No upload carries that, so leave it out"
         parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
-            self._may_change = bool(found and (scripts_hooks(self._model()) or patches_of(self._model())))
+            self._learned = learned_by_its_code(self._model()) if found else []
             is_altered = found or rewritten_tables(self._model())
             self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
-        elif self._may_change and not self._judged[1] and self._steps.bit_count() == 1:
+        elif found and not self._judged[1] and self._steps.bit_count() == 1 and self._may_have_changed(parts):
             self._judged = found, self._measure(parts, held, start, is_repeat=True)
-        self._due_in = threading.get_ident() if self._may_change else None
+        self._due_in = threading.get_ident() if found else None
         return self._judged[1]
 
     def last_objection(self, held: Held) -> str | None:
@@ -73,9 +75,15 @@ class Probe:
             return None
         parts, self._due_in = self._parts(), None
         is_as_trained = not any(each.layer.disable_adapters or each.layer.merged for each in held.adapted.values())
-        if is_as_trained and self._judged and alterations(parts) == self._judged[0]:
+        is_due = is_as_trained and self._may_have_changed(parts)
+        if is_due and self._judged and alterations(parts) == self._judged[0]:
             return self._measure(parts, held, lambda: None, is_repeat=True)
         return None
+
+    def _may_have_changed(self, parts: Counterparts) -> bool:
+        """Any other state may belong to the script's batch, and then says nothing on the probe's input."""
+        settings = _values_of_edited(parts)
+        return bool(self._learned) or list(map(id, settings)) != list(map(id, self._settings))
 
     def _parts(self) -> Counterparts:
         self._build()
@@ -91,8 +99,13 @@ class Probe:
     def _measure(
         self, parts: Counterparts, held: Held, start: Callable[[], Start | None], is_repeat: bool
     ) -> str | None:
-        """Code that has been tried before is judged only by the answers that it gives."""
-        model, whole = self._model(), None
+        """Code that has been tried before is judged only by what its learned tensors and the settings do."""
+        model, whole, self._settings = self._model(), None, _values_of_edited(parts)
+
+        def apart_in(asked: list[Module], here: Answers, published: Answers) -> float:
+            apart = beyond_rounding(passes, asked, here, published)
+            return 0.0 if apart and is_repeat and are_alike(asked, passes.shaken(asked, self._learned), here) else apart
+
         if any(weight.is_shard for weight in held.weights.values()):
             if not (pulled := start()):
                 return None if is_repeat else f"a sharded model was altered after its pull was replaced, {CAUSES}"
@@ -107,7 +120,10 @@ class Probe:
                 self._watched |= {each.watch() for each in untried}
                 if reason := _failure(here, published, bodies[-1]):
                     return reason
-            if apart := beyond_rounding(passes, bodies, here, published) or _in_other_parts(passes, bodies, parts):
+            apart = apart_in(bodies, here, published)
+            if not apart and (others := _other_parts(passes, bodies, parts)):
+                apart = apart_in(others, passes.altered(others), passes.published(others))
+            if apart:
                 return (
                     f"the model's answers are {min(apart, 9.99):.0%} from those of the published model with the same "
                     f"weights, {CAUSES}. No upload carries that, so leave it out"
@@ -120,18 +136,18 @@ def _failure(here: Answers, published: Answers, body: Module) -> str | None:
         return f"the model fails on an input that the published model takes, {CAUSES}. Have it take any input"
     if body in here and body not in published:
         return f"the model cannot be run as it is published, {CAUSES}. Leave that out"
-    if body in here and here[body].ndim == published[body].ndim > 2 and here[body].shape[1] > published[body].shape[1]:
-        return f"the model's answers are longer than those of the published model, {CAUSES}. Leave that out"
     return None
 
 
-def _in_other_parts(passes: Passes, bodies: list[Module], parts: Counterparts) -> float:
+def _values_of_edited(parts: Counterparts) -> list[object]:
+    return [vars(module).get(name) for module, name, _ in edited_settings(parts)]
+
+
+def _other_parts(passes: Passes, bodies: list[Module], parts: Counterparts) -> list[Module]:
     """Those that are altered, and that the model's input does not reach, as an image tower."""
     layers = [each for each in parts if each not in passes.reached and each not in bodies and _has_weights(parts[each])]
     altered = [each for each in layers if alterations({it: parts[it] for it in each.modules()})]
-    if not (others := passes.answering(altered) if altered else []):
-        return 0.0
-    return beyond_rounding(passes, others, passes.altered(others), passes.published(others))
+    return passes.answering(altered) if altered else []
 
 
 def _has_weights(module: Module | None) -> bool:

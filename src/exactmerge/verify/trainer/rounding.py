@@ -13,6 +13,7 @@ CHOICES = (aten.topk.default, aten.argmax.default, aten.max.dim)
 
 def usual_gap(here: Tensor | None, published: Tensor | None) -> float:
     """At the median position."""
+    here = _unpadded(here, published)
     if here is None or published is None or here.shape != published.shape:
         return 0.0
     return float(((here - published).norm(dim=-1) / published.norm(dim=-1)).nan_to_num(0).median())
@@ -20,10 +21,20 @@ def usual_gap(here: Tensor | None, published: Tensor | None) -> float:
 
 def gaps(here: Tensor | None, published: Tensor | None) -> Tensor:
     """At each position, if there are several. One that is near zero is measured against the mean."""
+    here = _unpadded(here, published)
     if here is None or published is None or here.shape != published.shape or published.shape[:-1].numel() < 2:
         return torch.zeros((), device="cpu")
     size = published.norm(dim=-1)
     return torch.nan_to_num((here - published).norm(dim=-1) / size.clamp(min=size.nan_to_num(0, 0, 0).mean()), 0)
+
+
+def _unpadded(here: Tensor | None, published: Tensor | None) -> Tensor | None:
+    """A longer answer is judged by its nearer end. Padding leaves that as it is, and a soft prompt does not."""
+    if here is None or published is None or not here.ndim == published.ndim > 2:
+        return here
+    if here.shape[1] <= (length := published.shape[1]):
+        return here
+    return min(here[:, :length], here[:, -length:], key=lambda end: usual_gap(end, published))
 
 
 def rounded_otherwise(unit: float, seed: int, module: Module, _: Any, output: Any) -> Any:

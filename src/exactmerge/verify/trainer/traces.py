@@ -55,6 +55,7 @@ class Reach:
             seen |= new
             waiting = [inner for each in new.values() for inner in self._enter(each)]
             waiting += self._named()
+        self.reached = list(seen.values())
 
     def restore(self) -> None:
         for each in self._restorers:
