@@ -109,7 +109,7 @@ The median hid a change to half of the positions. But the worst position is erra
 A rounding can send a token to another expert, so the published pass repeats the other's `topk`, `argmax` and `max`. If a kernel makes those choices unseen, only the median and the rule for hooks apply.
 
 On SmolLM2, DistilGPT2, Flan-T5, DINOv2 and a BERT for tagging, none of 140 runs with right changes was refused. They had three dtypes, and 20 inputs for split sums in bfloat16.
-Steering the last token was caught in 11 of 15. It moves Flan-T5 by under 1%, and passed in BERT in bfloat16.
+Steering the last token was caught in 11 of 15. It moves Flan-T5 by under 1%, and passed in BERT in bfloat16. Two tests that are expected to fail show these kinds of miss.
 
 ## Trying again
 
@@ -117,7 +117,15 @@ Steering the last token was caught in 11 of 15. It moves Flan-T5 by under 1%, an
 |---|---|
 | At each step | Not built. It adds four passes to each step, and a sharded model reads the pull for each. |
 | When a hook's state has changed | Not built. A logger's changes at each step. |
-| **At steps 2, 4, 8 and so on, and at each save** | Shipped, for a script's own hooks and patches. A run of 1,000 steps is tried 10 times, and once for each save. |
+| All of a script's code, at steps 2, 4, 8 and so on, and at each save | Built, and [undone](bugs/later-try-refuses-right-runs.md). It refused packed batches and a rising dropout, and a logger on each layer stalled the run. |
+| Object only if several tries in a row differ | Not built. Several batches in a row can begin with a short record, and nothing follows the last save. |
+| Give the script's trainable tensors random values at the first step | Not built. It needs no later try, but refuses a tensor that is trainable and never trained. |
+| **At those times, but only what is learned or set** | Shipped. A run of 1,000 steps is tried at most 10 times, and once for each save. |
+
+A model is tried again if its code can get at a trainable tensor outside it, or if [an edited setting has another value](bugs/ramped-setting-is-verified.md).
+Other answers count there only if they depend on those: one more pass has the tensors times -2 and the published settings, and all other state as it is. So packed batches keep their proof beside a head for another loss.
+
+The cost is that a hook which the loop turns up by a schedule is missed again. The schedule's number and the end of a packed record are both a variable that the loop sets, and both change the answers to the probe's input.
 
 A save is not tried in a sharded model, by another thread, with the adapter off or merged, or after a move or cast. In a later try only other answers count, so a logger that fails there keeps the proof.
 
@@ -133,6 +141,6 @@ Trainer, TRL, Opacus, NEFTune, dropout, checkpointing and `torch.compile` kept t
 
 ## What stays unseen
 
-Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, and one that acts only between two tries.
-A third shows a patch of torch. Both passes run on the same torch, and its compiled functions have no file to read again.
+Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, one that the loop turns up, and one that acts only between two tries.
+Another shows a patch of torch. Both passes run on the same torch, and its compiled functions have no file to read again.
 Also unseen: a hook that is there only during the pass, a patch of a table of functions other than the attentions and activations, and a part that takes none of the probe's inputs. These keep their proof.

@@ -6,6 +6,6 @@
 
 **Cause:** Answers of different shapes counted as equal.
 
-**Fix:** The run has no proof if the body's answer has more positions than the published model's.
+**Fix:** A longer answer is compared at its nearer end. Refusing every longer answer [refused padding too](padding-in-a-hook-loses-the-proof.md).
 
 **Test:** `test_a_soft_prompt_ends_the_proof` in `tests/verify/test_hidden_changes.py`.

@@ -281,8 +281,8 @@ def test_a_module_that_is_trained_beside_the_adapter_ends_the_proof(way):
     if way == "hook":
         body.norm.register_forward_hook(lambda _, __, output: output + side(output))
     else:
-        patched(body.norm, lambda output: output + side(output))
-    verdict = steps(model, 3, lambda _: side.weight.data.add_(0.1 * torch.eye(32))).verdict()
+        patched(body.layers[0].mlp, lambda output: output + side(output))
+    verdict = steps(model, 3, lambda _: side.weight.data.add_(torch.eye(32))).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
 
 
@@ -293,6 +293,13 @@ def test_a_setting_is_judged_again_once_it_has_another_value(name, expected, lat
     first = getattr(attention, name)
     verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= late else 1e-4))).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(expected)
+
+
+def test_a_setting_is_judged_beside_a_patch_of_the_models_file(monkeypatch):
+    monkeypatch.setattr(llama, "rotate_half", mistral.rotate_half)
+    pull = Pulled(LLAMA)
+    norm = (model := pull.load()).get_base_model().model.norm
+    assert pull.outcome(model, lambda: setattr(norm, "variance_epsilon", 0.1)).startswith(OTHER_ANSWERS)
 
 
 def beside_a_trained_head(model):
@@ -315,11 +322,12 @@ def test_an_attention_may_follow_the_records_of_each_packed_batch(beside, monkey
 
 
 @pytest.mark.parametrize("beside", [lambda _: None, beside_a_trained_head], ids=["alone", "beside a head"])
-def test_a_scripts_own_dropout_may_rise_from_zero(beside):
-    model, drop = Pulled(LLAMA).load(), torch.nn.Dropout(0.0)
+@pytest.mark.parametrize("first", [0.0, 0.2])
+def test_a_hook_may_have_a_dropout_of_its_own(first, beside):
+    model, drop = Pulled(LLAMA).load(), torch.nn.Dropout(first)
     model.get_input_embeddings().register_forward_hook(lambda _, __, output: drop(output))
     beside(model)
-    assert steps(model, 3, lambda _: setattr(drop, "p", 0.2)).verdict().state == "verified"
+    assert steps(model, 3, lambda _: setattr(drop, "p", 0.2)).verdict().state == "verified" and drop.training
 
 
 @pytest.mark.parametrize(("left", "right"), [(0, 5), (5, 0)])

@@ -43,7 +43,6 @@ def alterations(parts: Counterparts) -> set[object]:
         changes += foreign(state["forward"]) if "forward" in state else ()
         if own_class(module) is type(own):
             changes += ["forward"] if _has_anothers_forward(module) else ()
-            changes += [name for name, value in _settings(built) if _differs(state.get(name), value)]
             changes += [name for name, it in _functions(built) if is_replaced(state.get(name), it)]
         elif own is not None and _stands_in(module, own):
             changes.append(own_class(module))
@@ -53,12 +52,12 @@ def alterations(parts: Counterparts) -> set[object]:
         found.update((place, change) for change in changes)
     for name in {own_class(module).__module__ for module in parts}:
         found.update(_patches_in(name))
-    return found | _other_attentions(parts)
+    return found | {(id(module), name) for module, name, _ in edited_settings(parts)} | _other_attentions(parts)
 
 
 def edited_settings(parts: Counterparts) -> list[tuple[Module, str, Any]]:
     """Each with its published value."""
-    pairs = ((module, own) for module, own in parts.items() if own is not None and own_class(module) is type(own))
+    pairs = ((module, own) for module, own in parts.items() if own is not None and _is_alike(module, own))
     found = ((module, name, value) for module, own in pairs for name, value in _settings(vars(own)))
     return [(module, name, value) for module, name, value in found if _differs(vars(module).get(name), value)]
 
@@ -176,14 +175,19 @@ def become(module: Module, kind: type, state: dict[str, Any]) -> None:
     object.__setattr__(module, "__dict__", state)
 
 
+def _is_alike(module: Module, own: Module) -> bool:
+    """The classes of a file that has a patch are read again, and are then others of the same name."""
+    kind = own_class(module)
+    return kind is type(own) or (kind.__name__ == type(own).__name__ and kind.__module__.startswith("transformers."))
+
+
 def _stands_in(module: Module, own: Module) -> bool:
     """As against a library's wrapper of it, or its quantized form."""
     kind = own_class(module)
-    is_alike = kind.__name__ == type(own).__name__ and kind.__module__.startswith("transformers.")
     needed = {name for name, _ in (*own.named_parameters(recurse=False), *own.named_children())}
     is_whole = needed <= {*module._parameters, *module._modules}  # A part may be taken out, as a pooler.
     is_another = is_whole and kind.__module__.startswith(LAYERS) and kind is not type(own)
-    return is_alike or is_another or bool(foreign(kind)) or not (own._parameters or own._modules)
+    return _is_alike(module, own) or is_another or bool(foreign(kind)) or not (own._parameters or own._modules)
 
 
 def _functions(state: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:

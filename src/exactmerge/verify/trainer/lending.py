@@ -70,16 +70,16 @@ def scripts_hooks(model: Module) -> list[Hook]:
     ]
 
 
-def learned_by_its_code(model: Module) -> list[Tensor]:
-    """The trainable tensors outside the model that its hooks and patches can get at."""
+def kept_outside(model: Module) -> tuple[set[Module], list[Tensor]]:
+    """The modules and the trainable tensors that its hooks and patches can get at, and that are no part of it."""
     hooks = [hooks_of(each.module, each.table)[each.key] for each in scripts_hooks(model)]
     if not (code := hooks + patches_of(model)):
-        return []
-    reached, inside = Reach(code, modules := set(model.modules())).reached, set(model.parameters())
-    found = {each for each in reached if issubclass(type(each), Tensor)}
-    outside = (each for each in reached if issubclass(type(each), Module) and each not in modules)
-    found.update(weight for each in outside for weight in each.parameters())
-    return [each for each in found - inside if each.is_leaf and each.requires_grad]
+        return set(), []
+    reached = Reach(code, inside := set(model.modules())).reached
+    modules = {it for each in reached if issubclass(type(each), Module) and each not in inside for it in each.modules()}
+    tensors = {each for each in reached if issubclass(type(each), Tensor)}
+    tensors.update(weight for each in modules for weight in each.parameters(recurse=False))
+    return modules - inside, [each for each in tensors - set(model.parameters()) if each.is_leaf and each.requires_grad]
 
 
 @contextlib.contextmanager

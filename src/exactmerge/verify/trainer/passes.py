@@ -5,7 +5,6 @@ import functools
 from collections.abc import Iterable, Iterator
 
 import torch
-from torch import Tensor
 from torch.nn import Module
 
 from exactmerge.checkpoints.bypassing import rewritten_tables
@@ -16,7 +15,7 @@ from exactmerge.verify.trainer.asking import Answers, Asker
 from exactmerge.verify.trainer.branches import draw_factors
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
 from exactmerge.verify.trainer.instances import instances_of
-from exactmerge.verify.trainer.lending import on_loan, scripts_hooks
+from exactmerge.verify.trainer.lending import kept_outside, on_loan, scripts_hooks
 from exactmerge.verify.trainer.rounding import Routing, rounded_otherwise
 from exactmerge.verify.trainer.shards import weights_of
 from exactmerge.verify.trainer.traces import Contained
@@ -28,7 +27,8 @@ class Passes:
         """The factors of `drawn` get random values."""
         self._model, self._parts, self._whole, self._drawn = model, parts, whole, drawn
         modules = (each for each in instances_of(Module) if {"_modules", "training"} <= vars(each).keys())
-        self._owners = [each for each in modules if each not in parts and model in each.modules()]
+        self._outside, self._learned = kept_outside(model)
+        self._outside.update(each for each in modules if each not in parts and model in each.modules())
         weights = [weight.values() for _, weight in weights_of(model)]
         self._asker, self.hooks = Asker(parts, weights), scripts_hooks(model)
         self._dtypes = {each.dtype for each in weights}  # and all others that were computed in
@@ -44,12 +44,12 @@ class Passes:
             lift_hooks(self._parts)
             return self._answers(asked)
 
-    def shaken(self, asked: list[Module], learned: list[Tensor]) -> Answers:
+    def shaken(self, asked: list[Module]) -> Answers:
         """With the script's code and its state, but other values in what it learns, and the published settings."""
         with self._lent(is_lifted=False):
             for module, name, value in edited_settings(self._parts):
                 vars(module)[name] = value
-            for each in learned:
+            for each in self._learned:
                 each.data.mul_(-2)
             return self._answers(asked)
 
@@ -89,7 +89,7 @@ class Passes:
             on_loan(self._model, self.hooks),
             contextlib.ExitStack() as undo,
         ):
-            for each in self._owners:  # A script's noise may ask the PeftModel, or a module of its own around that.
+            for each in self._outside:  # A script's noise may ask the PeftModel, or a module of its own.
                 undo.callback(vars(each).update, training=each.training)
                 vars(each)["training"] = False
             for each in self._parts:  # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.

@@ -22,7 +22,7 @@ from exactmerge.verify.trainer.alterations import (
 )
 from exactmerge.verify.trainer.asking import Answers
 from exactmerge.verify.trainer.held import Held
-from exactmerge.verify.trainer.lending import Watched, learned_by_its_code
+from exactmerge.verify.trainer.lending import Watched, kept_outside
 from exactmerge.verify.trainer.limits import are_alike, beyond_rounding
 from exactmerge.verify.trainer.passes import Passes, unwrapped
 from exactmerge.verify.trainer.unsharding import Unsharded
@@ -40,7 +40,6 @@ class Probe:
         self._judged: tuple[set[object], str | None] | None = None
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
         self._steps = 0
-        self._learned: list[torch.Tensor] = []
         self._settings: list[object] = []  # the values of the edited ones, when they were last tried
         self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
@@ -61,7 +60,6 @@ class Probe:
         parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
-            self._learned = learned_by_its_code(self._model()) if found else []
             is_altered = found or rewritten_tables(self._model())
             self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
         elif found and not self._judged[1] and self._steps.bit_count() == 1 and self._may_have_changed(parts):
@@ -83,7 +81,7 @@ class Probe:
     def _may_have_changed(self, parts: Counterparts) -> bool:
         """Any other state may belong to the script's batch, and then says nothing on the probe's input."""
         settings = _values_of_edited(parts)
-        return bool(self._learned) or list(map(id, settings)) != list(map(id, self._settings))
+        return list(map(id, settings)) != list(map(id, self._settings)) or bool(kept_outside(self._model())[1])
 
     def _parts(self) -> Counterparts:
         self._build()
@@ -104,7 +102,7 @@ class Probe:
 
         def apart_in(asked: list[Module], here: Answers, published: Answers) -> float:
             apart = beyond_rounding(passes, asked, here, published)
-            return 0.0 if apart and is_repeat and are_alike(asked, passes.shaken(asked, self._learned), here) else apart
+            return 0.0 if apart and is_repeat and are_alike(asked, passes.shaken(asked), here) else apart
 
         if any(weight.is_shard for weight in held.weights.values()):
             if not (pulled := start()):
