@@ -4,7 +4,7 @@
 
 **How it showed:** The loop raised each attention's `scaling` a little at each step. The upload was verified, and the merged model gave other answers.
 
-**Cause:** A setting was tried only when it first differed, and its effect was still small then. Beside a patch of the model's file, no edited setting started a try at all.
+**Cause:** A setting was tried only when it first differed, and its effect was still small then. Beside a patch of the model's file, as `torch.compile` leaves one, no edited setting started a try at all.
 
 **Fix:** A setting that has another value is [tried again](../altered-code.md#trying-again).
 

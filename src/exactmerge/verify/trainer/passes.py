@@ -27,7 +27,8 @@ class Passes:
         """The factors of `drawn` get random values."""
         self._model, self._parts, self._whole, self._drawn = model, parts, whole, drawn
         modules = (each for each in instances_of(Module) if {"_modules", "training"} <= vars(each).keys())
-        self._outside, self._learned = kept_outside(model)
+        kept, self._learned = kept_outside(model)
+        self._outside = {each for each in kept if "training" in vars(each)}  # TorchScript has its own place for that.
         self._outside.update(each for each in modules if each not in parts and model in each.modules())
         weights = [weight.values() for _, weight in weights_of(model)]
         self._asker, self.hooks = Asker(parts, weights), scripts_hooks(model)
