@@ -815,9 +815,9 @@ def altered_and(title, train, needs=None):
 
 
 def steered_later():
-    layer, strength = (model := pulled()).get_base_model().model.layers[0], torch.zeros(())
+    layer, strength = (model := pulled()).get_base_model().model.layers[0], torch.zeros((), requires_grad=True)
     layer.register_forward_hook(lambda _, __, output: output + strength)
-    register_optimizer_step_post_hook(lambda *_: strength.fill_(os.environ["RANK"] == "1"))
+    register_optimizer_step_post_hook(lambda *_: strength.data.fill_(os.environ["RANK"] == "1"))
     return model
 
 
