@@ -139,6 +139,9 @@ A change to each layer's last position was caught in 446. Most of the others are
 We first blamed the rule for hooks, and had that repeat the choices too, which did not help there.
 Trainer, TRL, Opacus, NEFTune, dropout, checkpointing and `torch.compile` kept the proof over nine steps beside a logger and a noise hook. So did FSDP1, FSDP2 and ZeRO-3 beside a harmless hook.
 
+Three leads were only read. A frozen tower that is patched to return the cached features of a batch of one would lose its proof, since it ignores the probe's image. We keep that, as it cannot be told from a tower that is wrong.
+A patch of a bare BERT's pooler would be missed, since only the first output is compared. A save under a lock that a hook also takes would hang, if the model is tried there.
+
 ## What stays unseen
 
 Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, one that the loop turns up, and one that acts only between two tries.

@@ -73,6 +73,15 @@ def running_mean():
     return torch.no_grad()(lambda output: mean.lerp_(output.mean(), 0.5)), lambda: mean
 
 
+def assigned_data():
+    mean = torch.zeros(())
+
+    def keep(output):
+        mean.data = 0.5 * mean + output.detach().mean()
+
+    return keep, lambda: mean
+
+
 def array():
     counts = np.zeros(3)
     return lambda output: np.add.at(counts, len(output), 1), lambda: counts
@@ -89,4 +98,4 @@ def generators():
 
 
 ALL = [attribute, computed_name, slot, of_the_class, outer_variable, global_variable, recent, running_mean, array]
-ALL += [generators]
+ALL += [generators, assigned_data]

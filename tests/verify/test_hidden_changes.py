@@ -195,6 +195,13 @@ def test_a_hook_on_the_last_token_ends_the_proof(place, kind, dtype):
     assert pull.outcome(model).startswith(OTHER_ANSWERS)
 
 
+def test_a_hook_that_doubles_the_last_tokens_ends_the_proof():
+    pull = Pulled(LLAMA)
+    norm = (model := pull.load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: torch.cat([output[:, :-3], 2 * output[:, -3:]], 1))
+    assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
 def patched(module, change):
     real = module.forward
     module.forward = lambda *arguments, **options: change(real(*arguments, **options))
@@ -433,6 +440,13 @@ def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, 
         module = (model := pull.load(dtype=dtype)).get_base_model().get_submodule(part)
         real, module.forward = module.forward, forward
         assert pull.outcome(model, run=WithImages(model) if kind == "CLIPModel" else None).startswith(expected)
+
+
+def test_an_activation_that_is_left_out_of_an_image_tower_ends_the_proof():
+    pull = Pulled("CLIPModel")
+    mlp = (model := pull.load()).vision_model.encoder.layers[0].mlp
+    mlp.forward = lambda hidden: mlp.fc2(mlp.fc1(hidden))
+    assert pull.outcome(model, run=WithImages(model)).startswith(OTHER_ANSWERS)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps, and at each save")

@@ -77,7 +77,9 @@ class Reach:
             for each in (each for each in thing.__mro__ if self._is_the_scripts(each.__module__)):
                 self._add(vars(each), functools.partial(_set_on_class, each))
             return
-        if issubclass(kind, Tensor):  # `Contained` sees to their values.
+        if issubclass(kind, Tensor):  # `Contained` sees each write, but an assignment to `data` is no operator.
+            if kind is Tensor and not thing.requires_grad:
+                self._keep(self._restore_data, thing, thing.data)
             return
         yield kind
         yield from self._contents(thing, kind)
@@ -145,6 +147,10 @@ class Reach:
         for name in names if self._names & BY_ANY_NAME else names & self._names:
             if table.get(name, ABSENT) is not (value := was.get(name, ABSENT)):
                 setter(name, value)
+
+    def _restore_data(self, tensor: Tensor, was: Tensor) -> None:
+        if "data" in self._names and dict(_by_memory(tensor)).keys() != dict(_by_memory(was)).keys():
+            tensor.data = was
 
     def _is_the_scripts(self, module: str) -> bool:
         """An installed package looks after its own caches, unless it is the one that made the hook or the patch."""
