@@ -10,6 +10,8 @@ from exactmerge.formats.review import SETTINGS
 from exactmerge.rounds import admin
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.safeguards import Limits, tightened
+from tests.rounds.test_restoring import restore_in_place, snapshot
+from tests.rounds.toy import Toy
 
 POLICIES = [
     Policy(),
@@ -36,3 +38,25 @@ def test_a_sites_own_cap_is_judged_by_what_it_may_claim(was, later, kept):
     policy = Policy(max_examples=100)
     _, sites = tightened(policy, {"x": Enrolment("token", was)}, policy, {"x": Limits(later)})
     assert sites["x"].max_examples == kept
+
+
+@pytest.mark.parametrize(("was", "later", "kept"), [(None, 9000, 9000), (8000, 9000, 8000), (8000, 700, 700)])
+def test_a_stricter_model_puts_no_site_below_what_it_had_both_times(was, later, kept):
+    def policy(limit):
+        return Policy(max_examples=limit, settings={"epsilon": limit} if limit else {})
+
+    _, sites = tightened(policy(was), {"x": Enrolment("token")}, policy(500), {"x": Limits(later, later)})
+    assert Limits.of(sites["x"]) == Limits(kept, kept)
+
+
+def test_a_restore_gives_no_site_the_cap_of_its_namesake():
+    def enrol(token, cap):
+        assert toy.commit(admin.add_sites(toy.view(), "m", {"north": Enrolment(token, cap)}, 0))
+
+    early = snapshot(toy := Toy())
+    enrol("the first", None)
+    assert toy.commit(admin.set_cap(toy.view(), "m", "north", 5, 0))
+    restore_in_place(toy, early)
+    enrol("the second", 5000)
+    restore_in_place(toy, snapshot(toy))
+    assert toy.model().sites["north"].max_examples == 5000

@@ -16,5 +16,7 @@ def add_snapshots(survey: Survey, place: str | Path, key_file: str | Path | None
         log = [Put(f"log/{number}", encode(line)) for number, line in enumerate(snapshot.backup.log)]
         ended = [tokens.ended(model.id, token) for model in snapshot.backup.every_model for token in model.ended]
         view = as_view(snapshot.backup.models, log + ended)
-        survey.add(Candidate(f"snapshot:{snapshot.id}", view, gaps=snapshot.backup.gaps))
+        survey.add(
+            Candidate(f"snapshot:{snapshot.id}", view, gaps=snapshot.backup.gaps, taken_in=snapshot.backup.lineage)
+        )
         survey.newest_backup = Witness(position=snapshot.backup.lineage.position)

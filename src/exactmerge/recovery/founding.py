@@ -14,7 +14,18 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, erasure, expiry, lineage, people, retention, tokens, trail
+from exactmerge.rounds import (
+    admin,
+    ended_tokens,
+    erasure,
+    expiry,
+    lineage,
+    people,
+    retention,
+    safeguards,
+    tokens,
+    trail,
+)
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import Cluster, Founding
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
@@ -52,12 +63,14 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         _delete(view, list(rewritten.let_go(view, later.view)))
         for model, number in survey.expired(view, later):
             _delete(view, retention.forget_version(model, number))
+    for fact in _safeguards(survey, chosen):
+        put(fact)
     views = [candidate.view for candidate in survey.candidates]
     for step in ended_tokens.carry_over(view, views, now):
         apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
-        since = tokens.all_ended(view, model.round.model_id) - tokens.all_ended(old, model.round.model_id)
-        for mark in sorted(tokens.uploads_erased(model.entries, since)):
+        seen, ended = (tokens.all_ended(each, model.round.model_id) for each in (old, view))
+        for mark in sorted(tokens.uploads_erased(model.entries, seen, ended)):
             put(tokens.ended(model.round.model_id, mark))
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
@@ -86,6 +99,15 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
     deleted = tuple(sorted(retention.deleted_for_good(old) - living))
     put(Put("founding", encode(replace(founding, known=survey.known_beside(view), deleted_for_good=deleted))))
     return view
+
+
+def _safeguards(survey: Survey, chosen: Candidate) -> list[Put]:
+    """A restore keeps what was made stricter. In the new ledger it cannot tell which word is older than a snapshot."""
+    if not chosen.is_snapshot:
+        return list(safeguards.mended(chosen.view))
+    later = (each for each in survey.tips() if not each.misses(chosen))
+    ordered = sorted(later, key=lambda each: (each.is_quorate, each.view.revision))
+    return [fact for each in ordered for fact in safeguards.left_by(each.view)]
 
 
 def _delete(view: View, writes: Sequence[Write]) -> None:

@@ -16,7 +16,7 @@ from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
 from exactmerge.recovery.rewritten import expired, superseded
 from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position, is_fact
+from exactmerge.rounds.lineage import NOWHERE, STRETCH, Lineage, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.view import Model, View
@@ -44,6 +44,7 @@ class Candidate:
     is_quorate: bool = False  # It is the ledger's own data, and enough of its members were read to miss no write.
     word: str = ""  # Once it is chosen with --from, this is what the new ledger records of that.
     gaps: tuple[str, ...] = ()  # in words, what a snapshot was taken without
+    taken_in: Lineage = field(default_factory=Lineage)  # the history of a snapshot, which its view lacks
 
     @property
     def is_snapshot(self) -> bool:
@@ -80,6 +81,11 @@ class Candidate:
 
     def is_behind(self, other: "Candidate") -> bool:
         return self.seen.is_in(other.view) and not other.seen.is_in(self.view)
+
+    def misses(self, snapshot: "Candidate") -> bool:
+        """Whether it has a past in common with the snapshot, and stopped or turned off before that was taken."""
+        mine, its = self.view.lineage, snapshot.taken_in
+        return bool(mine.ends.keys() & its.ends.keys()) and not mine.includes(its.position)
 
     def is_idle_branch_of(self, other: "Candidate") -> bool:
         """Whether it is the ledger, and nodes have only joined it since it parted from a history that did more."""

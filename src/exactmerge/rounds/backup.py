@@ -128,7 +128,7 @@ class SavedModel(Document, frozen=True):
         return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
 
     def with_ended(self, later: frozenset[str]) -> "SavedModel":
-        return replace(self, ended=self.ended.union(later, tokens.uploads_erased(self.entries, later - self.ended)))
+        return replace(self, ended=self.ended.union(later, tokens.uploads_erased(self.entries, self.ended, later)))
 
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
         own = {site: safeguards.Limits.of(each) for site, each in later.sites.items() if not each.erased}
@@ -402,12 +402,11 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     is_in_doubt = have_left or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
     facts = [tokens.still_locked(view, saved.id)] if saved.locked or is_in_doubt else []
     forks = given_up.forks_in(ended)
-    at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, life.lineage.position if life else NOWHERE)
+    taken_at = life.lineage.position if life else NOWHERE
+    at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, taken_at)
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
-    facts += [
-        tokens.ended(saved.id, each) for each in sorted(tokens.uploads_erased(saved.entries, ended - saved.ended))
-    ]
-    _, sites = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, saved.sites)
+    facts += [tokens.ended(saved.id, each) for each in sorted(tokens.uploads_erased(saved.entries, saved.ended, ended))]
+    _, sites = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, saved.sites, taken_at)
     for site, enrolment in (sites | dict(participation.numbered(sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]

@@ -49,7 +49,8 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
     writes += [Put(key, encode(replace(left, unused=True))), *map(Delete, _own_keys(name, site))]
-    writes += [tokens.ended(current.model_id, tokens.erased(site)), Delete(safeguards.site_key(current.model_id, site))]
+    mark = tokens.next_erasure(site, () if old.erased else tokens.all_ended(view, current.model_id))
+    writes += [tokens.ended(current.model_id, mark), Delete(safeguards.site_key(current.model_id, site))]
     if not old.erased:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))

@@ -4,7 +4,7 @@ The ledger keeps that word past a deletion: the model's in `safeguards/MODELID`,
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 import msgspec
 from msgspec import Struct
@@ -17,6 +17,7 @@ from exactmerge.formats.review import EPSILON, SETTINGS, Setting, Settings, aske
 from exactmerge.rounds import obstacles, tokens
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Put
+from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.view import Model, View
 
 TABLE = "safeguards"
@@ -80,14 +81,15 @@ def _policy(was: Policy, later: Policy) -> Policy:
 
 def tightened(policy: Policy, sites: Sites, later: Policy, own: Mapping[str, Limits]) -> tuple[Policy, Sites]:
     """`own` has the later limits of those sites that they are known of."""
-    policy, sites = _policy(policy, later), dict(sites)
-    central, later_central = Limits.of(policy), Limits.of(later)
+    kept, sites = _policy(policy, later), dict(sites)
     for site in sites.keys() & own.keys():
         was = sites[site]
-        limits = _stricter(Limits.of(was).over(central), own[site].over(later_central))
-        cap, settings = limits.max_examples or was.max_examples, _asking(was.settings, limits.epsilon)
+        had, unchanged = (Limits.of(was).over(Limits.of(each)) for each in (policy, kept))
+        due = _stricter(had, own[site].over(Limits.of(later))).over(had)
+        cap = was.max_examples if due.max_examples == unchanged.max_examples else due.max_examples
+        settings = _asking(was.settings, None if due.epsilon == unchanged.epsilon else due.epsilon)
         sites[site] = replace(was, max_examples=cap, settings=settings)
-    return policy, sites
+    return kept, sites
 
 
 def site_key(model_id: str, site: str) -> str:
@@ -104,9 +106,30 @@ def at_deletion(model: Model) -> Put:
     return Put(f"{TABLE}/{model.round.model_id}", encode(policy))
 
 
-def as_the_ledger_knows(view: View, model_id: str, policy: Policy, sites: Sites) -> tuple[Policy, Sites]:
+def mended(view: View) -> Iterator[Put]:
+    """A site that was enrolled or taken over may have found an earlier word under its name."""
+    for model in view.models.values():
+        for site, enrolment in model.sites.items() if model.version >= 0 else ():
+            fact = of_site(model, site, enrolment)
+            if fact.key in view.raw and view.raw[fact.key].value != fact.value:
+                yield fact
+
+
+def left_by(view: View) -> list[Put]:
+    """For a ledger that replaces this one without its models."""
+    stored = (Put(key, fact.value or b"") for key, fact in view.raw.items() if key.startswith(f"{TABLE}/"))
+    living = (at_deletion(model) for model in view.models.values() if model.version >= 0)
+    return [*stored, *living, *mended(view)]
+
+
+def as_the_ledger_knows(
+    view: View, model_id: str, policy: Policy, sites: Sites, taken_at: Position = NOWHERE
+) -> tuple[Policy, Sites]:
+    """A word on a site from before the snapshot was `taken_at` is in the snapshot, or was about a namesake."""
+    since = taken_at.revision if view.revision_of(f"{STRETCH}/{taken_at.stretch}") >= taken_at.revision else 0
     last = view.raw.get(f"{TABLE}/{model_id}")
     later = msgspec.json.decode(last.value or b"", type=Policy) if last else policy
     facts = {site: view.raw.get(site_key(model_id, site)) for site in sites}
-    own = {site: msgspec.json.decode(fact.value or b"", type=Limits) for site, fact in facts.items() if fact}
+    newer = {site: fact.value or b"" for site, fact in facts.items() if fact and fact.revision > since}
+    own = {site: msgspec.json.decode(value, type=Limits) for site, value in newer.items()}
     return tightened(policy, sites, later, own)

@@ -48,8 +48,9 @@ def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedMod
 
 def _standing_in(was: SavedModel, model: SavedModel) -> SavedModel:
     """With the revocations, erasures and safeguards that came since, which a restore looks for in later snapshots."""
-    since = model.ended - was.ended
-    erased = {entry.upload for site, entry in was.uploads.items() if tokens.any_in(since, [tokens.erased(site)])}
+    erased = {
+        entry.upload for site, entry in was.uploads.items() if tokens.was_erased_since(site, was.ended, model.ended)
+    }
     blobs = [blob for blob in was.blobs if blob.kind != "upload" or blob.hash not in erased]
     return replace(was.with_ended(model.ended).as_strict_as(model), blobs=blobs)
 

@@ -29,6 +29,12 @@ def descends(now: SavedModel | None, was: SavedModel) -> bool:
     )
 
 
+def has_seen(now: SavedModel, was: SavedModel) -> bool:
+    """Whether it is later, even if the model has gone back in between. An early release's may be."""
+    position = was.lives[-1].lineage.position
+    return was.format < FIRST_WITH_POSITIONS or any(life.lineage.includes(position) for life in now.lives)
+
+
 def _has_version(now: SavedModel, was: SavedModel) -> bool:
     """Something must show it: the hash of the snapshot's newest version, or its figures, which outlast it."""
 

@@ -77,6 +77,18 @@ def erased(site_or_upload: str) -> str:
     return digest(encode(["erased", site_or_upload]))
 
 
+def next_erasure(site: str, seen: Collection[str]) -> str:
+    """Stands in the set for the first erasure of that name after those `seen`, since a name can be enrolled again."""
+    mark = erased(site)
+    while any_in(seen, [mark]):
+        mark = digest(encode(["erased again", mark]))
+    return mark
+
+
+def was_erased_since(site: str, seen: Collection[str], later: Collection[str]) -> bool:
+    return any_in(later, [next_erasure(site, seen)])
+
+
 def erased_later(upload: str) -> str:
     """Stands in the set for an upload whose site was erased at some other time than during its round.
 
@@ -85,12 +97,13 @@ def erased_later(upload: str) -> str:
     return digest(encode(["erased later", upload]))
 
 
-def uploads_erased(entries: Mapping[str, Entry], since: Collection[str]) -> set[str]:
-    """Digests for the uploads of the sites that were erased `since` these entries were saved.
+def uploads_erased(entries: Mapping[str, Entry], seen: Collection[str], later: Collection[str]) -> set[str]:
+    """Digests for the uploads of the sites that were erased since these entries were saved with the set `seen`.
 
     An erasure marks only an upload to the round under way, and going back can make an earlier round that again.
     """
-    return {erased_later(entry.upload)[:DIGITS] for site, entry in entries.items() if any_in(since, [erased(site)])}
+    uploads = (entry.upload for site, entry in entries.items() if was_erased_since(site, seen, later))
+    return {erased_later(upload)[:DIGITS] for upload in uploads}
 
 
 def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:

@@ -129,7 +129,7 @@ def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedMod
     others = (other.ended for each in every if (other := each.backup.model(model.id)))
     own = {enrolment.token_hash[: tokens.DIGITS] for enrolment in model.sites.values() if enrolment.token_hash}
     elsewhere = (other.ended & own for each in every for other in each.backup.every_model)
-    erasures = {tokens.erased(site)[: tokens.DIGITS] for site in model.sites}
+    erasures = {tokens.next_erasure(site, model.ended)[: tokens.DIGITS] for site in model.sites}
     absent = (
         marks & (own | erasures if model_id == model.id else own)
         for each in every
@@ -151,7 +151,11 @@ def _as_later_logs_say(
 
 
 def _with_later_safeguards(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
-    return reduce(SavedModel.as_strict_as, _newest_states(model, every), model)
+    """A history that has not seen the snapshot may have been given up before it, so only its seal counts."""
+    states = _newest_states(model, every)
+    model = reduce(SavedModel.as_strict_as, [each for each in states if snapshots.has_seen(each, model)], model)
+    is_sealed = any(each.policy.seal_uploads for each in (model, *states))
+    return replace(model, policy=replace(model.policy, seal_uploads=is_sealed))
 
 
 def _warn_of_safeguards(saved: SavedModel, restored: SavedModel) -> None:

@@ -48,9 +48,8 @@ def _erased_since(sources: Sequence[Backup], cluster: Backup) -> set[tuple[str, 
         for source in sources
         for was in source.models
         for now in filter(None, (cluster.model(was.id), sources[0].model(was.id)))
-        if (since := now.ended - was.ended)
         for site in was.sites
-        if tokens.any_in(since, [tokens.erased(site)])
+        if tokens.was_erased_since(site, was.ended, now.ended)
     }
 
 

@@ -1,0 +1,79 @@
+"""What a recovery must pass on of the safeguards and erasures that it gives up."""
+
+import pytest
+
+from exactmerge import Refused
+from exactmerge.client.admin.backup import back_up, restore
+from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.recovery.founding import first_view
+from exactmerge.recovery.survey import Candidate
+from exactmerge.rounds import admin, safeguards
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.saved_view import as_view
+from tests.client.roles import auditor
+from tests.recovery.test_choosing import NEW, survey_of
+from tests.rounds.test_restoring import roll_back, snapshot
+from tests.rounds.toy import Toy
+
+
+def test_going_back_to_a_backup_keeps_what_was_made_stricter_until_it_is_lifted(one_machine):
+    def go_back(name):
+        scene.recover("--backup", folder, "--from", f"snapshot:{name}")
+        restore(scene.admin, folder, snapshot=name)
+        (now,) = facts_of(scene.admin, look=True).models
+        return now.policy.hold, now.sites["a"].max_examples, now.policy.seal_uploads
+
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "a")
+    early = back_up(scene.admin, folder).snapshot
+    scene.admin.set_policy(model, hold=True), scene.admin.cap_site(model, "a", 5)
+    back_up(scene.admin, folder)
+    scene.admin.set_policy(model, seal_uploads=True)
+    assert go_back(early) == (True, 5, True)
+    scene.admin.set_policy(model, hold=False, seal_uploads=False), scene.admin.cap_site(model, "a", None)
+    assert go_back(back_up(scene.admin, folder).snapshot) == (False, None, False)
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_a_ledger_from_before_the_snapshot_passes_no_safeguard_on(is_rolled_back):
+    toy = Toy(hold=True)
+    disks = dict(toy.keys)
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"hold": False}, 0))
+    taken = snapshot(toy)
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"hold": True}, 0))
+    if is_rolled_back:
+        roll_back(toy, disks)
+    survey = survey_of(toy.view())
+    survey.add(chosen := Candidate("snapshot:s", as_view(taken.models, []), taken_in=taken.lineage))
+    view = first_view(survey, chosen, NEW, 0)
+    assert safeguards.as_the_ledger_knows(view, "m1", taken.models[0].policy, {})[0].hold != is_rolled_back
+
+
+def test_a_new_ledger_has_no_cap_of_a_sites_namesake():
+    toy = Toy()
+    assert toy.commit(admin.set_cap(toy.view(), "m", "x", 5, 0))
+    toy.put("site/m/x", Enrolment("the namesake's", 5000))
+    survey, model = survey_of(toy.view()), toy.model()
+    view = first_view(survey, survey.choose(None), NEW, 0)
+    assert safeguards.as_the_ledger_knows(view, "m1", model.policy, model.sites)[1] == model.sites
+
+
+@pytest.mark.parametrize("way_back", ["copy", "deletion"])
+def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine, way_back):
+    scene = one_machine(keep_uploads=2)
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "leaver"), scene.admin.erase_site(model, "leaver")
+    scene.push("leaver"), scene.push("stayer")
+    copy = scene.copy_ledger()
+    back_up(auditor(scene.admin), folder)
+    scene.close()
+    scene.admin.erase_site(model, "leaver")
+    if way_back == "copy":
+        scene.choose_copy(copy)
+    else:
+        scene.admin.delete_model(model, scene.admin.model_status(model).id)
+        restore(scene.admin, folder)
+    scene.admin.confirm_sites(model)
+    with pytest.raises(Refused, match="erased 'leaver'"):
+        scene.admin.close_round(model)
