@@ -499,8 +499,32 @@ def test_nor_does_one_that_left_other_files_too(federation, site, other):
     path.touch()
     saved = step(site, 0)
     close(federation)
+    assert refusal(site.pull, 4, carry=trained) == "invalid"  # So far it may be any folder.
+    (trained / "tmp-checkpoint-1").mkdir()
     assert "cut short" in site.pull(4, carry=trained).carried.reason
     saved.rename(trained / "checkpoint-2")
     assert site.pull(4, carry=trained).carried.reason.endswith("['checkpoint-2']")
     (trained / "checkpoint-2").rename(trained / "final")
     assert refusal(site.pull, 4, carry=trained) == "invalid"
+
+
+def test_nor_do_arrays_among_its_runs(federation, site):
+    ((trained := federation.folder / "output") / "runs").mkdir(parents=True)
+    (trained / "runs" / "evaluations.npz").touch()
+    assert "cut short" in site.pull(4, carry=trained).carried.reason
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="a wrong folder can have the same files")
+def test_nor_does_a_log_from_before_its_first_checkpoint(federation, site):
+    (trained := federation.folder / "output").mkdir()
+    (trained / "train.log").touch()
+    assert site.pull(4, carry=trained).carried.state == "dropped"
+
+
+@pytest.mark.parametrize("has_a_checkpoint", [False, True])
+def test_an_adapter_in_another_format_is_not_called_cut_short(site, has_a_checkpoint):
+    saved = step(site, 0)
+    (saved / "adapter_model.safetensors").rename(saved / "adapter_model.pt")
+    if has_a_checkpoint:
+        (saved / "checkpoint-2").mkdir()
+    assert refusal(site.pull, 4, carry=saved) == "invalid"

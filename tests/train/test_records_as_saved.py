@@ -82,8 +82,12 @@ AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         "Patient,Überweiser\nPrivate,Lee.\nRest.\nFluids.\nPrivate,Lee.\nCream.\n",
         "patient,text\nPrivate, rest.\nPrivate, no pain.\n",
         "id,text\n1001,61 years old\n1002,7 years old\n",
+        "mrn,note\n480210,2026-03-04 Fever.\nPlan: rest\n480211,2026-03-05 Rash.\nPlan: cream\n",
+        "mrn,note\nA17,3 days of fever.\nPlan: rest\nA18,2 days of rash.\nPlan: cream\n",
         pytest.param('"Private"," Rest."\n"Private"," No pain."\n', id="only quotes"),
         pytest.param("Private, rest.\nPrivate, no pain.\n", marks=AS_SENTENCES),
+        pytest.param("Private,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES, id="uneven"),
+        pytest.param("1001,61 years old\n1002,7 years old\n", marks=AS_SENTENCES, id="only between digits"),
     ],
 )
 def test_so_is_a_table_of_another_make(tmp_path, table):

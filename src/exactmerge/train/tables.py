@@ -30,7 +30,7 @@ def _has_columns(sample: str, separator: str) -> bool:
     if len(rows) > 1 and _is_header(rows[0]):
         if _even_width(_rows(sample, separator)) == len(rows[0]):  # Under a header, a cell may begin with anything.
             return True
-        if len(rows[1]) > 1 and any(_has_two_cells(row, separator) for row in rows[1:]):
+        if len(rows[1]) > 1 and (_has_a_key(rows[1]) or any(_has_two_cells(row, separator) for row in rows[1:])):
             return True  # Its rows may be uneven, since some databases write line breaks without quotes.
     width = _even_width(rows)
     return any(_has_two_cells(row, separator) for row in rows if len(row) == width)
@@ -48,6 +48,11 @@ def _even_width(rows: list[list[str]]) -> int | None:
 
 def _is_header(row: list[str]) -> bool:
     return sum(map(bool, row)) > 1 and all(map(NAME.fullmatch, row))
+
+
+def _has_a_key(row: list[str]) -> bool:
+    """Under a header, `480210,2026-03-04` is two cells, unlike `Give 1,000 ml`."""
+    return len(row[0].split()) == 1 and bool(row[1].strip())
 
 
 def _has_two_cells(row: list[str], separator: str) -> bool:

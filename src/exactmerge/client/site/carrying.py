@@ -35,8 +35,8 @@ from exactmerge.formats.review import asked_epsilon
 from exactmerge.limits import ADAPTER_CONFIG_BYTES
 from exactmerge.verify import judging, proofs
 
-# The only places where a trainer has weights before its last save. Beside them, it may keep any logs.
-UNFINISHED = re.compile(r"\.tmp.*|(tmp-)?checkpoint-\d+")
+UNFINISHED = re.compile(r"\.tmp.*|(tmp-)?checkpoint-\d+")  # Only these show that other files are a trainer's logs.
+BEFORE_WEIGHTS = re.compile(rf"README\.md|runs|{UNFINISHED.pattern}")  # from PEFT and a Trainer
 WEIGHTS_SUFFIXES = (".safetensors", ".bin", ".npz", ".gguf")
 
 
@@ -54,8 +54,11 @@ def _is_cut_short(folder: Path) -> bool:
     weights, config = folder / starting.ADAPTER_WEIGHTS, folder / starting.ADAPTER_CONFIG
     if not weights.exists():
         with disk_errors(folder, "the work to carry"):
-            others = (path for path in folder.iterdir() if not UNFINISHED.fullmatch(path.name))
-            return not any(map(_holds_weights, others))  # Those would show a wrong folder, or another format.
+            paths = list(folder.iterdir())
+            others = [path for path in paths if not BEFORE_WEIGHTS.fullmatch(path.name)]
+            if others and not any(UNFINISHED.fullmatch(path.name) for path in paths):
+                return False
+            return not (config.exists() or any(map(_holds_weights, others)))  # a wrong folder, or another format
     if not config.exists():
         return True
     with open_file(weights) as tensors, open_file(config) as options:
@@ -76,7 +79,7 @@ def _why_unsaved(folder: Path) -> str:
     inner = (path for path in folder.glob("checkpoint-*") if path.is_dir() and not _is_cut_short(path))
     if not (whole := sorted((path.name for path in inner), key=lambda name: (len(name), name), reverse=True)):
         return "its save was cut short"
-    return f"it has no whole adapter of its own. To carry a checkpoint, pull again with one of {quote(whole)}"
+    return f"it has no whole adapter of its own. To carry a checkpoint, pull without --wait, with one of {quote(whole)}"
 
 
 @dataclass(frozen=True)
