@@ -17,3 +17,4 @@ Two model-run tests left these as suspicions.
 | `site erase` does not name another model at which a restore has brought that site back | Only read. It goes by the log, which no longer has the name. That restore names the site, and asks for the erasure to be repeated. |
 | A recovery ends a token for a namesake's revocation at another model | Not run. The mark has no model in it, so this errs towards ending a token, and `site rotate` mends it. |
 | Sites stay with a node that is cut off, and miss 2 s rounds | Not run. |
+| A later `epsilon` takes a site over the limit of 32 settings | True, and an expected failure in `tests/rounds/test_safeguards.py`. By reading, that site is stopped until the admin removes a setting. No fix was tried, since any would drop one of its settings unasked. |

@@ -10,8 +10,8 @@ Model-run tests left these as suspicions.
 | Each node decodes its notes for every starting peer | True by reading, and [ended](hearing-witnesses.md). The restart with 30,000 sites was not timed again. |
 | A damaged leader outvotes a sound member. A SQLite file is put back under running nodes. A second old copy revives a token. Five seats start with one absent. An old machine returns beside its replacement. A member's disk is full. | Each was run again on real processes, and held. |
 | When an old host returns to a rebuilt cluster, a prune says that there is no working ledger | The refusal is right, since that node has another history. Its words were wrong, and now name the node. After `--from` with the working ledger, all three nodes were ready |
-| `--list` then says that the new ledger gives up uploads that it has counted | So it does, and the prune too. A ledger has only each site's last receipt, so it cannot show an earlier one. It names too much, and was left so |
-| A candidate's mark does not cover its files | Run: after a `model delete` between the listing and an undo, the undo went ahead and named the deletion and 17 missing files. The deletion had removed them, and the history that was left stayed a candidate. Left so |
+| `--list` then says that the new ledger gives up uploads that it has counted | So it does, and the prune too. A ledger has only each site's last receipt, so it cannot show an earlier one. It names too much, and was left so, as an expected failure in `tests/recovery/test_choosing.py`. A site's list of recent adapters was rejected by reading: it shows that an upload was accepted, and not that it counted, so a prune could delete its only copy unnamed |
+| A candidate's mark does not cover its files | Run: after a `model delete` between the listing and an undo, the undo went ahead and named the deletion and 17 missing files. The deletion had removed them, and the history that was left stayed a candidate. [A bug](bugs/mark-outlasts-a-deletion.md) |
 | A replay of a member's log leaves out alarms | [Mended earlier](bugs/replay-loses-writes.md), with a test |
 | Empty nodes take the new ledger before a recovery fills it | [Likewise](bugs/empty-nodes-serve-new-cluster.md) |
 | An old mark accounts for a member that still runs | [Likewise](bugs/old-mark-hides-unreachable-member.md) |

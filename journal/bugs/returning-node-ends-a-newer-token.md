@@ -14,4 +14,9 @@ To ask it of each candidate apart would have revived a token that a later histor
 
 **Tests:** `test_a_returning_node_ends_no_token_that_was_given_after_the_recovery` and `test_a_later_history_ends_a_rotated_token_that_it_has_never_heard_of` in `tests/rounds/test_ended_tokens.py`.
 
-**Cost:** By reading, a site that is enrolled anew, and not rotated, leaves no such trace. Its token still ends, and `site rotate` lets it back in.
+## A site that is enrolled anew
+
+It left no such trace, and lost its token too. A mark for each would not fit a full batch of enrolments.
+Sites are numbered in order, so the first enrolment after the model was put back notes its number in `enrolled/MODEL`. A site that was taken over has an older token, and is not spared.
+
+**Test:** `test_a_returning_node_spares_only_the_site_that_was_enrolled_after_the_recovery` in the same file. It runs the ledger's rules, and no processes.

@@ -16,6 +16,7 @@ from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server.ledger.sqlite import SqliteLedger
+from tests.rounds.test_restoring import restore_in_place, snapshot, with_uploads
 from tests.rounds.test_witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
 
@@ -358,3 +359,26 @@ def test_a_renewal_with_another_seal_works_only_after_a_history_is_given_up(is_u
     view = first_view(survey, by_word(survey, survey.candidates[not is_undo]), NEW, 1000)
     renewal = Renewal.sealed("the model's", "0" * 64, 900, 87300, "another history's")
     assert expiry.end_of(view, view.models["m"], "renewed", renewal) == (87300 if is_undo else 0)
+
+
+def test_a_deletion_since_the_listing_needs_a_new_word():
+    toy = Toy()
+    older = toy.view()
+    toy.round()
+    listed = survey_of(older, toy.view())
+    word = listed.label(listed.candidates[0])
+    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
+    survey = survey_of(older, toy.view())
+    with pytest.raises(Refused, match="may now give up more"):
+        survey.choose(word)
+    assert by_word(survey, survey.candidates[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leads-of-recovery.md")
+def test_a_rebuilt_ledger_is_not_said_to_give_up_an_upload_that_it_has_counted():
+    old, new = with_uploads("x"), Toy()
+    restore_in_place(new, snapshot(old))
+    assert new.commit(new.closing())
+    new.finish("abc"), new.round()
+    survey = survey_of(old.view(), new.view())
+    assert not [loss for loss in survey.given_up(survey.candidates[1]) if "the uploads of" in loss]

@@ -60,7 +60,7 @@ def test_a_new_ledger_has_no_cap_of_a_sites_namesake():
 
 
 @pytest.mark.parametrize("way_back", ["copy", "deletion"])
-def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine, way_back):
+def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine, way_back, caplog):
     scene = one_machine(keep_uploads=2)
     model, folder = scene.model, scene.folder / "backup"
     scene.admin.add_site(model, "leaver"), scene.admin.erase_site(model, "leaver")
@@ -74,6 +74,7 @@ def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine,
     else:
         scene.admin.delete_model(model, scene.admin.model_status(model).id)
         restore(scene.admin, folder)
+        assert "SITE` once you have decided on round 1" in caplog.text
     scene.admin.confirm_sites(model)
     with pytest.raises(Refused, match="erased 'leaver'"):
         scene.admin.close_round(model)

@@ -90,3 +90,23 @@ def test_a_later_history_ends_a_rotated_token_that_it_has_never_heard_of():
     toy.put("model/m", lineage.forked(toy.model().round, 2))
     assert toy.act(admin.set_token(toy.view(), "m", "x", None, 0))
     assert ("m", "x") not in go_back(toy, away)
+
+
+def test_a_returning_node_spares_only_the_site_that_was_enrolled_after_the_recovery():
+    def enrol(site, token):
+        assert toy.act(admin.add_sites(toy.view(), "m", {site: Enrolment(token)}, 0))
+
+    toy = Toy()
+    toy.put("model/m", lineage.forked(toy.model().round, 1))
+    enrol("before", "an old token")
+    copy = dict(toy.keys)
+    enrol("anew", "a token that is lost")
+    for site in ("before", "anew"):
+        assert toy.act(admin.set_token(toy.view(), "m", site, f"{site}, rotated", 0))
+    lost, toy.keys = dict(toy.keys), copy
+    toy.put("model/m", lineage.forked(toy.model().round, 2))
+    enrol("anew", "the one in its place"), enrol("last", "another")
+    # Only the marks by name: the absent node may never have seen the token that this history has.
+    away = {key: fact for key, fact in lost.items() if not key.endswith("/an old token")}
+    recovered, toy.keys = dict(toy.keys), away
+    assert {site for _, site in go_back(toy, recovered)} - set("xyz") == {"anew", "last"}

@@ -4,10 +4,11 @@ from itertools import product
 
 import pytest
 
+from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.review import SETTINGS
-from exactmerge.rounds import admin
+from exactmerge.rounds import admin, settings
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.safeguards import Limits, tightened
 from tests.rounds.test_restoring import restore_in_place, snapshot
@@ -60,3 +61,10 @@ def test_a_restore_gives_no_site_the_cap_of_its_namesake():
     enrol("the second", 5000)
     restore_in_place(toy, snapshot(toy))
     assert toy.model().sites["north"].max_examples == 5000
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/leads-of-backups.md")
+def test_a_later_epsilon_takes_no_site_over_the_limit_of_settings():
+    site = Enrolment("token", settings=POLICIES[-1].settings)
+    policy, sites = tightened(Policy(), {"x": site}, Policy(settings={"epsilon": 3}), {})
+    settings.check_count(policy.settings, "x", sites["x"].settings)

@@ -203,9 +203,10 @@ class Survey:
 
     @property
     def _mark(self) -> str:
-        """It changes once another ledger is founded, or a host answers that did not: each may add to the loss."""
-        ledgers = {each.view.founding.id for each in self.candidates if not each.is_offered}
-        return "+" + digest(encode([sorted(ledgers), sorted(self.unreachable)]))[-ID_DIGITS:]
+        """It changes with a new ledger, a deleted model, or a silent host that answers: each may add to the loss."""
+        views = [each.view for each in self.candidates if not each.is_offered]
+        ledgers, deleted = {view.founding.id for view in views}, {each for view in views for each in view.deletions}
+        return "+" + digest(encode([sorted(ledgers), sorted(self.unreachable), *sorted(deleted)]))[-ID_DIGITS:]
 
     def label(self, candidate: Candidate) -> str:
         """What --from takes for it. With the mark, that is the operator's word for the loss that is listed."""

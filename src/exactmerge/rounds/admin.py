@@ -101,6 +101,7 @@ def leftovers(model: Model) -> list[Write]:
         Delete(f"history/{model.name}"),
         Delete(f"held/{model.name}"),
         Delete(f"restored/{model.name}"),
+        Delete(f"enrolled/{model.name}"),
         Delete(f"asked/{model.name}"),
         Delete(f"ranking/{model.name}"),
         *(Delete(prefix, prefix=True) for prefix in prefixes),
@@ -207,10 +208,11 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     first_round = model.round.number + (not model.round.open)
     given = {"first_round": first_round, "expires_at": expiry.end_of_new(view, model, now)}
     # Its line in the log fails the write if another has given out a number meanwhile.
-    numbers = enumerate(fresh, participation.next_number(model.sites))
+    numbers = enumerate(fresh, first := participation.next_number(model.sites))
     enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], number=n, **given))) for n, site in numbers)
     writes = (*enrolments, *expiry.first_terms(view, model))
     guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
+    writes += tuple(given_up.enrolling(view, model, first))
     return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
 
 

@@ -31,7 +31,7 @@ def carry_over(view: View, others: Sequence[View], now: float) -> list[Decide]:
         rivals = set[str]().union(*(own for other, own in histories if not given_up.came_before(other, model)))
         by_any, by_rivals = _ended_by_name(view, model, every), _ended_by_name(view, model, rivals)
         for site, enrolment in model.sites.items():
-            is_named = by_rivals if given_up.was_rotated_since(view, model, site) else by_any
+            is_named = by_rivals if given_up.has_newer_token(view, model, site) else by_any
             if (hashed := enrolment.token_hash) and (tokens.any_in(digests, [hashed]) or is_named(site)):
                 steps += [partial(_revoke, name=name, site=site, token_hash=hashed, now=now)] * 2
     return steps + [partial(_mark, keys=keys[at : at + AT_ONCE]) for at in range(0, len(keys), AT_ONCE)]

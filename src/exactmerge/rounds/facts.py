@@ -29,6 +29,7 @@ blob/MODELID.ROUND/KIND/HASH    Copies
 history/MODEL                   figures of the last rounds; see history.py
 deleted/MODELID                 how often it was deleted, since a restore can bring it back
 restored/MODEL                  the lives of the model that it was restored from; see backup.py
+enrolled/MODEL                  how often it was put back, and the first number of a site since; see given_up.py
 last_snapshots                  by backup, the last snapshot that was stored in it; see backup.py
 sealed/MODELID                  its uploads were sealed when it was last deleted
 lifetime/MODELID                the last change of its tokens' lifetime when it was last deleted

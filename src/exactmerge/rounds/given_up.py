@@ -5,6 +5,8 @@ Like all marks in a model's set of ended tokens, these pass to any history that 
 
 from collections.abc import Iterable, Iterator
 
+import msgspec
+
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds import tokens
@@ -20,9 +22,25 @@ def ending(model: Model, site: str) -> list[Put]:
     return [tokens.ended(model.round.model_id, each) for each in (*forks, *marks_for(site, forks))]
 
 
-def was_rotated_since(view: View, model: Model, site: str) -> bool:
+def _first_enrolled(view: View, model: Model) -> int | None:
+    """The number of the first site that was enrolled after the model was last put back."""
+    if (fact := view.raw.get(f"enrolled/{model.name}")) is None:
+        return None
+    forks, number = msgspec.json.decode(fact.value or b"", type=tuple[int, int])
+    return number if forks == len(model.round.forks) else None
+
+
+def enrolling(view: View, model: Model, number: int) -> list[Put]:
+    forks = len(model.round.forks)
+    is_first = forks and _first_enrolled(view, model) is None
+    return [Put(f"enrolled/{model.name}", encode((forks, number)))] if is_first else []
+
+
+def has_newer_token(view: View, model: Model, site: str) -> bool:
     """Whether any token that the site has is from after the model was last put back."""
-    return any(each.key in view.raw for each in ending(model, site)[1:])
+    first, enrolment = _first_enrolled(view, model), model.sites[site]
+    is_new = first is not None and enrolment.number >= first and not (enrolment.moved or enrolment.numbered_in)
+    return is_new or any(each.key in view.raw for each in ending(model, site)[1:])
 
 
 def came_before(other: View, model: Model) -> bool:

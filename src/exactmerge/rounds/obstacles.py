@@ -156,8 +156,8 @@ def of_erased(model: Model, sites: Sequence[str]) -> Obstacle:
     return Obstacle(
         "exposed_update",
         f"round {number} has come back with uploads of the erased {listed(sites)}. If a version {number} was published "
-        "with them before, a merge without them gives their updates away to whoever has that. Discard the round, or "
-        "accept that with `round exclude --accept-exposure`",
+        "with them before, a merge without them gives their updates away to whoever has that. Discard the round, "
+        "which leaves them only an estimate from the next, or accept that with `round exclude --accept-exposure`",
         tuple(sites),
     )
 

@@ -69,7 +69,7 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
     log.warning(
         "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
         "that site's update to them; have the same sites push again. Discarding round %d is no cure, since the next "
-        "trains from the same weights",
+        "trains from the same weights, and so still gives them an estimate",
         model.round.number,
         model.name,
         model.round.number,
@@ -101,10 +101,13 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
 def _warn_of_erased(restored: SavedModel) -> None:
     revoked = (site for site, enrolment in restored.sites.items() if not enrolment.token_hash)
     if erased := [site for site in revoked if tokens.any_in(restored.ended, [tokens.erased(site)])]:
+        counted = (entry.upload for site, entry in restored.uploads.items() if not restored.sets_aside(site))
+        waits = not set(restored.round.erased).isdisjoint(counted)
         log.warning(
-            "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`",
+            "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`%s",
             listed(erased, 100),
             restored.name,
+            f" once you have decided on round {restored.round.number}, as `exactmerge status` asks" if waits else "",
         )
 
 
