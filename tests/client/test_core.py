@@ -439,3 +439,25 @@ async def test_an_upload_that_waited_in_line_is_guarded_again_before_its_bytes_l
         with pytest.raises(Refused, match="removed") if is_withdrawn else contextlib.nullcontext(), guarded_by(allow):
             await send_upload(transport, "m", 1, "0", [b"small"])
     assert arrived == ([] if is_withdrawn else [b"small"])
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_a_staged_upload_is_guarded_again_before_the_request_that_makes_it_count(serve, is_withdrawn):
+    async def node(request):
+        if request.content_length and request.content_length > 50_000:
+            return web.Response(status=413)
+        if request.path.startswith("/v1/staged/"):
+            pieces.append(await request.read())
+            return web.Response(text="[]")
+        counted.append(request.path)
+        return web.Response(body=encode(RECEIPT))
+
+    def allow():
+        if is_withdrawn and any(pieces):
+            raise Refused("records were removed")
+
+    pieces, counted = [], []
+    async with Transport(await serve(node), "token") as transport:
+        with pytest.raises(Refused, match="removed") if is_withdrawn else contextlib.nullcontext(), guarded_by(allow):
+            await send_upload(transport, "m", 1, "0", [bytes(100_000)])
+    assert (any(pieces), len(counted)) == (True, 0 if is_withdrawn else 1)

@@ -70,6 +70,7 @@ class Body:
         self._lapses = 0
         self._cut_bytes = math.inf  # A guess, unlike a proxy's answer, so it holds for this body alone.
         self.before_bytes: Callable[[], Awaitable[None]] | None = None  # of each request, once a node has invited them
+        self.after_staging: Callable[[], Awaitable[None]] | None = None  # before the request that names the pieces
 
     async def ask(self, attempt: Attempt, path: str) -> bytes:
         """What the cluster has of this body."""
@@ -95,6 +96,8 @@ class Body:
                 if self.size - offset < self._too_large(attempt):
                     return await self._request(attempt, method, path, headers, (offset, self.size), expects)
                 await self._stage(attempt, offset)
+                if self.after_staging:
+                    await self.after_staging()
                 self.furthest, staged = self.size, Staged(self._name, offset, self.size)
                 return await _past_unfit(partial(attempt.read, method, path, {**headers, STAGED_HEADER: str(staged)}))
             except _TryAgain:

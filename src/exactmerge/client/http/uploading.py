@@ -127,7 +127,7 @@ async def send_upload(
             known_offset = max(known_offset, offset)
         if guard := _Guard(check) if (check := before_sending.get()) else None:
             await guard.ask()
-            body.before_bytes = guard.ask_again
+            body.before_bytes, body.after_staging = guard.ask_again, guard.ask
         query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
         try:
             return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
