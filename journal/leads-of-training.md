@@ -60,6 +60,7 @@ We erased a site at five moments, and enrolled its folder again under the same n
 | A crash cut `trained/` short, and the loop gives `--carry` | [A bug](bugs/cut-save-stops-the-loop.md). We first took the refusal for right. |
 | Records are removed while an upload waits in a node's line | [A bug](bugs/withdrawn-while-in-line.md). |
 | SIGTERM just after an edit, with `--no-overlap` | [A bug](bugs/sigterm-after-an-edit.md). |
+| With `--hours`, each day begins with the first day's records | [A bug](bugs/later-day-leaves-out-a-line.md), for a last line that has grown. By reading, no removed record is trained on, since a changed file is read again. |
 | A killed trainer's folder has other files | [A bug](bugs/a-log-stops-the-loop.md). |
 | `--json` with its output on a full disk | [A traceback](bugs/full-output-gives-a-traceback.md). |
 

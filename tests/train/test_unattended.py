@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import pickle
 import signal
 import subprocess
 import sys
@@ -369,3 +370,17 @@ def test_outside_its_hours_no_process_holds_the_model(federation, command, monke
     code, lines, _ = command("--hours", "20:00-06:00", "--rounds", 2, "--no-overlap")
     assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, True), (2, True)])
     assert (by_day, len(by_night)) == ([set()], 2)
+
+
+def test_a_later_day_trains_on_a_last_line_that_has_long_been_finished(command, monkeypatch, tmp_path):
+    def shift(work, *_):
+        (notes := tmp_path / "notes.txt").write_text(notes.read_text() + "sis was ruled out")
+        _, source, _ = pickle.loads(pickle.dumps(work)).args
+        source.take(source.changed())
+        return days.append(source.records) or True
+
+    days = []
+    (tmp_path / "notes.txt").write_text("fever\nsep")
+    monkeypatch.setattr(shifts, "is_on", lambda _: True)
+    monkeypatch.setattr(shifts, "_shift", shift)
+    assert (command("--hours", "20:00-06:00")[0], days) == (0, [["fever", "sepsis was ruled out"]])

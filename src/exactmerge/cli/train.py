@@ -109,6 +109,8 @@ def run(args: argparse.Namespace) -> int | None:
             file.take(file.changed())
         if options.hours is None:
             return work(options, report, Tally())
+        for file in filter(None, (source, held_out)):
+            file.put_aside()
         with open_site(args, args.dir) as site:
             site.workspace.outbox.has_records = source.has
             work_in_shifts(site, options.hours, options, work, report)

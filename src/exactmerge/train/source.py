@@ -59,6 +59,11 @@ class Source:
             self.records, self._hashes = records, _hashes(records)
         return records is not None
 
+    def put_aside(self) -> None:
+        """For a process that begins days later. It must not take what has changed since for a line being written."""
+        if not self._is_pipe:
+            self.records = []
+
     def lacks_any(self, records: list[Record]) -> bool:
         return records is not self.records and not _has_all(self._hashes, _hashes(records))
 
