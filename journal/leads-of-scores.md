@@ -18,7 +18,7 @@
 | A rotation at the old model, after the heir's deletion | A restore of the heir leaves only the new token, on the same cluster and on a rebuilt one. It now has a test. A recovery [had a bug there](bugs/token-of-a-deleted-heir-returns.md) |
 | An adapter of extras alone breaks the search for its receipt | No. It is refused as empty before that |
 | That search pushes real refusals out of the list | Not since [it records nothing](bugs/earlier-form-refused.md). After eight rounds, one refused push left one line |
-| An old pinned version that cannot be read hides a push's refusal | Yes, for an adapter without a stamp: `push` says that the file cannot be read. That file has the round's receipts, so nobody can tell whether the adapter counted there, and we left it so. Once the version was unpinned, the refusal came at once |
+| An old pinned version that cannot be read hides a push's refusal | Yes, for an adapter without a stamp: `push` says that the file cannot be read. That file has the round's receipts, so nobody can tell whether the adapter counted there, and we left it so. Once the version was unpinned, the refusal came at once. It is an expected failure in `tests/ops/test_open_bugs.py` |
 | The cluster's `status` waits for each model in turn | [A bug](bugs/ranking-outlasts-the-dashboard.md), by reading. After the fix, the first status of a restarted cluster named the best of 40 models in 0.2 s |
 | The shipped nginx serves an old best version | No. Four scores in a row each changed what `pull --version best` got |
 | Erasures and lifetimes, among rotations, take-overs and restores, end or revive the wrong token | Not in 20 random walks of about 25 steps. They had no recovery and no new cluster, and no token was old enough to expire |

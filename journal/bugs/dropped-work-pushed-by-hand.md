@@ -10,4 +10,4 @@
 
 **Test:** `test_no_command_sends_a_checkpoint_with_late_work_that_was_dropped` in `tests/train/test_unsent.py`.
 
-**Cost:** Every training that the folder saw before the drop is refused, since any may have had the withdrawn records. curl and another folder do not have the note.
+**Cost:** Every training that the folder saw before the drop is refused, since any may have had the withdrawn records. curl and another folder do not have the note, so `test_nor_is_it_sent_from_elsewhere` is expected to fail.

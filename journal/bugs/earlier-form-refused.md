@@ -17,4 +17,4 @@
 ## What remains
 
 Once the round's version has expired and the site has uploaded again, no receipt is left. The adapter is then just like one that was never sent, and both get the refusal that tells the usual cause. It counts once all the same. A case of the second test shows that, and is expected to fail.
-An adapter with extras is also refused once its start has expired, since its digest depends on that start.
+An adapter with extras is also refused once its start has expired, since its digest depends on that start. `test_and_with_extras` shows that.

@@ -26,3 +26,4 @@ We ran two crowds of 7,500 sites once each, on a busy machine, with the page ope
 So with about 600,000 values of the policy's metric, `status` is at the end of its wait.
 
 **Cost:** A pass over 800,000 values takes about 2 s of a core. So while such a crowd scores and callers keep asking, ranking can take two thirds of a node's core. If a pass outlasts the wait, the page and `status` name no best, and say why. `pull --version best` waits for the pass.
+A test in `tests/rounds/test_open_bugs.py` shows the cause, and is expected to fail.

@@ -11,3 +11,5 @@
 **Test:** `test_so_is_a_table_of_another_make` in `tests/train/test_records_as_saved.py`. Its cases with no header and with uneven rows, or commas only between digits, are expected to fail.
 
 **Cost:** Text is refused if its first line reads as a header and its second begins with a number such as `1,000`. Such a table is still missed if its first cell has two words.
+
+**Open:** Uneven rows also pass under a title, under a header such as `id #,text`, or with a space after each comma. Sentences can have those bytes too, and earlier widenings refused right text, so we tried none. That test has each case as an expected failure.

@@ -3,10 +3,11 @@
 import json
 
 import pytest
+from safetensors.numpy import load_file, save_file
 
 from exactmerge import Factors, Refused
 from exactmerge.client.site.check import check
-from tests.client.federation import CONFIG
+from tests.client.federation import CONFIG, WEIGHTS, weights
 from tests.client.test_careless import curl, moved
 from tests.client.test_wrong_starts import fresh_factors, push_fresh
 from tests.ops.tools import until
@@ -173,6 +174,36 @@ def test_and_once_its_start_has_expired(federation, has_stamp, pushes_on):
     assert site.push(trained, 1).upload == receipt["upload"]
     with pytest.raises(Refused):
         site.push(other, 1)
+
+
+@pytest.mark.parametrize(
+    "has_expired",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=Refused, reason="its digest needs its start")),
+    ],
+)
+def test_and_with_extras(federation, has_expired):
+    federation.model, norm = f"{federation.model}-extras", "model.norm.weight"
+    policy = {"min_sites": 1, "allow_unverified": True, "keep_versions": 2 if has_expired else 9, "keep_uploads": 0}
+    federation.admin.create_model(federation.model, base=federation.base, extras=["norm"], **policy)
+
+    def train(site):
+        trained = federation.train(start := site.pull(rank=4))
+        extra = {f"base_model.model.{norm}": (weights(start.base)[norm] + 1e-3).astype("f4")}
+        save_file(load_file(trained / WEIGHTS) | extra, trained / WEIGHTS)
+        return trained
+
+    site, other = federation.site(), federation.site("b")
+    for version in range(6):
+        if version == 1:
+            receipt = curl(federation, trained := train(site), f"{VOUCHED}&rank=4")
+        else:
+            other.push(train(other), 1)
+        federation.close()
+    until(lambda: (1 not in site.latest().kept) == has_expired, "the start to expire")
+    site.pull(rank=4)
+    assert site.push(trained, 1).upload == receipt["upload"]
 
 
 def finding(federation, site, adapter):

@@ -9,9 +9,11 @@ import psutil
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge import ExactMergeError, Refused
+from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.client.admin.backup import back_up
 from tests.client.federation import WEIGHTS, Federation
+from tests.client.test_vouched_repeats import unstamp
+from tests.ops.test_backup_faults import copies
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
 from tests.ops.test_scores import rows
@@ -130,3 +132,26 @@ def test_an_erased_name_is_in_no_file_of_the_ledger(start_cluster, tmp_path):
     federation.site("leaver")
     federation.admin.erase_site(federation.model, "leaver")
     assert not any(b"leaver" in path.read_bytes() for path in (tmp_path / "cluster").rglob("*.wal"))
+
+
+@pytest.mark.parametrize(
+    "is_lost",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=Unavailable, reason="it may have counted there")
+        ),
+    ],
+)
+def test_an_adapter_without_a_stamp_is_refused_though_an_old_version_cannot_be_read(federation, is_lost):
+    site = federation.site(patience_s=1)
+    for _ in range(3):
+        site.push(federation.train(site.pull(rank=4)), 1)
+        federation.close()
+    federation.admin.pin(federation.model, 1)
+    unstamp(unsent := federation.train((site := federation.site(folder="new", patience_s=1)).pull(rank=4)))
+    site.push(federation.train(site.pull(rank=4)), 1)
+    for path in copies(federation, "*.1.*") if is_lost else ():
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(Refused):
+        site.push(unsent, 1)

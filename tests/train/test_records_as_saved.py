@@ -88,11 +88,21 @@ AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         pytest.param("Private, rest.\nPrivate, no pain.\n", marks=AS_SENTENCES),
         pytest.param("Private,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES, id="uneven"),
         pytest.param("1001,61 years old\n1002,7 years old\n", marks=AS_SENTENCES, id="only between digits"),
+        pytest.param("id,text\nPrivate, fever.\nRest.\nFluids.\nPrivate, rash.\nCream.\n", marks=AS_SENTENCES),
+        pytest.param("Notes\nid,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES),
+        pytest.param("id #,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES),
+        pytest.param("id,text\nMRN 17,3 days of fever.\nRest.\nMRN 18,2 days of rash.\nCream.\n", marks=AS_SENTENCES),
     ],
 )
 def test_so_is_a_table_of_another_make(tmp_path, table):
     with pytest.raises(Refused, match="commas between its columns"):
         read(tmp_path, "notes.txt", table)
+
+
+@AS_SENTENCES
+def test_and_one_with_spaces_between_its_columns(tmp_path):
+    with pytest.raises(Refused, match="looks like a table"):
+        read(tmp_path, "stdin", "patient   text\nPrivate   Fever.\nPrivate   Rash.\n")
 
 
 @pytest.mark.parametrize(

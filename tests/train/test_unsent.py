@@ -1,6 +1,8 @@
 """Work that a Learner must not carry on, over a switch or a restart."""
 
+import contextlib
 import math
+import subprocess
 from unittest import mock
 
 import pytest
@@ -12,10 +14,12 @@ from exactmerge import Refused, Site
 from exactmerge.arithmetic.carry import SHARE
 from exactmerge.client.site import dropped
 from exactmerge.client.site.check import check
+from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.train import Learner, Round, carrier, watch
 from exactmerge.train.schedule import Schedule
 from exactmerge.verify import proofs
 from tests.train.federation import gap, take_version
+from tests.train.test_extras import curl
 from tests.train.test_overlap import held, push_for, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
@@ -334,6 +338,30 @@ def test_no_command_sends_a_checkpoint_with_late_work_that_was_dropped(federatio
     federation.close()
     assert [site.pull(4, carry=each).carried.state for each in (on_top, anew)] == ["dropped", "late"]
     assert not site.push(site.workspace.adapter, 3).unverified
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the Learner's folder has a note of the drop")
+@pytest.mark.parametrize("sender", ["curl", "another folder"])
+def test_nor_is_it_sent_from_elsewhere(federation, tmp_path, sender):
+    step(first := next(turns := federation.learner("site", rank=4).rounds(2, overlap=True)))
+    push_for(federation.learner("other", rank=4))
+    federation.close()
+    first.push(100)
+    step(second := next(turns), 1)
+    take_version(second)
+    PeftModel.save_pretrained(second.model, on_top := tmp_path / "on-top")
+    second.progress = 1.0
+    assert second.push(3) is None and second.is_put_off
+    turns.close()
+    proofs.recent.clear()
+    (site := Site(federation.url, federation.token("site"), tmp_path / "elsewhere")).pull(4)
+    with contextlib.suppress(Refused, subprocess.CalledProcessError):
+        if sender == "curl":
+            form = {"config": "adapter_config.json", "weights": "adapter_model.safetensors", "proof": PROOF_FILE}
+            curl(federation, "site", "adapters?examples=3", *(f"-F{key}=@{on_top / form[key]}" for key in form))
+        else:
+            site.push(on_top, 3)
+    assert site.latest().receipt is None
 
 
 @pytest.mark.parametrize("is_back_in_that_round", [False, True])

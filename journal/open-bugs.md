@@ -1,0 +1,17 @@
+# Open bugs that have no test of their own
+
+Each known issue in the README and the docs has a test that is expected to fail, and each such test has a line there. These parts of lines have none.
+
+| Issue | Why |
+|---|---|
+| A curl push without noise reaches a node before it is refused | No server can keep curl from sending, so nothing in the product could make a test pass. |
+| A crash loses the last seconds of presence | The kill would have to beat the next write, so the test would pass now and then. The lost count of refused calls has a test. |
+| An erased name is in what nodes of 0.7.0 have logged | Those logs are the operator's files, which no later release holds. |
+| A lost upload of 0.7.0's `train` is sent again after a withdrawal | It would take that release with torch. Its folder has no list of records, just like a `Learner`'s, which has a test. |
+
+For these, the test shows the cause. The symptom takes minutes, or depends on the machine.
+
+| Issue | What the test shows |
+|---|---|
+| `status` takes seconds at 600,000 values | One new score makes a node read the scores of every kept version again. |
+| With TLS, too few open files make uploads take minutes | A site past a node's places needs a new handshake. |
