@@ -164,17 +164,6 @@ async def find_receipt(transport: Transport, model: str, round: int, adapter: st
     return await transport.call(_unless_lost(action))
 
 
-async def look_for_receipt(transport: Transport, model: str, round: int, adapter: str) -> Receipt | None:
-    """Likewise for a round that is only a guess, so the cluster must not note the site as late for it."""
-    path = route("models", model, "rounds", round, "uploads", digest(adapter.encode()), "receipt", adapter=adapter)
-    try:
-        return (await transport.get(path, UploadState)).receipt
-    except ExactMergeError as error:
-        if error.code not in ("round_closed", "forgotten", "not_found"):
-            raise
-        return None
-
-
 def _unless_lost(action: Callable[[Attempt], Awaitable[T]]) -> Callable[[Attempt], Awaitable[T]]:
     async def ended_if_lost(attempt: Attempt) -> T:
         try:

@@ -18,7 +18,6 @@ from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
-from exactmerge.client.http.uploading import look_for_receipt
 from exactmerge.client.http.versions import get_latest, get_version, which_version
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
@@ -37,12 +36,12 @@ from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.api import Latest
+from exactmerge.formats.api import Latest, PastUpload
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import BEST, Which, check_not_private
-from exactmerge.formats.upload import Cover, adapter_name, check_shapes
+from exactmerge.formats.upload import Cover, check_shapes
 from exactmerge.verify.judging import judge_factors, judge_folder, read_trained
 from exactmerge.verify.pulls import leave
 
@@ -407,7 +406,7 @@ class Site(Client):
     ) -> Iterator[tuple[list[Factors | None], Stamp]]:
         """Of an adapter from another pull, which curl or another folder may have brought into its own round.
 
-        Without a stamp, each start that it could have had is tried. Only the right one gives an upload's name.
+        Without a stamp, the start of each upload that it could be is tried. Only the right one gives an upload's name.
         """
         with contextlib.suppress(Refused):
             own = stamp_of(folder, version.layout)
@@ -420,23 +419,28 @@ class Site(Client):
             # Each start's extras are a download, which a site that is merely late must not have to wait for.
             earlier = () if refusal.code == "round_closed" and trained.keys() - ranks.keys() else now.kept
             starts = {round - 1 for round in (*earlier, last) if 0 < round <= last}
-            for number in sorted(starts & {own.version} if own else starts, reverse=True):
+            sent = {} if own else self._factors_sent(starts, examples, now)
+            for number in sorted(starts & {own.version} if own else sent, reverse=True):
                 start = version  # Only extras are read against their start, so any version may do for an expired one.
                 if number in now.kept:
                     start = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
                 fresh = partial(Stamp, pulled.model_id, number, start.published.digest)
                 for each in [own] if own else [fresh(rank, tuple(ranks)) for rank in (0, max(ranks.values()))]:
                     records = self._read_if_vouched(folder, start, each)
-                    if records and (own or self._went_into(number + 1, name_of(records), examples, now)):
+                    if records and (own or name_of(records) == sent[number]):
                         yield records, each
 
-    def _went_into(self, round: int, factors: str, examples: int, now: Latest) -> bool:
-        if now.receipt and round == now.receipt.round:
-            return factors == now.factors
-        try:
-            return bool(self.run(look_for_receipt(self.transport, self.model, round, adapter_name(factors, examples))))
-        except Refused as answer:
-            return answer.code == "set_aside"
+    def _factors_sent(self, starts: set[int], examples: int, now: Latest) -> dict[int, str]:
+        """By start, the digest of each upload of this weight. A request for each would make a late site late again."""
+        uploads = [PastUpload(now.receipt.round, now.factors, now.receipt.examples)] if now.receipt else []
+        if len(starts) > 1:
+            try:
+                uploads += self.run(self.transport.get(route("models", self.model, "uploads"), list[PastUpload]))
+            except Refused as refusal:
+                if refusal.code != "not_found":  # 0.7.0 has no such list.
+                    raise
+        alike = {each.round - 1: each.factors for each in uploads if each.examples == examples}
+        return {number: alike[number] for number in starts & alike.keys()}
 
     def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp, rounds: list[int]) -> bool:
         """Of bytes that were pushed to `rounds`. Their time has a say only if no stamp or proof names a start."""

@@ -12,10 +12,11 @@ from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.flow.constants import SLOW_S
 from exactmerge.formats import upload
-from exactmerge.formats.api import UploadState
+from exactmerge.formats.api import PastUpload, UploadState
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
-from exactmerge.rounds import refusals
+from exactmerge.formats.review import Measures
+from exactmerge.rounds import erasure, refusals
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
@@ -114,10 +115,18 @@ async def put_upload(call: Call) -> Receipt:
             raise Unavailable(f"the upload must start over: {error}", "resume") from error
 
 
-@routes.add("GET", UPLOAD + "/receipt", Access.SITE, query=AdapterQuery, answer=UploadState)
-async def look_for_receipt(call: Call) -> UploadState:
-    """Whether an upload counted in a round to which it may never have been sent. No refusal is recorded."""
-    return UploadState(await _incoming(call).receipt(), 0)
+@routes.add("GET", MODEL + "/uploads", Access.SITE, answer=list[PastUpload])
+async def past_uploads(call: Call) -> list[PastUpload]:
+    """This site's accepted uploads to the rounds whose versions are kept, including those that were set aside."""
+    services, site, found = call.services, call.site or "", []
+    for round in sorted(call.model.versions.keys() - {0}):
+        if round not in call.model.versions or erasure.may_be_erased(services.view, call.model, site, round):
+            continue
+        receipts = await services.catalog.receipts(call.model, round)
+        factors = receipts.measures.get(site, Measures()).factors
+        accepted = chain(receipts.counted, receipts.dropped)
+        found += [PastUpload(round, factors, receipt.examples) for receipt in accepted if receipt.site == site]
+    return found
 
 
 @routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)
