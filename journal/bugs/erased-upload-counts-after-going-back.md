@@ -16,4 +16,4 @@ Setting the upload aside unasked [gave its update away](going-back-gives-away-an
 
 **Test:** `test_going_back_to_a_round_leaves_the_upload_of_a_site_that_was_erased_after_it_to_the_admin` in `tests/recovery/test_admins.py`.
 
-**Cost:** By reading, the second erasure of one name leaves no new mark, so only the logs can show that one.
+The second erasure of one name at first left no new mark. It now does: `test_so_it_does_after_the_second_erasure_of_a_name` in `tests/recovery/test_missing_uploads.py` goes back in five ways.

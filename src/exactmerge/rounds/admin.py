@@ -39,6 +39,7 @@ from exactmerge.rounds.facts import (
     Round,
     blob_prefix,
     tag,
+    unseen_upload,
 )
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -326,10 +327,13 @@ def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Tra
 
 
 def _without(model: Model, sites: Sequence[str]) -> Round:
-    dropped = frozenset(map(tag, (*sites, *(receipt.site for receipt in model.excluded))))
+    """An erased site may have no upload here; see `obstacles.erased_sites`."""
+    unseen = {unseen_upload(site, model.round.number) for site in sites}
+    erased = tuple(each for each in model.round.erased if each not in unseen)
+    dropped = frozenset(map(tag, (*filter(model.has_upload_of, sites), *(each.site for each in model.excluded))))
     if len(dropped) + len(model.round.dropped_earlier) > MOST_TAGS:
         raise Refused(f"at most {MOST_TAGS:,} sites' uploads can be set aside by name; discard the round", "too_large")
-    return replace(model.round, dropped=dropped)
+    return replace(model.round, dropped=dropped, erased=erased)
 
 
 def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool, *relied_on: Guard) -> Transaction:
@@ -399,10 +403,10 @@ def exclude(
     if number < model.round.number:
         _check_left_out(model, number, sites, receipts)
         return None
-    uploaded = {receipt.site for receipt in model.accepted}
-    if absent := [site for site in sites if site not in uploaded]:
+    erased = set(obstacles.erased_sites(model))
+    if absent := [site for site in sites if not (model.has_upload_of(site) or site in erased)]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
-    fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site)]
+    fresh = [site for site in dict.fromkeys(sites) if site in erased or not model.is_set_aside(site)]
     if not fresh:
         return None
     transaction = _merge_without(view, model, fresh, accepts_exposure)

@@ -4,6 +4,7 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 """
 
 import ast
+from collections.abc import Iterator
 from functools import reduce
 
 import msgspec
@@ -16,7 +17,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.rounds import admin, books, exposure, obstacles, participation, rules, safeguards, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
-from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
+from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag, unseen_upload
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
@@ -55,6 +56,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
         )
+        writes += _last_counted(model, site)
     current = replace(
         current,
         dropped_earlier={each: at for each, at in current.dropped_earlier.items() if each not in (site, tag(site))},
@@ -75,6 +77,13 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         writes.append(Put(f"model/{name}", encode(current)))
     guards = tuple(map(view.unchanged, (f"model/{name}", f"asked/{name}", key, *_own_keys(name, site))))
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
+
+
+def _last_counted(model: Model, site: str) -> list[Put]:
+    """A model that was put back does not know what the site sent in the history that it gave up."""
+    last = min(model.entries[site].round, model.version) if site in model.entries else 0
+    mark = tokens.last_counted(site, model.sites[site].number, last)
+    return [] if model.round.forks else [tokens.ended(model.round.model_id, mark)]
 
 
 def name_mark(name: str, site: str) -> Put:
@@ -142,11 +151,24 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
     return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
 
 
+def _unseen_uploads(view: View, model: Model, current: Round, ended: frozenset[str]) -> Iterator[str]:
+    """Of the erased sites that may have counted in this round, though it comes back without an upload of theirs."""
+    for site, enrolment in model.sites.items() if current.open else ():
+        has_upload = site in model.entries and model.entries[site].round == current.number
+        if has_upload or tokens.in_force(view, model, site):
+            continue
+        upload = unseen_upload(site, current.number)
+        earlier = (tokens.last_counted(site, enrolment.number, number) for number in range(current.number))
+        if tokens.any_in(ended, [tokens.erased_later(upload)]) and not tokens.any_in(ended, earlier):
+            yield upload
+
+
 def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, str]:
     """A round that comes back from before some erasures, and words for the log if that sets uploads aside.
 
     An erasure ends the token. So a site that still has one was let in after it, and has sent that upload anew.
-    An upload that the erasure did not itself set aside may be in a published version. It stops the round instead.
+    An upload that the erasure did not itself set aside may be in a published version. It stops the round instead,
+    and so does one that the site may have sent after the round was saved.
     """
     ended = tokens.all_ended(view, current.model_id)
     uploads = {
@@ -157,7 +179,7 @@ def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, st
     }
     sites = [site for site, upload in uploads.items() if tokens.any_in(ended, [tokens.erased(upload)])]
     later = (upload for upload in uploads.values() if tokens.any_in(ended, [tokens.erased_later(upload)]))
-    erased = tuple(dict.fromkeys((*current.erased, *later)))
+    erased = tuple(dict.fromkeys((*current.erased, *later, *_unseen_uploads(view, model, current, ended))))
     words = f"round {current.number} goes on without the erased {obstacles.listed(sites, 100)}" if sites else ""
     return replace(current, dropped=current.dropped.union(map(tag, sites)), erased=erased), words
 

@@ -78,6 +78,11 @@ def tag(site: str) -> str:
     return site if len(name) <= TAG_BYTES + len('""') else f"/{digest(name)}"[:TAG_BYTES]
 
 
+def unseen_upload(site: str, number: int) -> str:
+    """Stands for the hash of an upload that the site may have sent to this round in a history that was given up."""
+    return digest(encode(["unseen upload", site, number]))
+
+
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
@@ -202,7 +207,8 @@ class Round(Struct, frozen=True):
     forks: tuple[tuple[int, float], ...] = ()
     draw: Draw | None = None
     sealed_until: int = 0  # the round in which the policy seal_uploads was last lifted, whose uploads stay sealed
-    erased: tuple[str, ...] = ()  # hashes of its blobs that went with a site, and that no write may name again
+    # Hashes of its blobs that went with a site, and that no write may name again. Any `unseen_upload` is among them.
+    erased: tuple[str, ...] = ()
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""

@@ -14,7 +14,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
-from exactmerge.rounds.facts import Claims, Precedent
+from exactmerge.rounds.facts import Claims, Precedent, unseen_upload
 from exactmerge.rounds.totals import Tally
 from exactmerge.rounds.view import Model
 
@@ -146,17 +146,20 @@ def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
 
 
 def erased_sites(model: Model) -> list[str]:
-    """Whose uploads came back with the round under way, and wait for the admin; see `erasure.set_aside_again`."""
-    erased = set(model.round.erased)
-    return [receipt.site for receipt in model.counted if receipt.upload in erased] if erased else []
+    """For whom the round under way, which has come back, waits for the admin; see `erasure.set_aside_again`."""
+    if not (erased := set(model.round.erased)) or model.round.restores is not None:
+        return []
+    absent = (site for site, each in model.sites.items() if not (each.token_hash or model.has_upload_of(site)))
+    unseen = [site for site in absent if unseen_upload(site, model.round.number) in erased]
+    return [receipt.site for receipt in model.counted if receipt.upload in erased] + unseen
 
 
 def of_erased(model: Model, sites: Sequence[str]) -> Obstacle:
     number = model.round.number
     return Obstacle(
         "exposed_update",
-        f"round {number} has come back with uploads of the erased {listed(sites)}. If a version {number} was published "
-        "with them before, a merge without them gives their updates away to whoever has that. Discard the round, "
+        f"round {number} has come back from before the erased {listed(sites)} left. If a version {number} was published "
+        "with their uploads, a merge without them gives their updates away to whoever has that. Discard the round, "
         "which leaves them only an estimate from the next, or accept that with `round exclude --accept-exposure`",
         tuple(sites),
     )

@@ -16,7 +16,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.rounds.facts import Entry
+from exactmerge.rounds.facts import Entry, unseen_upload
 from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import Model, View
 
@@ -97,13 +97,25 @@ def erased_later(upload: str) -> str:
     return digest(encode(["erased later", upload]))
 
 
-def uploads_erased(entries: Mapping[str, Entry], seen: Collection[str], later: Collection[str]) -> set[str]:
-    """Digests for the uploads of the sites that were erased since these entries were saved with the set `seen`.
+def last_counted(site: str, number: int, round: int) -> str:
+    """Stands in the set for the fact that no version after this round's had the erased site with that number."""
+    return digest(encode(["last counted", site, number, round]))
+
+
+def uploads_of_erased(site: str, entry: Entry | None, round: int) -> list[str]:
+    """Marks for its last upload that a model has in this round, and for one that it may have sent afterwards."""
+    return [erased_later(upload) for upload in (unseen_upload(site, round), *([entry.upload] if entry else []))]
+
+
+def uploads_erased(
+    sites: Iterable[str], entries: Mapping[str, Entry], round: int, seen: Collection[str], later: Collection[str]
+) -> set[str]:
+    """Digests for the uploads of the sites that were erased since a model was saved in this round with the set `seen`.
 
     An erasure marks only an upload to the round under way, and going back can make an earlier round that again.
     """
-    uploads = (entry.upload for site, entry in entries.items() if was_erased_since(site, seen, later))
-    return {erased_later(upload)[:DIGITS] for upload in uploads}
+    gone = (site for site in sites if was_erased_since(site, seen, later))
+    return {mark[:DIGITS] for site in gone for mark in uploads_of_erased(site, entries.get(site), round)}
 
 
 def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:

@@ -24,6 +24,7 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
+from exactmerge.rounds.facts import unseen_upload
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.safeguards import Limits
 from exactmerge.rounds.snapshots import Snapshot
@@ -102,7 +103,8 @@ def _warn_of_erased(restored: SavedModel) -> None:
     revoked = (site for site, enrolment in restored.sites.items() if not enrolment.token_hash)
     if erased := [site for site in revoked if tokens.any_in(restored.ended, [tokens.erased(site)])]:
         counted = (entry.upload for site, entry in restored.uploads.items() if not restored.sets_aside(site))
-        waits = not set(restored.round.erased).isdisjoint(counted)
+        unseen = (unseen_upload(site, restored.round.number) for site in erased)
+        waits = not set(restored.round.erased).isdisjoint([*counted, *unseen])
         log.warning(
             "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`%s",
             listed(erased, 100),
