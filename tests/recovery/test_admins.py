@@ -189,6 +189,7 @@ def test_one_from_before_a_restore_and_an_erasure_keeps_the_version_that_the_era
     assert scene.state()[:4] == before[:4]
     assert erased not in {blob.hash for blob in sqlite.read(scene.copy_ledger()).blobs}
     scene.unlock()
+    scene.admin.exclude(scene.model, ["leaver"], accept_exposure=True)  # A restored model cannot rule a version 2 out.
     scene.advance()
     assert not back_up(scene.admin, scene.folder / "later").gaps
 
