@@ -15,6 +15,6 @@ Two model-run tests left these as suspicions.
 | A restore without a volume hides a gap in `site history` | [A bug](bugs/restored-history-hides-its-gap.md) |
 | `ranking.best` names a version that a snapshot lacks | Only read. The fact can, but `Model.best` gives only a kept version, and the next ranking is made from kept ones. |
 | `site erase` does not name another model at which a restore has brought that site back | Only read. It goes by the log, which no longer has the name. That restore names the site, and asks for the erasure to be repeated. |
-| A recovery ends a token for a namesake's revocation at another model | Not run. The mark has no model in it, so this errs towards ending a token, and `site rotate` mends it. |
+| A recovery ends a token for a namesake's revocation at another model | [A bug](bugs/recovery-ends-a-namesakes-token.md) |
 | Sites stay with a node that is cut off, and miss 2 s rounds | Not run. |
 | A later `epsilon` takes a site over the limit of 32 settings | True, and an expected failure in `tests/rounds/test_safeguards.py`. By reading, that site is stopped until the admin removes a setting. No fix was tried, since any would drop one of its settings unasked. |

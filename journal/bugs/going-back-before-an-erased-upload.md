@@ -11,9 +11,9 @@ After a restore, or a recovery from a copy, version 1 was made of the three, wit
 An open round that lacks its upload lists that among its erased blobs, and waits in the same way. `round exclude --accept-exposure` takes it off the list. No format changes.
 
 An erasure now also records the last round in which its site may have counted. If that is before the round that comes back, nothing waits.
-Only that record lifts the wait, so an erasure that left none is safe.
+Only that record lifts the wait, so an erasure that left none is safe. A model that was put back cannot tell, and records that instead.
 
-**Tests:** `tests/recovery/test_missing_uploads.py`.
+**Tests:** `tests/recovery/test_missing_uploads.py`. One test in `test_admins.py` erases a site at a restored model, and now has to decide on its round.
 
 **Cost:** The round also waits where no version had the site: after an erasure by 0.7.0, at a deleted model or at one that had been put back, or if the site counted only in later rounds.
 

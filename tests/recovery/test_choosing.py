@@ -361,8 +361,11 @@ def test_a_renewal_with_another_seal_works_only_after_a_history_is_given_up(is_u
     assert expiry.end_of(view, view.models["m"], "renewed", renewal) == (87300 if is_undo else 0)
 
 
-def test_a_deletion_since_the_listing_needs_a_new_word():
+@pytest.mark.parametrize("was_restored", [False, True])
+def test_a_deletion_since_the_listing_needs_a_new_word(was_restored):
     toy = Toy()
+    if was_restored:
+        toy.put("deleted/m1", 1)
     older = toy.view()
     toy.round()
     listed = survey_of(older, toy.view())

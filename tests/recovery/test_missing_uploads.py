@@ -72,8 +72,8 @@ def test_it_waits_for_the_admin_if_that_site_was_erased(scene, start_cluster, wa
 
 
 @pytest.mark.parametrize("is_second", [False, True])
-@pytest.mark.parametrize("way", ["deletion", "new cluster"])
-def test_or_was_erased_once_the_model_was_deleted(scene, start_cluster, way, is_second):
+@pytest.mark.parametrize("way", ["snapshot", "deletion", "new cluster"])
+def test_or_was_erased_once_the_model_was_deleted(scene, start_cluster, way, is_second, caplog):
     if is_second:
         scene.admin.add_site(scene.model, "leaver"), scene.admin.erase_site(scene.model, "leaver")
     scene.site("leaver")
@@ -82,6 +82,8 @@ def test_or_was_erased_once_the_model_was_deleted(scene, start_cluster, way, is_
     scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
     scene.admin.erase_site(scene.model, "leaver")
     past.go_back(way)
+    assert [site.revoked for site in scene.admin.sites(scene.model) if site.name == "leaver"] == [True]
+    assert "brought back 'leaver'" in caplog.text
     assert decide_and_publish(scene).sites == 3
 
 
@@ -114,6 +116,28 @@ def test_but_not_for_sites_that_no_version_since_can_have_had(scene, start_clust
     past.go_back(way)
     for site in leavers:
         scene.admin.erase_site(scene.model, site)
+    assert scene.close().sites == 3
+
+
+def test_unless_one_was_let_back_in_and_erased_again(scene, start_cluster):
+    scene.site("leaver")
+    past = Past(scene, start_cluster)
+    scene.admin.erase_site(scene.model, "leaver")
+    past.go_back("deletion")
+    scene.tokens["leaver"] = scene.admin.rotate_token(scene.model, "leaver")
+    scene.push("leaver"), scene.close()
+    scene.admin.erase_site(scene.model, "leaver")
+    past.go_back("deletion")
+    assert decide_and_publish(scene).sites == 3
+
+
+def test_nor_is_an_erased_sites_namesake_called_erased(scene, start_cluster, caplog):
+    scene.admin.add_site(scene.model, "north"), scene.admin.erase_site(scene.model, "north")
+    scene.site("north")
+    past = Past(scene, start_cluster)
+    scene.admin.rotate_token(scene.model, "north")
+    past.go_back("deletion")
+    assert "tokens of 'north' were revoked or rotated" in caplog.text and "site erase" not in caplog.text
     assert scene.close().sites == 3
 
 

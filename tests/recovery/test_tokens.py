@@ -70,3 +70,35 @@ def test_a_recovery_to_when_the_model_was_deleted_lets_no_restore_revive_a_token
     restore(scene.admin, tmp_path / "newer")
     scene.unlock()
     assert request(scene.urls[0], "GET", "/v1/me", token).status == 401
+
+
+def test_a_recovery_ends_no_token_for_a_namesakes_revocation_at_another_model(one_machine, tmp_path):
+    scene = one_machine()
+    admin, models = scene.admin, (scene.model, scene.admin.create_model("other", scene.base).name)
+    tokens = [admin.add_site(model, "a") for model in models]
+    admin.add_site(scene.model, "b"), admin.revoke_token(scene.model, "b")
+    back_up(admin, tmp_path / "saved")
+    copy = scene.copy_ledger()
+    for model in models:
+        admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, tmp_path / "saved")
+    admin.revoke_token("other", "a")
+    scene.choose_copy(copy)
+    scene.unlock(), scene.admin.confirm_sites("other")
+    assert [request(scene.urls[0], "GET", "/v1/me", token).status for token in tokens] == [200, 401]
+
+
+def test_but_it_does_for_one_at_the_model_that_the_site_came_from(one_machine, tmp_path):
+    scene = one_machine()
+    admin, model = scene.admin, scene.model
+    admin.add_site(model, "a")
+    back_up(admin, tmp_path / "saved")
+    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model)
+    token, copy = admin.rotate_token("heir", "a"), scene.copy_ledger()
+    for each in (model, "heir"):
+        admin.delete_model(each, admin.model_status(each).id)
+    restore(admin, tmp_path / "saved")
+    admin.revoke_token(model, "a")
+    scene.choose_copy(copy)
+    scene.unlock(), scene.admin.confirm_sites("heir")
+    assert request(scene.urls[0], "GET", "/v1/me", token).status == 401

@@ -70,7 +70,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
         seen, ended = (tokens.all_ended(each, model.round.model_id) for each in (old, view))
-        for mark in sorted(tokens.uploads_erased(model.sites, model.entries, model.round.number, seen, ended)):
+        for mark in sorted(tokens.of_erased_since(model, seen, ended)):
             put(tokens.ended(model.round.model_id, mark))
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round

@@ -205,8 +205,9 @@ class Survey:
     def _mark(self) -> str:
         """It changes with a new ledger, a deleted model, or a silent host that answers: each may add to the loss."""
         views = [each.view for each in self.candidates if not each.is_offered]
-        ledgers, deleted = {view.founding.id for view in views}, {each for view in views for each in view.deletions}
-        return "+" + digest(encode([sorted(ledgers), sorted(self.unreachable), *sorted(deleted)]))[-ID_DIGITS:]
+        counts = ((f"{view.founding.id}/{each}", count) for view in views for each, count in view.deletions.items())
+        ledgers, deleted = {view.founding.id for view in views}, dict(sorted(counts))  # The highest of each stays.
+        return "+" + digest(encode([sorted(ledgers), sorted(self.unreachable), *deleted.items()]))[-ID_DIGITS:]
 
     def label(self, candidate: Candidate) -> str:
         """What --from takes for it. With the mark, that is the operator's word for the loss that is listed."""

@@ -128,13 +128,7 @@ class SavedModel(Document, frozen=True):
         return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
 
     def with_ended(self, later: frozenset[str]) -> "SavedModel":
-        return replace(self, ended=self.ended.union(later, self.uploads_erased(later)))
-
-    def uploads_erased(self, later: frozenset[str]) -> set[str]:
-        return tokens.uploads_erased(self.sites, self.entries, self.round.number, self.ended, later)
-
-    def uploads_of_erased(self, site: str) -> list[str]:
-        return tokens.uploads_of_erased(site, self.entries.get(site), self.round.number)
+        return replace(self, ended=self.ended.union(later, tokens.of_erased_since(self, self.ended, later)))
 
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
         own = {site: safeguards.Limits.of(each) for site, each in later.sites.items() if not each.erased}
@@ -411,14 +405,15 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     taken_at = life.lineage.position if life else NOWHERE
     at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, taken_at)
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
-    facts += [tokens.ended(saved.id, each) for each in sorted(saved.uploads_erased(ended))]
+    facts += [tokens.ended(saved.id, each) for each in sorted(tokens.of_erased_since(saved, saved.ended, ended))]
     _, sites = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, saved.sites, taken_at)
     for site, enrolment in (sites | dict(participation.numbered(sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
         if tokens.any_in(ended, map(tokens.erased, earlier)):
-            facts += [tokens.ended(saved.id, each) for each in saved.uploads_of_erased(site)]
+            facts += [tokens.ended(saved.id, each) for each in tokens.of_erased(saved, site)]
         by_name = hashed and (at_heirs(site) or given_up.has_ended(site, hashed, forks, ended))
+        by_name = by_name or (hashed and tokens.was_erased_since(site, saved.ended, ended))
         if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
             enrolment = replace(enrolment, token_hash=None)
         elif keeper := tokens.keeper(view, site, hashed):

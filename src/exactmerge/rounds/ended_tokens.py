@@ -40,7 +40,8 @@ def carry_over(view: View, others: Sequence[View], now: float) -> list[Decide]:
 def _ended_by_name(view: View, model: Model, marks: Set[str]) -> Callable[[str], bool]:
     """Says of a site whether one of these marks, which the view lacks, ends whichever token it has."""
     new, owners = marks - view.raw.keys(), {key.split("/")[1] for key in marks}
-    digests = {key.rpartition("/")[2] for key in new}
+    kin = _kin(model, marks, owners)
+    digests = {key.rpartition("/")[2] for key in new if key.split("/")[1] in kin}
     unseen, at_heirs = _unseen_deletions(view, model, marks), _heirs_deletions(model, marks, owners)
     own = tokens.ended(model_id := model.round.model_id, "").key
     forks = given_up.forks_in(key.removeprefix(own) for key in marks)
@@ -83,6 +84,18 @@ def _heirs_deletions(model: Model, marks: Set[str], owners: Set[str]) -> list[tu
     for source in found:  # It grows.
         found += [each for each in owners if each not in found and tokens.taken_over(source, each).key in marks]
     return [(heir, number + 1) for heir in found[1:] for number in range(_last_deletion(heir, marks))]
+
+
+def _kin(model: Model, marks: Set[str], owners: Set[str]) -> list[str]:
+    """The ids of the models that take-overs link it to, either way. At any other, a site of one name is a namesake."""
+
+    def are_linked(one: str, other: str) -> bool:
+        return tokens.taken_over(one, other).key in marks or tokens.taken_over(other, one).key in marks
+
+    found = [model.round.model_id]
+    for known in found:  # It grows.
+        found += [each for each in owners if each not in found and are_linked(known, each)]
+    return found
 
 
 def _revoke(view: View, name: str, site: str, token_hash: str, now: float) -> Transaction | None:

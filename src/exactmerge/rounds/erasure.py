@@ -56,7 +56,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
         )
-        writes += _last_counted(model, site)
+        writes.append(_last_counted(model, site))
     current = replace(
         current,
         dropped_earlier={each: at for each, at in current.dropped_earlier.items() if each not in (site, tag(site))},
@@ -79,11 +79,17 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
 
 
-def _last_counted(model: Model, site: str) -> list[Put]:
+def _last_counted(model: Model, site: str) -> Put:
     """A model that was put back does not know what the site sent in the history that it gave up."""
     last = min(model.entries[site].round, model.version) if site in model.entries else 0
-    mark = tokens.last_counted(site, model.sites[site].number, last)
-    return [] if model.round.forks else [tokens.ended(model.round.model_id, mark)]
+    mark = tokens.last_counted(site, model.sites[site].number, None if model.round.forks else last)
+    return tokens.ended(model.round.model_id, mark)
+
+
+def _left_before(site: str, enrolment: Enrolment, number: int, ended: frozenset[str]) -> bool:
+    """Whether its erasure shows that it counted neither in this round nor in a later one."""
+    unknown, *earlier = (tokens.last_counted(site, enrolment.number, last) for last in (None, *range(number)))
+    return tokens.any_in(ended, earlier) and not tokens.any_in(ended, [unknown])
 
 
 def name_mark(name: str, site: str) -> Put:
@@ -158,8 +164,8 @@ def _unseen_uploads(view: View, model: Model, current: Round, ended: frozenset[s
         if has_upload or tokens.in_force(view, model, site):
             continue
         upload = unseen_upload(site, current.number)
-        earlier = (tokens.last_counted(site, enrolment.number, number) for number in range(current.number))
-        if tokens.any_in(ended, [tokens.erased_later(upload)]) and not tokens.any_in(ended, earlier):
+        is_erased = tokens.any_in(ended, [tokens.erased_later(upload)])
+        if is_erased and not _left_before(site, enrolment, current.number, ended):
             yield upload
 
 

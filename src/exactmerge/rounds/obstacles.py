@@ -158,8 +158,8 @@ def of_erased(model: Model, sites: Sequence[str]) -> Obstacle:
     number = model.round.number
     return Obstacle(
         "exposed_update",
-        f"round {number} has come back from before the erased {listed(sites)} left. If a version {number} was published "
-        "with their uploads, a merge without them gives their updates away to whoever has that. Discard the round, "
+        f"round {number} has come back from before the erased {listed(sites)} left. If a version {number} had "
+        "their uploads, a merge without them gives their updates away to whoever has that. Discard the round, "
         "which leaves them only an estimate from the next, or accept that with `round exclude --accept-exposure`",
         tuple(sites),
     )

@@ -8,6 +8,7 @@ A token can move between models, so one that is in any model's set has ended for
 """
 
 from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Protocol
 
 import msgspec
 from msgspec.structs import replace
@@ -16,12 +17,25 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.rounds.facts import Entry, unseen_upload
+from exactmerge.rounds.facts import Enrolment, Entry, Round, unseen_upload
 from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import Model, View
 
 DIGITS = 32  # of a digest
 TAKEN_OVER, DELETION = "to-", "deletion-"
+
+
+class Roster(Protocol):
+    """A model, in a ledger or in a snapshot."""
+
+    @property
+    def round(self) -> Round: ...
+
+    @property
+    def sites(self) -> Mapping[str, Enrolment]: ...
+
+    @property
+    def entries(self) -> Mapping[str, Entry]: ...
 
 
 def ended(model_id: str, token_hash: str) -> Put:
@@ -97,25 +111,32 @@ def erased_later(upload: str) -> str:
     return digest(encode(["erased later", upload]))
 
 
-def last_counted(site: str, number: int, round: int) -> str:
-    """Stands in the set for the fact that no version after this round's had the erased site with that number."""
+def last_counted(site: str, number: int, round: int | None) -> str:
+    """Stands in the set for the last round that an erased site may have counted in. None if its erasure cannot tell."""
     return digest(encode(["last counted", site, number, round]))
 
 
-def uploads_of_erased(site: str, entry: Entry | None, round: int) -> list[str]:
-    """Marks for its last upload that a model has in this round, and for one that it may have sent afterwards."""
-    return [erased_later(upload) for upload in (unseen_upload(site, round), *([entry.upload] if entry else []))]
+def brought_back(site: str, number: int) -> str:
+    """Stands in the set for an erased site that a saved model still has. A namesake has another number."""
+    return digest(encode(["brought back", site, number]))
 
 
-def uploads_erased(
-    sites: Iterable[str], entries: Mapping[str, Entry], round: int, seen: Collection[str], later: Collection[str]
-) -> set[str]:
-    """Digests for the uploads of the sites that were erased since a model was saved in this round with the set `seen`.
+def of_erased(model: Roster, site: str) -> list[str]:
+    """Marks for that site, for the last upload that the model has of it, and for one that it may have sent since."""
+    uploads = [
+        unseen_upload(site, model.round.number),
+        *([model.entries[site].upload] if site in model.entries else []),
+    ]
+    return [brought_back(site, model.sites[site].number), *map(erased_later, uploads)]
+
+
+def of_erased_since(model: Roster, seen: Collection[str], later: Collection[str]) -> set[str]:
+    """Those digests for each site that was erased since the model was saved with the set `seen`.
 
     An erasure marks only an upload to the round under way, and going back can make an earlier round that again.
     """
-    gone = (site for site in sites if was_erased_since(site, seen, later))
-    return {mark[:DIGITS] for site in gone for mark in uploads_of_erased(site, entries.get(site), round)}
+    gone = (site for site in model.sites if was_erased_since(site, seen, later))
+    return {mark[:DIGITS] for site in gone for mark in of_erased(model, site)}
 
 
 def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
@@ -126,7 +147,7 @@ def ended_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
 
 def erased_after_deletion(view: View, model_id: str, site: str) -> list[Put]:
     """Likewise, and a restore must not bring the site's upload into use either."""
-    marks = erased(site), erased(all_before(site, view.deletions[model_id]))
+    marks = next_erasure(site, all_ended(view, model_id)), erased(all_before(site, view.deletions[model_id]))
     return [*ended_after_deletion(view, model_id, site), *(ended(model_id, each) for each in marks)]
 
 

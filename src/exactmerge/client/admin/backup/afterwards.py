@@ -124,5 +124,5 @@ class Afterwards:
                 if enrolment.token_hash and any((name, site) in ended for name in _homes(backup, model, site)):
                     marks.append(enrolment.token_hash)
                 if (model.name, site) in erased:
-                    marks += [tokens.erased(site), *model.uploads_of_erased(site)]
+                    marks += [tokens.erased(site), *tokens.of_erased(model, site)]
             yield replace(model, ended=model.ended.union(each[: tokens.DIGITS] for each in marks)) if marks else model

@@ -99,9 +99,10 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
         )
 
 
-def _warn_of_erased(restored: SavedModel) -> None:
-    revoked = (site for site, enrolment in restored.sites.items() if not enrolment.token_hash)
-    if erased := [site for site in revoked if tokens.any_in(restored.ended, [tokens.erased(site)])]:
+def _warn_of_erased(saved: SavedModel, restored: SavedModel) -> None:
+    revoked = (site for site, each in restored.sites.items() if site in saved.sites and not each.token_hash)
+    marks = {site: tokens.brought_back(site, saved.sites[site].number) for site in revoked}
+    if erased := [site for site, mark in marks.items() if tokens.any_in(restored.ended, [mark])]:
         counted = (entry.upload for site, entry in restored.uploads.items() if not restored.sets_aside(site))
         unseen = (unseen_upload(site, restored.round.number) for site in erased)
         waits = not set(restored.round.erased).isdisjoint([*counted, *unseen])
@@ -260,8 +261,9 @@ def restore(
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]
     for model in present:
         if model.name in restored:
-            _warn_of_erased(model)
-            _warn_of_safeguards(next(each for each in picked if each.id == model.id), model)
+            saved = next(each for each in picked if each.id == model.id)
+            _warn_of_erased(saved, model)
+            _warn_of_safeguards(saved, model)
             _warn_of_lifetime(model, found.snapshots)
     return replace(
         Summary.of(place, taken, chosen),
