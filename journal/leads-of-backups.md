@@ -16,5 +16,5 @@ Two model-run tests left these as suspicions.
 | `ranking.best` names a version that a snapshot lacks | Only read. The fact can, but `Model.best` gives only a kept version, and the next ranking is made from kept ones. |
 | `site erase` does not name another model at which a restore has brought that site back | Only read. It goes by the log, which no longer has the name. That restore names the site, and asks for the erasure to be repeated. |
 | A recovery ends a token for a namesake's revocation at another model | [A bug](bugs/recovery-ends-a-namesakes-token.md) |
-| Sites stay with a node that is cut off, and miss 2 s rounds | Not run. |
+| Sites stay with a node that is cut off, and miss 2 s rounds | Run once each way on three nodes with etcd, for 75 s. Of three sites at a node that lost its peers, two missed one round, and the one that had only that URL missed five. When it lost the ledger too, one missed one. All then counted in every round. |
 | A later `epsilon` takes a site over the limit of 32 settings | True, and an expected failure in `tests/rounds/test_safeguards.py`. By reading, that site is stopped until the admin removes a setting. No fix was tried, since any would drop one of its settings unasked. |
