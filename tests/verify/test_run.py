@@ -11,6 +11,7 @@ import pytest
 import transformers
 
 from exactmerge import Admin, Site
+from exactmerge.verify import switch
 from tests.verify import training
 from tests.verify.test_devices import SIZES
 
@@ -86,6 +87,17 @@ def test_mlx_is_told_as_it_begins_that_it_goes_unverified(tmp_path):
     (tmp_path / "mlx/optimizers.py").touch()
     done = run("--", PYTHON, "-c", "import mlx.optimizers", PYTHONPATH=str(tmp_path))
     assert done.returncode == 0 and "cannot see into MLX" in done.stderr
+
+
+@pytest.mark.parametrize("order", ["deepspeed.runtime.engine, peft", "peft, deepspeed.runtime.engine"])
+def test_deepspeed_may_be_imported_before_or_after_peft(order, tmp_path):
+    (tmp_path / "deepspeed/runtime").mkdir(parents=True)
+    (tmp_path / "deepspeed/__init__.py").touch()
+    (tmp_path / "deepspeed/runtime/engine.py").write_text("class DeepSpeedEngine:\n    def step(self): ...")
+    methods = "deepspeed.runtime.engine.DeepSpeedEngine.step, peft.PeftModel.save_pretrained"
+    script = f"import {order}; print(*(each.__globals__['__name__'] for each in ({methods})))"
+    done = run("--", PYTHON, "-c", script, PYTHONPATH=str(tmp_path))
+    assert done.stdout.split() == [switch.HOOKS] * 2 and "cannot verify" not in done.stderr, done.stderr
 
 
 def test_a_notebook_may_import_it_after_making_the_model(site):

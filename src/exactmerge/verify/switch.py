@@ -54,13 +54,22 @@ AFTER_IMPORT: dict[str, Callable[[], None]] = {
     "deepspeed.runtime.engine": lambda: importlib.import_module(HOOKS).install_in_deepspeed(),
     "mlx.optimizers": lambda: warn_unverified("it cannot see into MLX"),
 }
+# The hooks import PEFT, so they cannot be imported before it, or in the middle of it.
+WAITS_FOR = {"deepspeed.runtime.engine": "peft"}
+
+_imported: set[str] = set()
 
 
 def _follow(name: str) -> None:
+    _imported.add(name)
+    if WAITS_FOR.get(name, name) not in _imported:
+        return
     try:
         AFTER_IMPORT[name]()
     except Exception as error:  # The program's import must not fail for the verifier's sake.
         warn_unverified(f"it does not work with this release of {name.partition('.')[0]} ({error!r})")
+    for each in [each for each in _imported if WAITS_FOR.get(each) == name]:
+        _follow(each)
 
 
 class _Finder:
