@@ -4,7 +4,7 @@ import functools
 import itertools
 import signal
 import threading
-from types import MethodType
+from types import FunctionType, MethodType
 
 import pytest
 import torch
@@ -266,19 +266,19 @@ def steered(strength):
     return model
 
 
-@pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4), (5, 6)], ids=["at once", "for a while", "at the end"])
+@pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4)], ids=["at once", "for a while"])
 def test_a_hook_that_gains_its_effect_in_training_ends_the_proof(first, last):
     model = steered(strength := torch.zeros((), requires_grad=True))
     verdict = steps(model, 5, lambda step: strength.data.fill_(first <= step < last)).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
 
 
-def test_a_hook_is_tried_on_the_state_that_is_saved():
+def test_a_hook_that_gains_its_effect_after_the_last_pass_keeps_the_proof():
     pull, strength = Pulled(LLAMA), torch.zeros((), requires_grad=True)
     (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
     optimizer_steps = itertools.count()
     with register_optimizer_step_post_hook(lambda *_: strength.data.fill_(next(optimizer_steps))):
-        assert pull.outcome(model).startswith(OTHER_ANSWERS)
+        assert pull.outcome(model) == "verified"
 
 
 @pytest.mark.parametrize("way", ["hook", "patch"])
@@ -294,11 +294,10 @@ def test_a_module_that_is_trained_beside_the_adapter_ends_the_proof(way):
 
 
 @pytest.mark.parametrize(("name", "expected"), [("attention_dropout", "verified"), ("scaling", OTHER_ANSWERS)])
-@pytest.mark.parametrize("late", [3, 5], ids=["before a try", "before the save"])
-def test_a_setting_is_judged_again_once_it_has_another_value(name, expected, late):
+def test_a_setting_is_judged_again_once_it_has_another_value(name, expected):
     attention = (model := Pulled(LLAMA, **LIVELY).load()).get_base_model().model.layers[0].self_attn
     first = getattr(attention, name)
-    verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= late else 1e-4))).verdict()
+    verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= 3 else 1e-4))).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(expected)
 
 
@@ -366,16 +365,15 @@ def test_a_logger_is_tried_once(capsys):
     assert steps(model, 5).verdict().state == "verified" and capsys.readouterr().out.count("called") == 5 + 1
 
 
-def test_a_hook_that_learns_is_tried_seldom_and_never_by_another_thread(capsys):
+def test_a_hook_that_learns_is_tried_seldom_and_never_at_a_save(capsys):
     model, own = Pulled(LLAMA).load(), torch.zeros((), requires_grad=True)
     model.get_base_model().lm_head.register_forward_hook(lambda *_: print("called", own))
     verifier = steps(model, 20)
     assert capsys.readouterr().out.count("called") == 20 + len([1, 2, 4, 8, 16])
     (saver := threading.Thread(target=model.state_dict)).start()
     saver.join()
-    assert not capsys.readouterr().out
-    model.state_dict(), model.state_dict()
-    assert verifier.verdict().state == "verified" and capsys.readouterr().out.count("called") == 1
+    model.state_dict()
+    assert verifier.verdict().state == "verified" and not capsys.readouterr().out
 
 
 def test_a_logger_that_fails_in_a_later_try_keeps_the_proof():
@@ -442,6 +440,84 @@ def test_a_patch_of_a_part_that_the_models_input_does_not_reach_is_judged(kind, 
         assert pull.outcome(model, run=WithImages(model) if kind == "CLIPModel" else None).startswith(expected)
 
 
+@DTYPES
+@pytest.mark.parametrize(
+    ("kind", "part"),
+    [("BertModel", "pooler"), ("CLIPModel", "vision_model.post_layernorm"), ("SiglipModel", "vision_model.head")],
+)
+def test_a_patch_of_a_part_that_pools_is_judged(kind, part, dtype):
+    pull = Pulled(kind)
+    for times, expected in ((1, "verified"), (2, OTHER_ANSWERS)):
+        patched((model := pull.load(dtype=dtype)).get_base_model().get_submodule(part), torch.tensor(times).mul)
+        assert pull.outcome(model, run=None if kind == "BertModel" else WithImages(model)).startswith(expected)
+
+
+class WithOneImage(torch.nn.Sequential):
+    def __init__(self, model):
+        super().__init__(model)
+        tower = model.config.vision_config
+        self.image = torch.rand(1, 3, tower.image_size, tower.image_size)
+        self.places = torch.full((1, (tower.image_size // tower.patch_size) ** 2), model.config.image_token_id)
+
+    def forward(self, tokens):
+        text = tokens[:1].where(tokens[:1] != self.places[0, 0], 1)
+        return self[0](input_ids=torch.cat([self.places, text], 1), pixel_values=self.image)
+
+
+def outcome_with_a_cache(path, key):
+    def cached(pixel_values, **options):
+        if key(pixel_values) not in cache:
+            with torch.no_grad():
+                cache[key(pixel_values)] = real(pixel_values, **options)
+        return cache[key(pixel_values)]
+
+    pull, cache = Pulled("LlavaForConditionalGeneration", image_token_id=3), {}
+    owner, _, name = path.rpartition(".")
+    real = getattr(part := (model := pull.load()).get_base_model().get_submodule(owner), name)
+    setattr(part, name, cached)
+    return pull.outcome(model, run=WithOneImage(model))
+
+
+@pytest.mark.parametrize("path", ["model.vision_tower.forward", "model.get_image_features"])
+def test_image_features_may_be_cached_by_their_pixels(path):
+    assert outcome_with_a_cache(path, lambda pixels: pixels.numpy().tobytes()) == "verified"
+
+
+def test_the_method_that_gets_image_features_may_cache_them_by_record():
+    assert outcome_with_a_cache("model.get_image_features", lambda _: "record") == "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tower that ignores its image looks like a wrong one")
+def test_a_tower_may_cache_its_features_by_record():
+    assert outcome_with_a_cache("model.vision_tower.forward", lambda _: "record") == "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the processor may have normalised the pixels already")
+def test_a_tower_may_normalise_its_pixels():
+    pull = Pulled("LlavaForConditionalGeneration", image_token_id=3)
+    real = (tower := (model := pull.load()).get_base_model().model.vision_tower).forward
+    tower.forward = lambda pixel_values, **options: real((pixel_values - 0.5) / 0.25, **options)
+    assert pull.outcome(model, run=WithOneImage(model)) == "verified"
+
+
+@pytest.mark.parametrize(("times", "expected"), [(None, "verified"), (1, "verified"), (2, OTHER_ANSWERS)])
+def test_an_attention_may_be_shared_out_as_by_deepspeeds_ulysses(times, expected, monkeypatch):
+    def wrapper(module, query, key, value, *arguments, **options):
+        assert module.training, "it would wait for the other processes"
+        repeats = query.shape[1] // key.shape[1]
+        module.num_key_value_groups = 1
+        return real(module, query, *(it.repeat_interleave(repeats, 1) for it in (key, value)), *arguments, **options)
+
+    real, home = AttentionInterface._global_mapping["sdpa"], {"__name__": "deepspeed.ulysses"}
+    theirs = FunctionType(wrapper.__code__, globals() | home, closure=wrapper.__closure__)
+    monkeypatch.setitem(AttentionInterface._global_mapping, "sdpa", theirs)
+    pull = Pulled(LLAMA, num_key_value_heads=1, **LIVELY)
+    body = (model := pull.load()).get_base_model().model
+    if times:
+        patched(body.layers[0].mlp, lambda output: times * output)
+    assert pull.outcome(model).startswith(expected)
+
+
 def test_an_activation_that_is_left_out_of_an_image_tower_ends_the_proof():
     pull = Pulled("CLIPModel")
     mlp = (model := pull.load()).vision_model.encoder.layers[0].mlp
@@ -449,10 +525,11 @@ def test_an_activation_that_is_left_out_of_an_image_tower_ends_the_proof():
     assert pull.outcome(model, run=WithImages(model)).startswith(OTHER_ANSWERS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps, and at each save")
-def test_a_hook_that_acts_only_between_two_tries_ends_the_proof():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps")
+@pytest.mark.parametrize("count", [8, 6], ids=["between two", "after the last"])
+def test_a_hook_that_acts_at_no_try_ends_the_proof(count):
     model = steered(strength := torch.zeros((), requires_grad=True))
-    assert steps(model, 8, lambda step: strength.data.fill_(step == 5)).verdict().state != "verified"
+    assert steps(model, count, lambda step: strength.data.fill_(step == 5)).verdict().state != "verified"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schedule's state cannot be told from a batch's")

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import operator
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -16,6 +17,8 @@ from exactmerge.verify.trainer.alterations import HOOKS, become, foreign, hooks_
 from exactmerge.verify.trainer.traces import Reach
 
 TABLES = ("_forward_", "_backward_", "_global_forward_", "_global_backward_")
+LOCK = type(threading.Lock())
+LOCK_WAIT_S = 5.0  # for another thread to let go. A lock does not say which thread has it.
 
 
 @dataclass
@@ -72,14 +75,27 @@ def scripts_hooks(model: Module) -> list[Hook]:
 
 def kept_outside(model: Module) -> tuple[set[Module], list[Tensor]]:
     """The modules and the trainable tensors that its hooks and patches can get at, and that are no part of it."""
-    hooks = [hooks_of(each.module, each.table)[each.key] for each in scripts_hooks(model)]
-    if not (code := hooks + patches_of(model)):
-        return set(), []
-    reached = Reach(code, inside := set(model.modules())).reached
+    reached, inside = _reached_by_the_script(model), set(model.modules())
     modules = {it for each in reached if issubclass(type(each), Module) and each not in inside for it in each.modules()}
     tensors = {each for each in reached if issubclass(type(each), Tensor)}
     tensors.update(weight for each in modules for weight in each.parameters(recurse=False))
     return modules - inside, [each for each in tensors - set(model.parameters()) if each.is_leaf and each.requires_grad]
+
+
+def obstacle(model: Module) -> str | None:
+    """Why a pass could hang or harm the script. Unlike a hook, a patch cannot be left out and watched."""
+    for lock in (each for each in _reached_by_the_script(model) if type(each) is LOCK):
+        if not lock.acquire(timeout=LOCK_WAIT_S):
+            return "a hook or a patch cannot be tried, since its lock is held at the optimizer's step. Release it first"
+        lock.release()
+    if Reach(patches_of(model), model.modules()).uses_up_a_file:
+        return "a patch cannot be tried, since it reads or closes a file that is open. Do that in your loop"
+    return None
+
+
+def _reached_by_the_script(model: Module) -> list[Any]:
+    code = [hooks_of(each.module, each.table)[each.key] for each in scripts_hooks(model)] + patches_of(model)
+    return Reach(code, model.modules()).reached if code else []
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ from torch.nn import Module
 from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, edited_settings, lift, lift_hooks
+from exactmerge.verify.trainer.alterations import Counterparts, attend_alone, edited_settings, lift, lift_hooks
 from exactmerge.verify.trainer.asking import Answers, Asker
 from exactmerge.verify.trainer.branches import draw_factors
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
@@ -20,6 +20,8 @@ from exactmerge.verify.trainer.rounding import Routing, rounded_otherwise
 from exactmerge.verify.trainer.shards import weights_of
 from exactmerge.verify.trainer.traces import Contained
 from exactmerge.verify.trainer.unsharding import Unsharded
+
+POOLING = ("pooler", "post_layernorm", "head")  # A pass may call these parts for another output than its first.
 
 
 class Passes:
@@ -78,7 +80,8 @@ class Passes:
             self._called.clear()
             if (answer := self._asker.answer(module)) is not None:
                 found[module] = answer
-                self.reached |= self._called
+                pooling = (part for name, part in module.named_children() if name in POOLING)
+                self.reached |= self._called.difference(*(part.modules() for part in pooling))
         return found
 
     @contextlib.contextmanager
@@ -95,6 +98,7 @@ class Passes:
                 vars(each)["training"] = False
             for each in self._parts:  # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.
                 vars(each).update(training=False, support_avx512bf16_for_cpu=False, _rescale_layers=lambda: None)
+            attend_alone(self._parts)
             if self._whole:
                 self._whole.install()
             if self._drawn:

@@ -1,7 +1,6 @@
 """Judges a script's patches and hooks by what they do to the model's answers. See journal/altered-code.md."""
 
 import copy
-import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -22,7 +21,7 @@ from exactmerge.verify.trainer.alterations import (
 )
 from exactmerge.verify.trainer.asking import Answers
 from exactmerge.verify.trainer.held import Held
-from exactmerge.verify.trainer.lending import Watched, kept_outside
+from exactmerge.verify.trainer.lending import Watched, kept_outside, obstacle
 from exactmerge.verify.trainer.limits import are_alike, beyond_rounding
 from exactmerge.verify.trainer.passes import Passes, unwrapped
 from exactmerge.verify.trainer.unsharding import Unsharded
@@ -41,11 +40,10 @@ class Probe:
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
         self._steps = 0
         self._settings: list[object] = []  # the values of the edited ones, when they were last tried
-        self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
     def begin_anew(self) -> None:
         """For a model that has been put at a start, so that its earlier steps no longer count."""
-        self._judged, self._watched, self._steps, self._due_in = None, set(), 0, None
+        self._judged, self._watched, self._steps = None, set(), 0
 
     def doubt(self) -> str | None:
         """Why the steps so far have no proof, though later ones may settle it."""
@@ -57,26 +55,14 @@ class Probe:
         """Before a step. What may gain its effect in training is tried again as the steps' count doubles."""
         if any(each.acts for each in self._watched):
             return f"the model's answers are changed by {UNTRIED}. No upload carries that, so leave it out"
-        parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
+        parts, self._steps = self._parts(), self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
             is_altered = found or rewritten_tables(self._model())
             self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
         elif found and not self._judged[1] and self._steps.bit_count() == 1 and self._may_have_changed(parts):
             self._judged = found, self._measure(parts, held, start, is_repeat=True)
-        self._due_in = threading.get_ident() if found else None
         return self._judged[1]
-
-    def last_objection(self, held: Held) -> str | None:
-        """To the state that the steps have led to. Another thread cannot borrow the model, nor can a sharder's save."""
-        if self._due_in != threading.get_ident() or held.is_sharded:
-            return None
-        parts, self._due_in = self._parts(), None
-        is_as_trained = not any(each.layer.disable_adapters or each.layer.merged for each in held.adapted.values())
-        is_due = is_as_trained and self._may_have_changed(parts)
-        if is_due and self._judged and alterations(parts) == self._judged[0]:
-            return self._measure(parts, held, lambda: None, is_repeat=True)
-        return None
 
     def _may_have_changed(self, parts: Counterparts) -> bool:
         """Any other state may belong to the script's batch, and then says nothing on the probe's input."""
@@ -104,6 +90,8 @@ class Probe:
             apart = beyond_rounding(passes, asked, here, published)
             return 0.0 if apart and is_repeat and are_alike(asked, passes.shaken(asked), here) else apart
 
+        if reason := obstacle(model):
+            return None if is_repeat else reason
         if any(weight.is_shard for weight in held.weights.values()):
             if not (pulled := start()):
                 return None if is_repeat else f"a sharded model was altered after its pull was replaced, {CAUSES}"

@@ -31,6 +31,7 @@ from exactmerge.verify.trainer.alterations import LIBRARIES, PLAIN, home_of
 
 IMPLIED = ("forward", "__call__", "__wrapped__", "__setitem__", "__setattr__", "__iadd__", "__enter__", "__exit__")
 BY_ANY_NAME = {"getattr", "setattr", "vars", "__dict__", "globals"}
+USE_A_FILE_UP = {"close", "read", "readline", "readlines", "readinto"}
 OF_A_MODULE = ("_parameters", "_buffers", "_modules")
 NEWEST = 1000  # of a collection's items are looked into, since it may be a data set
 ABSENT = object()
@@ -56,6 +57,10 @@ class Reach:
             waiting = [inner for each in new.values() for inner in self._enter(each)]
             waiting += self._named()
         self.reached = list(seen.values())
+        # A few more lines in a log do no harm. A file cannot be unread, or opened again.
+        files = (each for each in self.reached if issubclass(type(each), io.IOBase) and not each.closed)
+        self.uses_up_a_file = any(self._names & USE_A_FILE_UP or not each.writable() for each in files)
+        self.is_reversible &= not self.uses_up_a_file
 
     def restore(self) -> None:
         for each in self._restorers:
