@@ -1,5 +1,7 @@
 # What the fixes after 0.7.0 cost
 
+## On a busy host
+
 0.7.0 (`e14ea7fe`) and `346f35fc` took three turns on a fresh VM of 32 AMD EPYC cores with AVX2, 0.7.0 first. Each run was:
 
     python -m benchmarks.goals pilot stand-in --rounds 2
@@ -37,3 +39,30 @@ Turn 3 compares best, but is only one pair:
 | `wide` | 23% more | 7% more |
 
 The uploads of `wide` took 29% and 40% longer in its two pairs, and its merge over a second less. Which fixes cost what was not traced.
+
+## On a quiet host
+
+0.7.0 and **`a8ea4393`** took three more turns, with the same commands. The VM waited 9 to 29 s for its host's cores in a whole run.
+
+| Goal | Measure | Turn 1 | Turn 2 | Turn 3 |
+|---|---|---|---|---|
+| The whole run | Wall time | 242, **250** | 226, **252** | 218, **272** |
+| | CPU | 2,874, **2,908** | 2,571, **2,843** | 2,432, **2,923** |
+| `pilot` | Turnaround p99 | ?, **9.7** | ?, **8.5** | 7.7, **?** |
+| | Close to publish | 6.3, **7.9** | ?, **7.1** | 6.3, **?** |
+| | The node's CPU | 29, **36** | ?, **35** | 29, **?** |
+| `stand-in` | Turnaround p99 | 17.1, **31.7** | 28.8, **31.3** | 26.3, **31.3** |
+| | The same in round 1 | 31.9, **34.3** | 28.0, **36.8** | 16.2, **39.2** |
+| | Close to publish | 0.5, **0.6** | 0.5, **0.6** | 0.5, **0.7** |
+| | The nodes' CPU | 230, **365** | 289, **357** | 268, **358** |
+| `wide` | Turnaround p99 | 29.5, **32.7** | 27.1, **31.1** | 27.9, **30.6** |
+| | Uploads | 16.5, **21.8** | 15.8, **19.2** | 15.8, **20.3** |
+| | Close to publish | 8.4, **6.2** | 7.1, **7.5** | 7.8, **6.1** |
+| | The nodes' CPU | 333, **327** | 313, **322** | 311, **321** |
+
+A question mark is our mistake: we kept only the end of each run's output, and `pilot` came first. All six runs exited with 0.
+
+- By the medians, `wide` takes 11% longer, and `stand-in` 19% longer with 34% more CPU. `pilot` takes 10% to 26% longer, against the one run of 0.7.0 that we have.
+- The time after the close has not grown with wide matrices. The cost there is in the uploads.
+- 0.7.0 takes either about 17 s or about 28 s for a round of `stand-in`, and had two fast rounds of six. Today's code had none. So the worst pairs are 85% longer in round 2, and 142% in round 1.
+- In `stand-in`, `status` called nodes down that were running, in two runs of 0.7.0 and one of today's code. The load fills the VM, so lost leases may explain the slow rounds. We did not trace that.
