@@ -78,3 +78,37 @@ def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine,
     scene.admin.confirm_sites(model)
     with pytest.raises(Refused, match="erased 'leaver'"):
         scene.admin.close_round(model)
+
+
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_recovery_from_too_old_a_copy_on_the_way_to_a_backup_drops_no_safeguard(one_machine, when):
+    def tighten():
+        scene.admin.set_policy(model, hold=True, seal_uploads=True), scene.admin.cap_site(model, "a", 5)
+
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "a")
+    copy = scene.copy_ledger()
+    scene.advance()
+    name = back_up(scene.admin, folder).snapshot
+    if when == "before":
+        tighten()
+    scene.choose_copy(copy)
+    if when == "after":
+        tighten()
+    scene.recover("--backup", folder, "--from", f"snapshot:{name}")
+    restore(scene.admin, folder, snapshot=name)
+    (now,) = facts_of(scene.admin, look=True).models
+    assert (now.policy.hold, now.policy.seal_uploads, now.sites["a"].max_examples) == (True, True, 5)
+
+
+def test_a_restore_keeps_a_later_cap_that_a_site_has_brought_from_another_model(one_machine):
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "a")
+    back_up(scene.admin, folder)
+    scene.admin.create_model("other", scene.base), scene.admin.take_over_sites("other", model)
+    scene.admin.cap_site("other", "a", 5), scene.admin.take_over_sites(model, "other")
+    scene.admin.delete_model(model, scene.admin.model_status(model).id)
+    restore(scene.admin, folder, [model])
+    assert facts_of(scene.admin, look=True).models[0].sites["a"].max_examples == 5

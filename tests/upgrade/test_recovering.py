@@ -9,7 +9,8 @@ import pytest
 from exactmerge import Admin, Refused, Unavailable
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import restore
-from exactmerge.deploy.local import down
+from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.deploy.local import down, up
 from tests.client.federation import distance, weights
 from tests.client.roles import auditor
 from tests.ops.tools import until
@@ -198,3 +199,32 @@ def test_changes_that_only_the_files_of_a_node_of_0_7_0_hold_are_named_as_given_
     finally:
         down(tmp_path / "cluster")
     assert "seal_uploads" in str(next(each["gives_up"] for each in found if each["name"] == "copy:copy.db"))
+
+
+CAPPED = """
+import sys
+from pathlib import Path
+from exactmerge import Admin
+from exactmerge.client.admin.backup import back_up
+from exactmerge.deploy.local import up
+from tests.upgrade.earlier import make_base
+folder = Path(sys.argv[1])
+cluster = up(folder / "cluster", nodes=1)
+admin = Admin(cluster.url, cluster.admin_token)
+admin.create_model("m", base=make_base(folder / "base", layers=1), min_sites=1)
+admin.add_site("m", "a")
+back_up(admin, folder / "backup")
+admin.cap_site("m", "a", 5)
+"""
+
+
+def test_a_restore_keeps_a_later_cap_that_0_7_0_has_set(tmp_path):
+    try:
+        subprocess.run([sys.executable, "-c", CAPPED, tmp_path], env=built(LAST), cwd=ROOT, check=True)
+        down(tmp_path / "cluster")
+        admin = Admin((cluster := up(tmp_path / "cluster")).url, cluster.admin_token)
+        admin.delete_model("m", admin.model_status("m").id)
+        restore(admin, tmp_path / "backup")
+        assert facts_of(admin, look=True).models[0].sites["a"].max_examples == 5
+    finally:
+        down(tmp_path / "cluster")

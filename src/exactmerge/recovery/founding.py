@@ -1,7 +1,7 @@
 """The facts that a new ledger begins with, and how they get into it."""
 
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import count, groupby
 from operator import attrgetter
 from typing import Protocol
@@ -105,9 +105,16 @@ def _safeguards(survey: Survey, chosen: Candidate) -> list[Put]:
     """A restore keeps what was made stricter. In the new ledger it cannot tell which word is older than a snapshot."""
     if not chosen.is_snapshot:
         return list(safeguards.mended(chosen.view))
-    later = (each for each in survey.tips() if not each.misses(chosen))
-    ordered = sorted(later, key=lambda each: (each.is_quorate, each.view.revision))
-    return [fact for each in ordered for fact in safeguards.left_by(each.view)]
+
+    def last_word(among: Callable[[Candidate], bool]) -> dict[str, bytes]:
+        ordered = sorted(survey.tips(among), key=lambda each: (each.is_quorate, each.view.revision))
+        return {fact.key: fact.value for each in ordered for fact in safeguards.left_by(each.view)}
+
+    went_on, went_back = (
+        last_word(lambda each: not each.misses(chosen)),
+        last_word(lambda each: each.has_given_up(chosen)),
+    )
+    return list(safeguards.of_both(went_on, went_back))
 
 
 def _delete(view: View, writes: Sequence[Write]) -> None:

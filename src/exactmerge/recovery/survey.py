@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
@@ -86,6 +86,11 @@ class Candidate:
         """Whether it has a past in common with the snapshot, and stopped or turned off before that was taken."""
         mine, its = self.view.lineage, snapshot.taken_in
         return bool(mine.ends.keys() & its.ends.keys()) and not mine.includes(its.position)
+
+    def has_given_up(self, snapshot: "Candidate") -> bool:
+        """Whether it misses the snapshot, and was founded after that was taken."""
+        taken_at = snapshot.taken_in.position
+        return self.misses(snapshot) and (self.view.founding.known or {}).get(taken_at.stretch, 0) >= taken_at.revision
 
     def is_idle_branch_of(self, other: "Candidate") -> bool:
         """Whether it is the ledger, and nodes have only joined it since it parted from a history that did more."""
@@ -172,9 +177,9 @@ class Survey:
         seen += [other.seen for other in whole if not other.is_settled_by(candidate.view)]
         return candidate.is_whole and all(any(map(each.is_in, unused)) for each in seen)
 
-    def tips(self) -> list[Candidate]:
+    def tips(self, among: Callable[[Candidate], bool] = lambda _: True) -> list[Candidate]:
         """Those that no other has gone on from."""
-        whole = [each for each in self.candidates if each.is_whole]
+        whole = [each for each in self.candidates if each.is_whole and among(each)]
         return [each for each in whole if not any(o.seen != each.seen and each.is_settled_by(o.view) for o in whole)]
 
     def known_beside(self, view: View) -> dict[str, int]:

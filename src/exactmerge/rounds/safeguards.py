@@ -5,6 +5,7 @@ The ledger keeps that word past a deletion: the model's in `safeguards/MODELID`,
 
 import math
 from collections.abc import Iterator, Mapping
+from itertools import islice
 
 import msgspec
 from msgspec import Struct
@@ -16,11 +17,12 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, SETTINGS, Setting, Settings, asked_epsilon
 from exactmerge.rounds import obstacles, tokens
 from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Put
+from exactmerge.rounds.ledger import NotWritten, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.view import Model, View
 
 TABLE = "safeguards"
+AT_ONCE = 100  # in one transaction, to stay within etcd's limit
 Sites = dict[str, Enrolment]
 
 
@@ -107,12 +109,30 @@ def at_deletion(model: Model) -> Put:
 
 
 def mended(view: View) -> Iterator[Put]:
-    """A site that was enrolled or taken over may have found an earlier word under its name."""
+    """A site that was enrolled or taken over may have found an earlier word under its name, and 0.7.0 wrote none."""
     for model in view.models.values():
         for site, enrolment in model.sites.items() if model.version >= 0 else ():
             fact = of_site(model, site, enrolment)
-            if fact.key in view.raw and view.raw[fact.key].value != fact.value:
+            if fact.value != (view.raw[fact.key].value if fact.key in view.raw else encode(Limits())):
                 yield fact
+
+
+def next_mending(view: View) -> Transaction | None:
+    """A node does it as it starts."""
+    writes = tuple(islice(mended(view), AT_ONCE))
+    guards = (NotWritten("site/", view.revision), NotWritten(f"{TABLE}/", view.revision))
+    return Transaction(guards, writes) if writes else None
+
+
+def of_both(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> Iterator[Put]:
+    """The stricter of two histories' words, which are given by their keys."""
+    for key, value in {**one, **other}.items():
+        first = one.get(key, value)
+        if key.count("/") == 1:
+            yield Put(key, encode(_policy(*(msgspec.json.decode(each, type=Policy) for each in (first, value)))))
+        else:
+            was, later = (msgspec.json.decode(each, type=Limits) for each in (first, value))
+            yield Put(key, encode(_stricter(was, later).over(was)))
 
 
 def left_by(view: View) -> list[Put]:

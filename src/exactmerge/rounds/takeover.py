@@ -11,12 +11,12 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName, token_matches
-from exactmerge.rounds import admin, charges, expiry, obstacles, participation, refusals, tokens
+from exactmerge.rounds import admin, charges, expiry, obstacles, participation, refusals, safeguards, tokens
 from exactmerge.rounds.facts import Enrolment, Moved
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
-AT_ONCE = 20  # sites in one transaction, to stay within etcd's limit
+AT_ONCE = 16  # sites in one transaction, to stay within etcd's limit
 
 
 def holder(view: View, claimed: SiteName, token: str) -> SiteName:
@@ -82,7 +82,9 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
     relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     mark = tokens.taken_over(old.round.model_id, new.round.model_id)
     brought = (write for site in moving for write in expiry.brought(view, old, new, site, now))
-    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, *brought, mark))
+    limited = (site for site in moving if safeguards.Limits.of(old.sites[site]) != safeguards.Limits())
+    limits = (safeguards.of_site(new, site, old.sites[site]) for site in limited)
+    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, *brought, *limits, mark))
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
 
 
