@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, ended_tokens, obstacles, rules, status, tokens
+from exactmerge.formats.upload import adapter_name
+from exactmerge.rounds import admin, backup, ended_tokens, obstacles, refusals, rules, status, tokens
 from exactmerge.rounds.facts import Enrolment, Exposure
 from exactmerge.rounds.ledger import Transaction
 from tests.rounds.toy import LAYOUT, Toy
@@ -158,6 +159,46 @@ def test_a_dominant_claim_whose_round_is_discarded_holds_up_no_other(earlier):
     with pytest.raises(Refused, match="going by the last round"):
         upload(toy, z=10**6)
     upload(toy, x=10, y=12, z=1000)
+
+
+def refuse(toy, **claims):
+    for site, examples in claims.items():
+        with pytest.raises(Refused, match="going by the last round") as caught:
+            upload(toy, **{site: examples})
+        named = refusals.Named(toy.model().round.number, f"refused{toy.revision}", adapter_name(site, examples))
+        assert toy.commit(refusals.refuse(toy.view(), toy.model(), site, named, caught.value, 0))
+
+
+def after_small_claims(sites):
+    toy = Toy(sites=sites)
+    upload(toy, **dict.fromkeys(sites, 4))
+    publish(toy)
+    return toy
+
+
+@pytest.mark.parametrize("sites", ["ab", "abc", "abcd", "abcdefg"])
+def test_sites_that_have_all_outgrown_the_last_round_get_in(sites):
+    toy, half = after_small_claims(sites), len(sites) // 2
+    refuse(toy, **dict.fromkeys(sites[:half], 3000))
+    upload(toy, **dict.fromkeys(sites[half:] + sites[:half], 3000))
+    publish(toy)
+
+
+def test_a_claim_that_dominates_the_refused_ones_too_stays_out():
+    toy = after_small_claims("abc")
+    refuse(toy, a=3000, b=10**9)
+    upload(toy, c=3000, a=3000)
+    refuse(toy, b=10**9)
+
+
+def test_a_refused_claim_bears_out_no_repeat_and_nothing_once_it_is_mended_or_past():
+    toy = after_small_claims("abc")
+    refuse(toy, a=10**6)
+    refuse(toy, a=10**6)
+    upload(toy, a=4, c=4)
+    refuse(toy, b=10**6)
+    publish(toy)
+    refuse(toy, c=10**6)
 
 
 def test_a_lone_site_may_grow():

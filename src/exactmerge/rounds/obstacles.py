@@ -7,6 +7,7 @@ obstacle has a way out that its message names, and a round can always be discard
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain, islice
+from statistics import median_low
 
 import numpy as np
 
@@ -96,6 +97,17 @@ def precedent_after_discard(model: Model) -> Precedent | None:
     return Precedent(model.round.number, claims_of(others), last.norms if last else ())
 
 
+def _most_beside_refused(model: Model, site: str, last: Precedent) -> int:
+    """The last round is no measure once most sites have outgrown it, as after a pause that cut all claims short."""
+    refused = model.roll.too_large.items()
+    claims = [claim for other, (number, claim) in refused if other != site and number == model.round.number]
+    if not claims:
+        return 0
+    twice_as_many = 2 * (len(claims) + 1)
+    active = (entry for entry in model.entries.values() if entry.round >= last.round)
+    return TIMES_MEDIAN * median_low(claims) if len(list(islice(active, twice_as_many))) < twice_as_many else 0
+
+
 def most_uncapped(model: Model, site: str) -> int | None:
     """A larger claim would have held up the last round, and so would this one. None if no claim would."""
     last, entry = model.round.precedent, model.entries.get(site)
@@ -106,7 +118,9 @@ def most_uncapped(model: Model, site: str) -> int | None:
         return None
     tally = _tally(model)
     so_far = _most_beside(tally.claims, len(tally.claims), tally.total) if tally.claims else 0
-    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far)
+    return max(
+        TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far, _most_beside_refused(model, site, last)
+    )
 
 
 def check_claim(model: Model, site: str, examples: int) -> None:
