@@ -5,7 +5,7 @@ import json
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge import Factors, Refused
+from exactmerge import ExactMergeError, Factors, Refused
 from exactmerge.client.site.check import check
 from tests.client.federation import CONFIG, WEIGHTS, weights
 from tests.client.test_careless import curl, moved
@@ -72,6 +72,26 @@ def test_a_push_that_was_refused_as_moved_does_not_count_once_the_site_is_back(f
     admin.take_over_sites(federation.model, heir)
     assert curl(federation, trained).get("code") == "refused_before"
     assert site.push(trained, 1, start).round == 1
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_push_that_counted_is_not_called_refused_after_a_take_over(federation, is_closed):
+    start = (site := federation.site()).pull(rank=4)
+    trained, unsent = federation.train(start), federation.train(start)
+    site.push(trained, 1)
+    if is_closed:
+        federation.close()
+    federation.admin.create_model(heir := f"{federation.model}-2", base=start.base, max_rank=8)
+    federation.admin.take_over_sites(heir, federation.model)
+    for step in (lambda: None, site.follow, lambda: site.pull(rank=4)):
+        step()
+        with pytest.raises(ExactMergeError) as caught:
+            site.push(trained, 1)
+        assert caught.value.code == "unknown" and not isinstance(caught.value, Refused)
+        for adapter, examples in ((unsent, 1), (trained, 2)) if site.model == heir else ((unsent, 1),):
+            with pytest.raises(Refused):
+                site.push(adapter, examples)
+    assert site.push(federation.train(site.pull(rank=4)), 1).model == heir
 
 
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):

@@ -71,10 +71,15 @@ class Pushes:
 
     def of(self, saved_as: str | None, model_id: str, site: str, examples: int) -> list[Pushed]:
         """The latest first."""
+        return [pushed for pushed in self.to_any_model(saved_as, site, examples) if pushed.model_id == model_id]
+
+    def to_any_model(self, known_as: str | None, site: str, examples: int) -> list[Pushed]:
+        """Of an adapter with this digest of its files, or of its factors."""
         return [
             pushed
             for pushed in reversed(self._all())
-            if (pushed.saved_as, pushed.model_id, pushed.site) == (saved_as, model_id, site)
+            if known_as in (pushed.saved_as, pushed.factors)
+            and pushed.site == site
             and pushed.adapter.endswith(f".{examples}")
         ]
 

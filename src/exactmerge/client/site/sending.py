@@ -37,6 +37,8 @@ from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_o
 
 log = logging.getLogger(__name__)
 
+SHUT_OUT = ("unauthorized", "moved")  # After these, the model answers no question about an earlier push.
+
 
 def _long_past(version: int) -> ExactMergeError:
     """Not a refusal: the adapter may be one that counted in its day."""
@@ -126,8 +128,7 @@ class Sender:
             try:
                 yield
             except Refused as refusal:
-                is_shut_out = refusal.code in ("unauthorized", "moved")
-                if not is_shut_out or (self._workspace.history().seen or 0) <= stamp.version:
+                if refusal.code not in SHUT_OUT or (self._workspace.history().seen or 0) <= stamp.version:
                     raise
                 message = f"{refusal}. This adapter's round is over, and an earlier push of it may have counted"
                 raise ExactMergeError(message, "unknown") from None

@@ -29,7 +29,7 @@ from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
-from exactmerge.client.site.sending import Sender, told_as_earlier
+from exactmerge.client.site.sending import SHUT_OUT, Sender, told_as_earlier
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
 from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
@@ -255,8 +255,12 @@ class Site(Client):
                 "name the folder that the pull used",
                 "wrong_start",
             )
-        sender = self._sender()
-        version, saved_as = sender.started_from(stamp), saved_digest(folder)
+        sender, saved_as = self._sender(), saved_digest(folder)
+        try:
+            version = sender.started_from(stamp)
+        except Refused as refusal:
+            self._doubt_if_left_behind(refusal, saved_as, examples)
+            raise
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
             is_known = bool(earlier)
@@ -279,6 +283,8 @@ class Site(Client):
                 self.workspace.pushes.keep_adapter(folder)
             return receipt
         except Refused as refusal:
+            if not is_known:
+                self._doubt_if_left_behind(refusal, saved_as, examples)
             for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal, examples):
                 cover = Cover(self.name, own.version, own.manifest, examples, True, True)
                 try:
@@ -303,7 +309,11 @@ class Site(Client):
             self.name, stamp.version, stamp.manifest, whole_number(examples, "examples", 1), True, assume_start
         )
         sender, metrics = self._sender(), checked_metrics(metrics)
-        version = sender.started_from(stamp)
+        try:
+            version = sender.started_from(stamp)
+        except Refused as refusal:
+            self._doubt_if_left_behind(refusal, name_of(records), cover.examples)
+            raise
         check_shapes(records, version.layout)
         verdict = judge_factors(records, stamp, self.workspace.folder)
         return sender.send(cover, records, verdict, version, stamp, metrics, exact)
@@ -395,6 +405,22 @@ class Site(Client):
     def _sender(self) -> Sender:
         self._has_begun = True
         return Sender(self, self.workspace, self.model, self.latest)
+
+    def _doubt_if_left_behind(self, refusal: Refused, known_as: str | None, examples: int) -> None:
+        """A model that the site has left does not tell it what became of a push."""
+        with disk_errors(self.workspace.folder, "this push"):
+            earlier = self.workspace.pushes.to_any_model(known_as, self.name, examples)
+        if earlier and refusal.code not in SHUT_OUT:
+            if not self._moved_to:
+                return
+            current = self.run(get_latest(self.transport, self.model)).model_id
+            earlier = [pushed for pushed in earlier if pushed.model_id != current]
+        if earlier:
+            raise ExactMergeError(
+                f"{refusal}. An earlier push of this adapter may have counted, in round {earlier[0].round} of a model "
+                "that this site has left; an admin can check",
+                "unknown",
+            ) from None
 
     def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:
         with contextlib.suppress(Refused):
