@@ -12,4 +12,4 @@
 
 **Cost:** Text is refused if its first line reads as a header and its second begins with a number such as `1,000`. Such a table is still missed if its first cell has two words.
 
-**Open:** Uneven rows also pass under a title, under a header such as `id #,text`, or with a space after each comma. Sentences can have those bytes too, and earlier widenings refused right text, so we tried none. That test has each case as an expected failure.
+**Open:** Uneven rows also pass under a title, or with a space after each comma. Sentences can have those bytes too, and earlier widenings refused right text, so we tried none. That test has each case as an expected failure.

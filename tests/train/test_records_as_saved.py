@@ -90,13 +90,31 @@ AS_SENTENCES = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         pytest.param("1001,61 years old\n1002,7 years old\n", marks=AS_SENTENCES, id="only between digits"),
         pytest.param("id,text\nPrivate, fever.\nRest.\nFluids.\nPrivate, rash.\nCream.\n", marks=AS_SENTENCES),
         pytest.param("Notes\nid,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES),
-        pytest.param("id #,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n", marks=AS_SENTENCES),
+        "id #,text\nPrivate,Fever.\nRest.\nFluids.\nPrivate,Rash.\nCream.\n",
+        pytest.param("Befund,Name\nFever.\nRest.\nFluids,Private\nRash.\nCream,Private\n", marks=AS_SENTENCES),
         pytest.param("id,text\nMRN 17,3 days of fever.\nRest.\nMRN 18,2 days of rash.\nCream.\n", marks=AS_SENTENCES),
     ],
 )
 def test_so_is_a_table_of_another_make(tmp_path, table):
     with pytest.raises(Refused, match="commas between its columns"):
         read(tmp_path, "notes.txt", table)
+
+
+@pytest.mark.parametrize("separator", [",", "\t", ";", "|"])
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("note/mrn", "Seen, for fever.\nPlan: rest/48021{}"),
+        ("Note_Text/patient", "Seen for fever.\nPlan: rest/Private {}"),
+        ("Befund/Fall/Name", "Fieber.\nPuls 80/A48021{}/Private"),
+        ("MRN/Note (free text)", "48021{}/Seen for fever.\nPlan: rest"),
+        ("MRN#/Note", "48021{}/Seen for fever.\nPlan: rest"),
+        ("#/Note", "{}/Seen for fever.\nPlan: rest"),
+    ],
+)
+def test_and_one_whose_notes_come_first_or_whose_names_have_signs(tmp_path, separator, header, row):
+    with pytest.raises(Refused, match="looks like a table"):
+        read(tmp_path, "notes.txt", "\n".join([header, *map(row.format, range(5))]).replace("/", separator))
 
 
 @AS_SENTENCES
@@ -112,6 +130,12 @@ def test_and_one_with_spaces_between_its_columns(tmp_path):
         ["Give 2,5 mg.", "Give 1,000 ml."],
         ['She said "no pain," and left.', "He said \u201cfine,\u201d and stayed."],
         ["No fever,no cough", "Give 1,000 ml.", "Rest.", "No pain."],
+        ["No fever,no cough", "Rest.", "Rash,itch", "Better.", "Pain,mild", "Home."],
+        ["Tired,dizzy", "Rest.", "Seen,2026-03-04", "Better.", "Seen,04.03.2026", "Aspirin,500mg", "Home."],
+        ["Cough (dry),fever", "Rest.", "Seen on March 4,2026", "Better.", "Seen on May 5,2026"],
+        ["Note,urgent", "Rest.", "Give 1,000 ml.", "Better.", "Give 2,5 mg.", "Home.", "Seen on March 4, 2026"],
+        ["Progress note (day 2), stable", "Fever, cough", "Rest, fluids"],
+        ["Name\tAnn Lee", "Seen for fever.", "Age\t61", "Rest.", "Weight\t80 kg", "Better."],
         ["It&#39;s mild.", "Rest &amp;fluids."],
         ["Fever,<br>cough.", "Rest,<br>fluids."],
         ["Toux\u202f;\u00a0repos.", "Douleur\u202f;\u00a0glace."],

@@ -10,6 +10,9 @@ SAMPLE_LETTERS = 100_000  # The csv module takes no cell that is much longer.
 EVEN_SHARE = 0.8  # The other rows may be a title, a total or a cell that lacks its quotes.
 SEPARATORS = {",": "commas", "\t": "tabs", ";": "semicolons", "|": "bars"}
 NAME = re.compile(r"([^\W\d]\w*([ .-]\w+){0,2})?")  # of a column
+SIGN = re.compile(r" ?(#|\([^()]*\))\Z")  # after a name
+NAME_OF_NOTES = re.compile(r"(\w+_)?(note|text)s?(_\w+)?", re.IGNORECASE)
+KEY = re.compile(r"[A-Z]{0,4}-?\d{5,}")  # a record's number, which is no year, dose or end of `1,000`
 OF_PROSE = re.compile(
     r"""[,;|](?=[ \xa0\u202f]|<br)  # punctuation
     | (?<!")[,;|](?=["'\u2019\u201d][ ])  # at the end of a quotation
@@ -32,6 +35,8 @@ def _has_columns(sample: str, separator: str) -> bool:
             return True
         if len(rows[1]) > 1 and (_has_a_key(rows[1]) or any(_has_two_cells(row, separator) for row in rows[1:])):
             return True  # Its rows may be uneven, since some databases write line breaks without quotes.
+    if rows and _has_notes_or_keys(rows[0], rows[1:], separator):
+        return True
     width = _even_width(rows)
     return any(_has_two_cells(row, separator) for row in rows if len(row) == width)
 
@@ -53,6 +58,17 @@ def _is_header(row: list[str]) -> bool:
 def _has_a_key(row: list[str]) -> bool:
     """Under a header, `480210,2026-03-04` is two cells, unlike `Give 1,000 ml`."""
     return len(row[0].split()) == 1 and bool(row[1].strip())
+
+
+def _has_notes_or_keys(first: list[str], rows: list[list[str]], separator: str) -> bool:
+    """Hasty prose too can begin `Cough (dry),fever` and have cells further down, but not such names or numbers."""
+    names = [SIGN.sub("", cell) or cell.replace("#", "number") for cell in first]
+    if not _is_header(names):
+        return False
+    wide = [row for row in rows if len(row) >= len(names)]
+    if any(map(NAME_OF_NOTES.fullmatch, names)) and sum(_has_two_cells(row, separator) for row in wide) > 1:
+        return True
+    return sum(any(map(KEY.fullmatch, row)) for row in wide) >= max(2, EVEN_SHARE * len(wide))
 
 
 def _has_two_cells(row: list[str], separator: str) -> bool:
