@@ -92,6 +92,11 @@ def test_a_push_that_counted_is_not_called_refused_after_a_take_over(federation,
             with pytest.raises(Refused):
                 site.push(adapter, examples)
     assert site.push(federation.train(site.pull(rank=4)), 1).model == heir
+    federation.admin.take_over_sites(federation.model, heir)
+    for begun in (start, None):
+        with pytest.raises(ExactMergeError) as caught:
+            site.push(trained, 1, begun)
+        assert caught.value.code == "unknown"
 
 
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):

@@ -413,8 +413,9 @@ class Site(Client):
         if earlier and refusal.code not in SHUT_OUT:
             if not self._moved_to:
                 return
-            current = self.run(get_latest(self.transport, self.model)).model_id
-            earlier = [pushed for pushed in earlier if pushed.model_id != current]
+            with contextlib.suppress(Refused):  # It may have left this one too.
+                current = self.run(get_latest(self.transport, self.model)).model_id
+                earlier = [pushed for pushed in earlier if pushed.model_id != current]
         if earlier:
             raise ExactMergeError(
                 f"{refusal}. An earlier push of this adapter may have counted, in round {earlier[0].round} of a model "
