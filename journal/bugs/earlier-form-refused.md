@@ -12,7 +12,7 @@
 
 **Two regressions:** A model-run test of the fix found that each wrong guess was filed as a late push, and that an excluded last upload made any adapter pass for set aside. The search now has a route that records nothing, and compares the last upload by its digest. See `test_the_search_files_no_refusal_and_is_not_misled_by_an_excluded_upload`.
 
-**Cost:** The refusal of an adapter without a stamp takes two readings and up to three requests for each kept version. If it has extras, their starts are downloaded, so one that is refused as late is still looked for only in the last round.
+**Cost:** The refusal of an adapter without a stamp took two readings and up to three requests for each kept version, [until that made late sites later](late-site-searches-itself-late.md). If it has extras, their starts are downloaded, so one that is refused as late is still looked for only in the last round.
 
 ## What remains
 
