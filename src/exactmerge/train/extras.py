@@ -6,7 +6,7 @@ behind a cast of itself. Gradients flow through the cast.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import torch
@@ -16,6 +16,7 @@ import torch
 PATHS = "_widened_paths"
 PASSES = "_widened_passes"
 LIKE = "_computed_like"  # a buffer beside the parameter, so that it follows the model into another dtype
+COVERED = "_covered"  # on a module: by each name that `cover` hides, the cast that a pass under way had put there
 
 
 def widen(model: torch.nn.Module, tensors: Iterable[torch.Tensor]) -> None:
@@ -47,6 +48,28 @@ def narrow(model: torch.nn.Module) -> None:
                 getattr(module, name).data = getattr(module, name).data.to(getattr(module, LIKE).dtype)
         if PATHS in vars(module):
             vars(module)[PATHS] = set()
+
+
+def cover(model: torch.nn.Module, others: Mapping[int, torch.Tensor]) -> None:
+    """Until `uncover`, the model computes with these in the place of the parameters that have those ids.
+
+    The parameters are not written to, since a backward pass may still need them.
+    """
+    uncover(model)
+    for module in model.modules():
+        for name, parameter in module._parameters.items():
+            if parameter is not None and id(parameter) in others:
+                like = getattr(module, LIKE) if ("", name) in vars(module).get(PATHS, ()) else parameter
+                vars(module).setdefault(COVERED, {})[name] = vars(module).get(name)
+                vars(module)[name] = others[id(parameter)].to(parameter.device, like.dtype, copy=True)
+
+
+def uncover(model: torch.nn.Module) -> None:
+    for module in model.modules():
+        for name, cast in vars(module).pop(COVERED, {}).items():
+            vars(module).pop(name, None)
+            if cast is not None:
+                vars(module)[name] = cast
 
 
 def _recover(model: torch.nn.Module) -> None:

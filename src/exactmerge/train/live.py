@@ -31,6 +31,7 @@ from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.train import experts, extras, frozen, tail, watch, wrappers
 from exactmerge.train.averaging import keep_averaging
 from exactmerge.train.precision import IN_HALVES, Precision
+from exactmerge.train.tail import ADAPTER_NAME
 from exactmerge.train.weights import (
     DTYPES,
     Quantized,
@@ -44,7 +45,6 @@ from exactmerge.train.weights import (
 )
 from exactmerge.verify.starts import Start
 
-ADAPTER_NAME = "default"
 REFERENCE_NAME = "ref"  # of the frozen copy of the adapter that TRL's trainers add
 UNUSED = ".original_module."  # PEFT keeps a copy of each module that is trained whole.
 SCALES = "'s scale"  # After a quantized weight's name, it names that weight's scales.
@@ -98,6 +98,7 @@ class LiveModel:
         self._wholes: dict[int, torch.Tensor] = {}
         self._originals: dict[int, torch.Tensor] = {}  # of the wholes, which act while the adapter is off
         self._whole_starts: dict[int, Array] = {}
+        self._biases: dict[int, tuple[torch.Tensor, Array]] = {}  # the wholes without an original, and their starts
         for number, layer in self._layers.items():
             if isinstance(layer, Conv1D) and layout.matrices[number].kind == "linear":
                 raise Refused(
@@ -175,6 +176,8 @@ class LiveModel:
             self._whole_starts[matrix], weight.grad = as_array(weight), None
             if matrix in self._originals:
                 self._originals[matrix].data.copy_(weight.data)
+            else:
+                self._biases[matrix] = weight, self._whole_starts[matrix]
         else:
             self._note(matrix)
             if self.is_folded(matrix):
@@ -231,7 +234,7 @@ class LiveModel:
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._leads.clear()
             # A trainer may have kept an earlier model around the same body, so all of them share these.
-            vars(self.model.base_model)[tail.LEADS] = self._leads
+            vars(self.model.base_model).update({tail.LEADS: self._leads, tail.BIASES: self._biases})
             self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self._whole_names.items()}

@@ -13,8 +13,10 @@ from exactmerge.errors import Refused
 from exactmerge.train import experts, extras
 from exactmerge.train.weights import Kept, as_tensor, quantized_bits
 
+ADAPTER_NAME = "default"
 UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
 LEADS = "_leads"  # on the model: by matrix, its layer (None for packed experts) and its adapter's part of the version
+BIASES = "_biases"  # on the model: by matrix, a parameter that PEFT trains in place, and its values in the version
 NO_VERSION = (
     "with the adapter off, packed experts would lack a part of the version, so this is no reference model. "
     "Make a new trainer in each round, or give the Learner fresh=True"
@@ -50,11 +52,25 @@ class TailedLoraModel(LoraModel):
         super().disable_adapter_layers()
         for layer, lead in leads:
             layer.shown_lead = tuple(as_tensor(each).to(layer.weight.device) for each in (lead.scale * lead.b, lead.a))
+        _choose_biases(self)
 
     def enable_adapter_layers(self) -> None:
         super().enable_adapter_layers()
         for layer in _layers(self):
             layer.shown_lead = None
+        _choose_biases(self)
+
+    def set_adapter(self, *arguments: Any, **options: Any) -> None:
+        super().set_adapter(*arguments, **options)
+        _choose_biases(self)
+
+    def _check_new_adapter_config(self, config: Any) -> None:
+        """PEFT refuses a second adapter with biases, since the two would share them. Here it has the version's."""
+        bias, config.bias = config.bias, "none"
+        try:
+            super()._check_new_adapter_config(config)
+        finally:
+            config.bias = bias
 
     def merge_adapter(self, *arguments: Any, **options: Any) -> None:
         """Subtracting the adapter again would not give the weights back, so they are kept aside."""
@@ -84,9 +100,21 @@ class TailedLoraModel(LoraModel):
         return super().unload()
 
 
+def _choose_biases(model: Any) -> None:
+    """Trained biases belong to the site's adapter, so a reference computes with those of the version."""
+    if not (biases := vars(model)[BIASES].values()):
+        return
+    layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer))
+    if any(ADAPTER_NAME in each.active_adapters and not each.disable_adapters for each in layers):
+        extras.uncover(model)
+    else:
+        extras.cover(model, {id(bias): as_tensor(values) for bias, values in biases})
+
+
 def _fold(model: Any) -> None:
     if any(map(quantized_bits, model.parameters())):
         raise Refused("quantized weights would round most of the training away; `exactmerge export` gives the model")
+    extras.uncover(model)
     extras.narrow(model)
     for layer in _layers(model):
         vars(layer).pop(UNMERGED, None)

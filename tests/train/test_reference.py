@@ -1,0 +1,52 @@
+"""A reference stays the round's version, although PEFT trains biases in place."""
+
+import copy
+
+import pytest
+import torch
+import transformers
+
+from tests.train.architectures import tiny
+from tests.train.federation import TOKENS, Federation
+from tests.train.test_overlap import step
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def logits(model):
+    return model.eval()(input_ids=TOKENS).logits
+
+
+@pytest.mark.parametrize(
+    ("name", "dtype"),
+    [("GPT2LMHeadModel", "float32"), ("GPT2LMHeadModel", "bfloat16"), ("BertForMaskedLM", "float32")],
+)
+def test_a_reference_has_the_biases_of_the_version(cluster, tmp_path, name, dtype):
+    sizes = {"vocab_size": 64, "max_position_embeddings": 64}
+    tiny(name, **sizes).to(getattr(torch, dtype)).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", max_rank=4, extras=["bias"], allow_unverified=False)
+    learner = federation.learner("site", rank=4, load=getattr(transformers, name).from_pretrained)
+    for round in learner.rounds(3):
+        model, version = round.model, logits(round.model).detach()
+        with model.disable_adapter():
+            off = logits(model).detach()
+        assert (off - version).norm() <= (1e-5 if dtype == "float32" else 2e-2) * version.norm()
+        model.add_adapter("ref", copy.copy(model.peft_config["default"]))  # as TRL's trainers do
+        learner.live.renew_reference()
+        step(round)
+        trained = logits(model)  # Its backward pass comes after the reference's forward pass.
+        with torch.no_grad(), model.disable_adapter():
+            assert torch.equal(logits(model), off)
+        model.set_adapter("ref")
+        assert torch.equal(logits(model), version)
+        model.set_adapter("default")
+        trained.sum().backward()
+        model.zero_grad()
+        assert torch.equal(logits(model), trained) and not torch.equal(trained, version)
+        with (twin := copy.deepcopy(model)).disable_adapter():
+            assert torch.equal(logits(twin), off)
+        step(round, 1)
+        assert all(each.requires_grad for each in learner.live.trained())
+        assert not round.push(5).unverified
+        federation.close()
+        learner.rank = 4 if round.number == 1 else 2
