@@ -120,14 +120,19 @@ def adapter_file(
 
     With `aliases`, a tensor is there under each name that its layer may have. PEFT loads the one that fits.
     """
-    arrays = factor_tensors(layout, factors, aliases)
+    return weights_file(factor_tensors(layout, factors, aliases) | whole_tensors(layout, whole or {}, aliases))
+
+
+def whole_tensors(layout: Layout, whole: Mapping[int, Array], aliases: bool = True) -> dict[str, Array]:
+    """Each extra's values, as PEFT saves them."""
+    arrays: dict[str, Array] = {}
     shapes = {tensor.key: tensor.shape for tensor in layout.tensors}
     # Widest first keeps every tensor aligned.
-    for matrix, values in sorted((whole or {}).items(), key=lambda item: (-item[1].itemsize, item[0])):
+    for matrix, values in sorted(whole.items(), key=lambda item: (-item[1].itemsize, item[0])):
         spec = layout.matrices[matrix]
         for name in (spec.module, (aliases and spec.alias) or spec.module):
             arrays[KEY_PREFIX + name] = values.reshape(shapes[spec.key])
-    return weights_file(arrays)
+    return arrays
 
 
 def weights_file(arrays: Mapping[str, Array]) -> list[Buffer]:

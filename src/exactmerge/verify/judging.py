@@ -61,6 +61,7 @@ def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, w
 def declare_carried(
     factors: Mapping[int, Factors],
     extras: Mapping[int, Array],
+    untrained: Mapping[int, Array],
     stamp: Stamp,
     verdict: Verdict,
     since: int,
@@ -69,7 +70,8 @@ def declare_carried(
 ) -> None:
     """A pull has carried work into its `adapter`, which is then like a checkpoint of a run on this pull.
 
-    It inherits the `verdict` on that work, with its training, and may be loaded in any dtype.
+    It inherits the `verdict` on that work, with its training, and may be loaded in any dtype. A model that
+    loads it also has the `untrained` extras, as the version has them.
     """
     dtypes = [FLOATS[name] for name in ("F32", "F16", "BF16")]
     marks = tuple(
@@ -78,10 +80,11 @@ def declare_carried(
     )
     proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, since=since)
     proof = replace(proof, training=verdict.training, site=verdict.site)
-    ways: list[Casts] = [("F16",), ("BF16",), ()] if extras else [()]
+    wholes = {**extras, **untrained}
+    ways: list[Casts] = [("F16",), ("BF16",), ()] if wholes else [()]
     for casts in ways:
-        loaded = Verdict("verified", casts=dict.fromkeys(extras, casts)).start_of
-        marked = tuple(Extra(at, (mark({at: loaded(at, values)}),), casts, True) for at, values in extras.items())
+        loaded = Verdict("verified", casts=dict.fromkeys(wholes, casts)).start_of
+        marked = tuple(Extra(at, (mark({at: loaded(at, it)}),), casts, at in extras) for at, it in wholes.items())
         proofs.add(proof := replace(proof, extras=marked), stamp, work)
     (adapter / PROOF_FILE).write_bytes(encode(proof))
 

@@ -106,10 +106,14 @@ class Late:
         with in_runs(useful_threads(version.layout)) as spread:
             factors = dict(zip(self.factors, spread(carried, self.factors), strict=True))
         extras = {matrix: carry_whole(trail, version.folded(matrix, stamp)) for matrix, trail in self.extras.items()}
+        wholes = (matrix for matrix, spec in enumerate(version.layout.matrices) if spec.whole)
+        untrained = {at: version.folded(at, stamp).astype(np.float32) for at in wholes if at not in extras}
         if not stamp.rank:
             self._write_config(adapter, workspace.base)
-        self._write_weights(adapter, version.layout, factors, extras)
-        judging.declare_carried(factors, extras, stamp, self.verdict, self.fate.since, adapter, workspace.folder)
+        # A pull's config names all the extras, and the trainer's only those that it has trained.
+        self._write_weights(adapter, version.layout, factors, extras, untrained if stamp.rank else {})
+        since, work = self.fate.since, workspace.folder
+        judging.declare_carried(factors, extras, untrained, stamp, self.verdict, since, adapter, work)
 
     def _write_config(self, adapter: Path, base: Path) -> None:
         config = json.loads((self.folder / starting.ADAPTER_CONFIG).read_bytes())
@@ -118,7 +122,12 @@ class Late:
         (adapter / starting.ADAPTER_CONFIG).write_text(json.dumps(config | {"inference_mode": False}, indent=2) + "\n")
 
     def _write_weights(
-        self, adapter: Path, layout: Layout, factors: dict[int, Factors], extras: dict[int, Array]
+        self,
+        adapter: Path,
+        layout: Layout,
+        factors: dict[int, Factors],
+        extras: dict[int, Array],
+        untrained: dict[int, Array],
     ) -> None:
         keys, shapes = trained_keys(self.folder, layout), {tensor.key: tensor.shape for tensor in layout.tensors}
         arrays: dict[str, Array] = {}
@@ -127,7 +136,7 @@ class Late:
         for matrix, values in extras.items():
             arrays |= dict.fromkeys(keys[matrix], values.reshape(shapes[layout.matrices[matrix].key]))
         with open(adapter / starting.ADAPTER_WEIGHTS, "wb") as file:
-            file.writelines(starting.weights_file(arrays))
+            file.writelines(starting.weights_file(arrays | starting.whole_tensors(layout, untrained)))
 
 
 @dataclass(frozen=True)
