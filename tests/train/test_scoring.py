@@ -11,6 +11,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from exactmerge.cli.main import run
 from exactmerge.train import metrics, steps
 from exactmerge.train.evaluator import Evaluator
+from exactmerge.train.records import read_records
 from examples.clinic_notes import CLINICS, training_notes
 from tests.ops.tools import until
 from tests.train.federation import Federation, take_version, train
@@ -232,3 +233,27 @@ def test_the_time_for_a_score_is_not_taken_for_that_of_a_step(federation, monkey
     federation.admin.set_policy(federation.model, round_every_s=3600)
     for round in federation.learner("site", rank=4, evaluate=slowly).rounds(1):
         assert 0 < round.seconds_left < 1600 and not round.time_is_up()
+
+
+def test_a_learners_held_out_file_follows_the_admins_settings_as_evaluate_does(federation, tmp_path):
+    path = tmp_path / "chats.jsonl"
+    path.write_text("".join(json.dumps({"prompt": note, "completion": NOTES[0][:40]}) + "\n" for note in NOTES))
+    turns = (learner := federation.learner("site", rank=2, held_out=path)).rounds()
+    for settings in ({"completions_only": True, "length": 512}, {"completions_only": False, "length": 4}):
+        federation.admin.change_settings(federation.model, settings)
+        round = next(turns)
+        expected = metrics.loss(round.model, learner.tokenizer, read_records(path), **settings)
+        assert round.score["loss"] == pytest.approx(expected, rel=1e-5)
+        train(learner, round, count=1)
+        round.push(1)
+        federation.close()
+
+
+def test_settings_under_which_the_file_has_no_loss_do_not_stop_a_learner(federation, tmp_path, caplog):
+    path = tmp_path / "chats.jsonl"
+    path.write_text(json.dumps({"messages": [{"role": "user", "content": NOTES[0]}]}) + "\n")
+    federation.admin.change_settings(federation.model, {"completions_only": True})
+    learner = federation.learner("site", rank=2, held_out=path)
+    train(learner, round := next(learner.rounds()), count=1)
+    assert round.push(1) and not round.score and not filed(federation)
+    assert "no record has an answer" in caplog.text

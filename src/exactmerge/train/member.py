@@ -6,7 +6,7 @@ import re
 import shutil
 import time
 import weakref
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -26,10 +26,11 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.presence import Trouble
-from exactmerge.train import frozen, incoming, steps
+from exactmerge.train import frozen, incoming
 from exactmerge.train.carrier import Carrier
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import own_group
+from exactmerge.train.held_out import HeldOutFile
 from exactmerge.train.idle import IdleClock
 from exactmerge.train.incoming import Arrived, Prepared
 from exactmerge.train.live import LiveModel, Lora
@@ -46,7 +47,6 @@ from exactmerge.verify.switch import switch_on
 from exactmerge.verify.trainer.verifier import Verifier
 
 MODEL_FILES = ".learner"
-HELD_OUT_LENGTH = 512
 
 
 class Arrival(NamedTuple):
@@ -114,8 +114,7 @@ class Member(Generic[R]):
             self.scorer.examples = len(records)
             if self.layout.task_type != "CAUSAL_LM":
                 raise Refused("a held-out file serves causal language models only; give a function of the model")
-            pieces = steps.pieces_for(self.live.model, records, self.tokenizer, HELD_OUT_LENGTH)
-            self.held_out = functools.partial(steps.evaluate, pieces=pieces, batch_size=4, group=self.group)
+            self.held_out = HeldOutFile(self.live.model, records, self.tokenizer, self.group)
 
     @property
     def model(self) -> Any:
@@ -226,12 +225,15 @@ class Member(Generic[R]):
     def scores_versions(self) -> bool:
         return bool(self.held_out or self.scorer.evaluate)
 
-    def measure(self) -> tuple[Measured | None, float | None]:
-        """The score and the held-out loss of the version that has just been loaded."""
+    def measure(self, settings: Mapping[str, Any]) -> tuple[Measured | None, float | None]:
+        """The score and the held-out loss of the version that has just been loaded, under the admin's settings."""
         if not self.scores_versions:
             return None, None
         with self.clock.counting(idle=False), self.live.keeping_dtypes(), evaluating(self.live.model):
-            loss = float(self.held_out(self.live.model)) if self.held_out else None
+            held_out = self.held_out
+            if isinstance(held_out, HeldOutFile) and not held_out.follow(self.live.model, settings):
+                held_out = None
+            loss = float(held_out(self.live.model)) if held_out else None
             return self.scorer.measure(self.live.model, self._stamp, loss), loss
 
     def note_round(self, round: R) -> R:

@@ -276,7 +276,7 @@ class Round:
         """The model has just been set to this round's version."""
         self._stamp, self._deadline, self._upload_bytes = self._learner.start, deadline, upload_bytes
         self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
-        self._score, loss = self._learner.measure()
+        self._score, loss = self._learner.measure(self.settings)
         self.metrics |= {} if loss is None else {OF_START: loss}
         if len(self._step_ends) == 1:  # The scoring is no part of the first step.
             self._step_ends[0] = time.monotonic()

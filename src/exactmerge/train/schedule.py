@@ -133,7 +133,7 @@ class Schedule:
             return
         self._adjust(dict(latest.settings))
         learner.load()
-        score, _ = learner.measure()
+        score, _ = learner.measure(latest.settings)
 
         def file() -> None:
             if not learner.scorer.file(score).result():
