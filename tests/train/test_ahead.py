@@ -82,3 +82,29 @@ def test_no_round_begins_ahead_after_one_that_worked_out_its_reference(federatio
         Trainer(round.model, arguments, train_dataset=DATA, callbacks=[round.callback()]).train()
         round.push(4)
     assert began_ahead == [False, False]
+
+
+def test_a_loop_that_asks_only_for_the_seconds_left_gets_the_deadline_of_its_round(federation):
+    federation.admin.set_policy(federation.model, close_at=1, round_every_s=3600)
+    learner = federation.learner("site", rank=2)
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    first.push(4)
+    step(second := next(turns), 1)
+    learner.trip.brought()
+    assert second.is_ahead and 0 < second.seconds_left < 3600
+    assert second.push(4).round == 2
+
+
+def test_that_loop_ends_if_its_round_must_begin_again(federation):
+    learner = federation.learner("site", rank=2)
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    first.push(4)
+    second = next(turns)
+    assert first.receipt
+    federation.admin.change_settings(federation.model, {"steps": 3})
+    federation.close()
+    learner.trip.brought()
+    assert second.seconds_left  # A push of nothing would be refused.
+    step(second, 1)
+    assert not second.seconds_left and second.push(4) is None
+    assert (again := next(turns)).number == 2 and again.push(4).round == 2

@@ -1,5 +1,6 @@
 """One round at one site: how long it may train, when it takes its version, and its push."""
 
+import contextlib
 import functools
 import logging
 import math
@@ -14,7 +15,7 @@ from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.notes import checked_metrics, figures_among
 from exactmerge.client.units import whole_number
-from exactmerge.errors import Refused
+from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict, worst
@@ -141,7 +142,7 @@ class Round:
     @property
     def seconds_left(self) -> float:
         """Until training must stop, for the push to arrive in time. Infinite while the round has no deadline."""
-        left_s = max(0.0, self._deadline.stop_at - time.monotonic()) if self._deadline else math.inf
+        left_s = max(0.0, self._stop_at() - time.monotonic())
         if self.is_put_off or (self._carried and self._carried.claim.is_enough(self._done)):
             left_s = 0.0
         self._may_stop_early |= left_s < math.inf
@@ -354,6 +355,15 @@ class Round:
                 self.begin(arrival.deadline, arrival.upload_bytes)
                 self.take_work(arrival.fate)
             self.is_put_off = False
+
+    def _stop_at(self) -> float:
+        """A version that has arrived tells its deadline before it is switched in, which only `push` may get to."""
+        if not (self._awaited and self._awaited.is_back()):
+            return self._deadline.stop_at if self._deadline else math.inf
+        with contextlib.suppress(ExactMergeError):  # The push will raise it.
+            if arrival := self._awaited.brought():
+                return arrival.deadline.stop_at
+        return math.inf if self._warms_up() else -math.inf  # The round will begin again.
 
     def _warms_up(self) -> bool:
         """A first step may have a rate of 0, and a loss scaler skips a few. A push would then be refused."""
