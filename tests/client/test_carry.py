@@ -514,6 +514,14 @@ def test_nor_do_arrays_among_its_runs(federation, site):
     assert "cut short" in site.pull(4, carry=trained).carried.reason
 
 
+def test_but_an_adapter_among_its_runs_shows_a_wrong_folder(federation, site):
+    (runs := federation.folder / "output" / "runs").mkdir(parents=True)
+    step(site, 0).rename(runs / "monday")
+    close(federation)
+    assert refusal(site.pull, 4, carry=runs.parent) == "invalid"
+    assert site.pull(4, carry=runs / "monday").carried.state == "late"
+
+
 @pytest.mark.xfail(strict=True, raises=Refused, reason="a wrong folder can have the same files")
 def test_nor_does_a_log_from_before_its_first_checkpoint(federation, site):
     (trained := federation.folder / "output").mkdir()

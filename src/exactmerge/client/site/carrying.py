@@ -58,7 +58,9 @@ def _is_cut_short(folder: Path) -> bool:
             others = [path for path in paths if not BEFORE_WEIGHTS.fullmatch(path.name)]
             if others and not any(UNFINISHED.fullmatch(path.name) for path in paths):
                 return False
-            return not (config.exists() or any(map(_holds_weights, others)))  # a wrong folder, or another format
+            adapters = (folder / "runs").rglob(starting.ADAPTER_WEIGHTS)  # Logs there may have other arrays.
+            # These would show a wrong folder, or another format.
+            return not (config.exists() or any(adapters) or any(map(_holds_weights, others)))
     if not config.exists():
         return True
     with open_file(weights) as tensors, open_file(config) as options:
