@@ -43,6 +43,31 @@ def test_outliers_are_refused_by_this_round_or_else_by_the_last():
             toy.finish()
 
 
+def after_a_round_of(**claims):
+    toy = Toy(sites="vwxyz", refuse_outliers=True)
+    for site, examples in claims.items():
+        assert toy.commit(toy.accepting(site, f"first{site}", examples=examples, rank=8, update_norm=1.0))
+    assert toy.commit(toy.closing())
+    toy.finish()
+    return toy
+
+
+@pytest.mark.parametrize("sites", ["xyzw", "vwxy"])
+def test_whole_updates_are_no_outliers_beside_a_round_that_was_cut_short(sites):
+    toy = after_a_round_of(x=16, y=8, z=24)
+    for site in sites[:3]:
+        assert toy.commit(toy.accepting(site, site, examples=800, rank=8, update_norm=200.0))
+    with pytest.raises(Refused, match="10 times the usual"):
+        toy.accepting(sites[3], "large", examples=800, rank=8, update_norm=2000.0)
+
+
+def test_only_a_claim_that_has_outgrown_the_last_round_excuses_a_large_update():
+    toy = after_a_round_of(w=1, x=100, y=100, z=1000)
+    for site, examples in (("v", 1000), ("w", 100), ("x", 100), ("x", 150), ("y", 1), ("z", 1000)):
+        with pytest.raises(Refused, match="times the usual"):
+            toy.accepting(site, "large", examples=examples, rank=8, update_norm=10.0)
+
+
 def test_means_are_weighted_over_the_counted_sites_that_sent_them_and_outlive_the_versions():
     toy = Toy()
     for site, examples, metrics in (("x", 1, {"loss": 4, "round": 7}), ("y", 3, {"loss": 2}), ("z", 5, {"loss": 99})):

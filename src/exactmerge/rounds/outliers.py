@@ -8,6 +8,8 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from exactmerge.errors import Refused
 from exactmerge.formats.review import Measures
 from exactmerge.rounds.facts import Usual, UsualNorm
@@ -94,12 +96,27 @@ def _usual_so_far(model: Model) -> tuple[UsualNorm, ...]:
     return kept[2]
 
 
-def check_not_outlier(model: Model, upload: Measures) -> None:
+def growth_of(model: Model, site: str, examples: int) -> float:
+    """The most by which a site's update can have outgrown the last round's by more steps, as after a pause.
+
+    A round that is cut short claims less. A norm grows with the steps, by at most their square, as in a warm-up.
+    """
+    last, entry = model.round.precedent, model.entries.get(site)
+    if last is None:
+        return 1.0
+    before = max(entry.examples, last.claims.median) if entry and entry.round == last.round else last.claims.total
+    return max(1.0, examples / before) ** 2
+
+
+def check_not_outlier(model: Model, upload: Measures, growth: float = 1.0) -> None:
     """Refuses an update that is too large both for the last round and for this one so far, as far as each can tell."""
     last = model.round.precedent.norms if model.round.precedent else ()
     if last and (norm_ratio(last, upload) or 0) < 1:
         return
-    if (ratio := norm_ratio(_usual_so_far(model) or last, upload) or 0) > 1:
+    so_far = _usual_so_far(model)
+    if not so_far and upload.update_norm:
+        upload = replace(upload, update_norm=upload.update_norm / growth)
+    if (ratio := norm_ratio(so_far or last, upload) or 0) > 1:
         raise Refused(
             f"the update is {ratio:.3g} times the usual size at its rank, and the model refuses outliers; "
             "check the learning rate, the number of steps and the data",
