@@ -1,5 +1,6 @@
 """Sites stop training in time, with a weight that matches."""
 
+import math
 import time
 from unittest import mock
 
@@ -14,6 +15,7 @@ from exactmerge.train import Learner
 from exactmerge.train.deadline import Uplink
 from tests.ops.tools import until
 from tests.train.federation import TOKENS, Federation, train
+from tests.train.test_overlap import step
 
 
 def test_the_slowest_recent_push_sets_the_estimate_but_an_outage_does_not():
@@ -105,3 +107,22 @@ def test_a_moved_deadline_does_not_wait_for_the_end_of_a_poll(federation, monkey
         assert left_s > round_s and not round.time_is_up()
         until(lambda round_s=round_s: round.seconds_left < round_s, "the new deadline", 30)
     turns.close()
+
+
+@pytest.mark.usefixtures("always_short_of_time")
+@pytest.mark.parametrize("is_ahead", [False, True])
+@pytest.mark.parametrize("change", [{"paused": True}, {"round_every_s": 3600}])
+def test_a_loop_that_reads_only_the_seconds_left_hears_of_a_change(federation, change, is_ahead):
+    federation.admin.set_policy(federation.model, close_at=1)
+    learner = federation.learner("site", rank=2)
+    round = next(turns := learner.rounds(1 + is_ahead, overlap=is_ahead))
+    if is_ahead:
+        step(round)
+        round.push(4)
+        round = next(turns)
+        learner.trip.brought()
+    assert round.is_ahead == is_ahead and round.seconds_left == math.inf
+    federation.admin.set_policy(federation.model, **change)
+    step(round, 1)
+    until(lambda: round.seconds_left < 3600, "the news", 30)
+    assert round.push(4).round == 1 + is_ahead

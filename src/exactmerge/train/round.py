@@ -80,6 +80,7 @@ class Round:
         self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
         self._learner, self._stamp, self._until, self._awaited = learner, learner.start, until, awaited
         self._deadline: Deadline | None = None
+        self._followed: Deadline | None = None  # by `seconds_left`; it may be of a version that is not switched in yet
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
         self._carried: Carried | None = None
         self._carries = self._was_offered = False
@@ -319,8 +320,8 @@ class Round:
     def leave_loop(self) -> None:
         """It may still be pushed, but no round follows."""
         self.bring = None
-        if self._deadline:
-            self._deadline.end()
+        for deadline in filter(None, (self._deadline, self._followed)):
+            deadline.end()
         if self._awaited:
             self.is_put_off, self._awaited = True, None
 
@@ -359,11 +360,19 @@ class Round:
     def _stop_at(self) -> float:
         """A version that has arrived tells its deadline before it is switched in, which only `push` may get to."""
         if not (self._awaited and self._awaited.is_back()):
-            return self._deadline.stop_at if self._deadline else math.inf
+            return self._heard_from(self._deadline) if self._deadline else math.inf
         with contextlib.suppress(ExactMergeError):  # The push will raise it.
             if arrival := self._awaited.brought():
-                return arrival.deadline.stop_at
+                return self._heard_from(arrival.deadline)
         return math.inf if self._warms_up() else -math.inf  # The round will begin again.
+
+    def _heard_from(self, deadline: Deadline) -> float:
+        """Several processes would hear news at different steps, and a loop that heard it untrained could not push."""
+        is_done = self._over or self._sent or self._followed is deadline
+        if not is_done and self._learner.group.size == 1 and not self._warms_up():
+            deadline.follow()
+            self._followed = deadline
+        return deadline.stop_at
 
     def _warms_up(self) -> bool:
         """A first step may have a rate of 0, and a loss scaler skips a few. A push would then be refused."""
