@@ -12,3 +12,4 @@ An adapter that never left the folder is still refused, with no further request.
 **Test:** `test_a_push_that_counted_is_not_called_refused_after_a_take_over` in `tests/client/test_vouched_repeats.py`.
 
 **Cost:** Only the admin can tell whether such a push counted. A folder knows nothing of a push by curl or from another folder, so its own first push of that adapter is refused.
+`test_a_form_that_counted_is_not_called_refused_after_a_take_over` shows that, as an expected failure. A fix must let the site ask the old model, or call every unsent adapter unknown too.

@@ -18,3 +18,4 @@
 
 **Cost:** The sites that were refused first, which can be all, train that round again. A `train` of 0.7.0 does so only at its next retry, 10 minutes later.
 If most sites make the same mistake, their claims are accepted, as in a first round. If half or fewer have outgrown the last round, they may still need caps.
+`test_a_few_sites_that_have_outgrown_the_last_round_get_in` shows that, as an expected failure. The ledger cannot tell two such sites from two with the same typing error.

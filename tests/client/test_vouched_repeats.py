@@ -99,6 +99,20 @@ def test_a_push_that_counted_is_not_called_refused_after_a_take_over(federation,
         assert caught.value.code == "unknown"
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Only the old model knows of it, and the token cannot ask")
+def test_a_form_that_counted_is_not_called_refused_after_a_take_over(federation):
+    federation.advance()
+    trained = federation.train(start := (site := federation.site()).pull(rank=4))
+    assert curl(federation, trained)["round"] == 2
+    federation.admin.create_model(heir := f"{federation.model}-2", base=start.base, max_rank=8)
+    federation.admin.take_over_sites(heir, federation.model)
+    try:
+        site.push(trained, 1)
+    except ExactMergeError as error:
+        if error.code != "unknown":
+            raise
+
+
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):
     federation.advance()
     rebuilt, query = federation.train(federation.site().pull(rank=4)), "&version=1&rank=4"

@@ -184,6 +184,17 @@ def test_sites_that_have_all_outgrown_the_last_round_get_in(sites):
     publish(toy)
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Refused claims bear each other out only if most sites make one")
+def test_a_few_sites_that_have_outgrown_the_last_round_get_in():
+    toy = Toy(sites="abcde")
+    for large in (3000, 4):
+        upload(toy, a=large, b=large, c=4, d=4, e=4)
+        publish(toy)
+    upload(toy, c=4, d=4, e=4)
+    refuse(toy, a=3000)
+    upload(toy, b=3000, a=3000)
+
+
 def test_a_claim_that_dominates_the_refused_ones_too_stays_out():
     toy = after_small_claims("abc")
     refuse(toy, a=3000, b=10**9)

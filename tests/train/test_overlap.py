@@ -428,3 +428,51 @@ def test_late_work_on_other_targets_neither_shortens_the_round_nor_is_claimed(fe
     assert not second.time_is_up()
     second.share = 0.1
     assert second.push(100).examples == 10
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python drops what a collected generator raises")
+def test_a_refusal_is_raised_in_a_program_that_breaks_after_its_push(federation):
+    federation.admin.set_policy(federation.model, max_update=1e-6)
+    learner = federation.learner("site", rank=2)
+    with pytest.raises(Refused, match="max_update"):
+        for round in learner.rounds(overlap=True):
+            step(round)
+            round.push(4)
+            break
+
+
+ADDED_WHOLE = pytest.mark.xfail(strict=True, raises=Refused, reason="Late work is added whole, whatever the sum's norm")
+
+
+@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=ADDED_WHOLE)])
+def test_late_work_does_not_take_an_upload_past_max_update(federation, is_late):
+    def train(round):
+        optimizer = torch.optim.SGD([each for name, each in round.model.named_parameters() if "lora_B" in name], 1.0)
+        for each in optimizer.param_groups[0]["params"]:
+            each.grad = torch.full_like(each, 1e-3)
+        optimizer.step()
+
+    learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
+    train(first := next(turns := learner.rounds(2, overlap=True)))
+    weights = learner.model.get_base_model().get_submodule
+    largest = max(float(each.norm() / weights(name).weight.norm()) for name, each in held(learner).items())
+    push_for(other)
+    federation.admin.set_policy(federation.model, max_update=1.5 * largest)
+    if is_late:
+        federation.close()
+    first.push(4)
+    if not is_late:
+        assert first.receipt
+        federation.close()
+    train(second := next(turns))
+    assert second.push(4).round == 2
+
+
+def test_reading_the_receipt_before_a_break_raises_the_refusal(federation):
+    federation.admin.set_policy(federation.model, max_update=1e-6)
+    step(round := next(turns := federation.learner("site", rank=2).rounds(overlap=True)))
+    assert round.push(4) is None
+    with pytest.raises(Refused, match="max_update"):
+        _ = round.receipt
+    with pytest.raises(Refused, match="max_update"):
+        turns.close()
