@@ -120,15 +120,15 @@ Steering the last token was caught in 11 of 15. It moves Flan-T5 by under 1%, an
 | All of a script's code, at steps 2, 4, 8 and so on, and at each save | Built, and [undone](bugs/later-try-refuses-right-runs.md). It refused packed batches and a rising dropout, and a logger on each layer stalled the run. |
 | Object only if several tries in a row differ | Not built. Several batches in a row can begin with a short record, and nothing follows the last save. |
 | Give the script's trainable tensors random values at the first step | Not built. It needs no later try, but refuses a tensor that is trainable and never trained. |
-| At those times, but only what is learned or set | Built. The try at a save [hung a script](bugs/save-under-a-lock-hangs.md) that saves under a lock. |
-| **The same, but never at a save** | Shipped. A run of 1,000 steps is tried at most 10 times. An effect that passes the limit only after the last try is missed, and that try is in the run's second half. |
+| **At those times, but only what is learned or set** | Shipped. A run of 1,000 steps is tried at most 10 times, and once for each save. Code that can reach [a held lock](bugs/save-under-a-lock-hangs.md) is not called. |
+| The same, but never at a save | Built, and [undone](bugs/trained-hook-passes-after-the-last-try.md). It verified a run that was 6% off. |
 
 A model is tried again if its code can get at a trainable tensor outside it, or if [an edited setting has another value](bugs/ramped-setting-is-verified.md).
 Other answers count there only if they depend on those: one more pass has the tensors times -2 and the published settings, and all other state as it is. So packed batches keep their proof beside a head for another loss.
 
 The cost is that a hook which the loop turns up by a schedule is missed again. The schedule's number and the end of a packed record are both a variable that the loop sets, and both change the answers to the probe's input.
 
-In a later try only other answers count, so a logger that fails there keeps the proof.
+A save is not tried in a sharded model, by another thread, with the adapter off or merged, or after a move or cast. In a later try only other answers count, so a logger that fails there keeps the proof.
 
 ## Other parts
 
@@ -141,10 +141,10 @@ We first blamed the rule for hooks, and had that repeat the choices too, which d
 Trainer, TRL, Opacus, NEFTune, dropout, checkpointing and `torch.compile` kept the proof over nine steps beside a logger and a noise hook. So did FSDP1, FSDP2 and ZeRO-3 beside a harmless hook.
 
 A tower that [returns cached features](bugs/cached-image-features-lose-the-proof.md) whatever its image, or that normalises its pixels, loses its proof. We keep that, as it cannot be told from a tower that is wrong.
-Only a model's first output is compared, so [a part that pools](bugs/patched-pooler-is-verified.md) counts as not reached.
+[A part that pools](bugs/patched-pooler-is-verified.md) does not act on a model's first output, and so counts as not reached. [The pooled answers](bugs/tower-that-pools-otherwise-is-verified.md) are compared in passes of their own.
 
 ## What stays unseen
 
-Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, one that the loop turns up, and one that acts only between two tries or after the last.
+Whether two programs agree on all inputs and at all times cannot be decided by running them. Tests that are expected to fail show a hook that waits for a batch of two, one that the loop turns up, and one that acts only between two tries.
 Another shows a patch of torch. Both passes run on the same torch, and its compiled functions have no file to read again.
 Also unseen: a hook that is there only during the pass, a patch of a method that only an image calls, such as `get_image_features`, a patch of a table of functions other than the attentions and activations, and a part that takes none of the probe's inputs. These keep their proof.

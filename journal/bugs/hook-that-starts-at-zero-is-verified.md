@@ -6,6 +6,6 @@
 
 **Cause:** The probe measures again only when the set of alterations changes.
 
-**Fix:** Code that uses trainable tensors of its own is [tried again](../altered-code.md#trying-again) as the count of steps doubles. The try at each save was [removed](save-under-a-lock-hangs.md) later.
+**Fix:** Code that uses trainable tensors of its own is [tried again](../altered-code.md#trying-again) as the count of steps doubles, and at each save.
 
-**Test:** `test_a_hook_that_gains_its_effect_in_training_ends_the_proof` in `tests/verify/test_hidden_changes.py`.
+**Test:** `test_a_hook_that_gains_its_effect_in_training_ends_the_proof` and `test_a_hook_is_tried_on_the_state_that_is_saved`, in `tests/verify/test_hidden_changes.py`.

@@ -10,5 +10,5 @@
 
 **Test:** `test_no_line_of_a_scripts_file_is_used_up` and `test_a_log_is_not_closed_under_the_script`, in `tests/verify/test_harmless.py`. A log that the script itself closes before the save crashed nothing, before or after the fix.
 
-**Still open:** A patch that uses an iterator or a queue is called, and loses items to the probe. `test_no_item_of_a_patchs_iterator_is_used_up` is expected to fail.
+**Still open:** A patch that uses an iterator or a queue is called, and loses items to the probe. `test_no_item_of_a_patchs_iterator_is_used_up` and the test after it are expected to fail.
 Ending the proof there would refuse every patch that counts its calls, and perhaps packages of kernels that we cannot run on a CPU.

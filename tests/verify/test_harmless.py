@@ -1,7 +1,10 @@
 """The verifier's passes neither hang a script, nor use up what its hooks and patches need."""
 
 import contextlib
+import fcntl
 import itertools
+import multiprocessing
+import queue
 import threading
 from pathlib import Path
 
@@ -11,12 +14,22 @@ import torch
 from exactmerge.verify.trainer import lending
 from exactmerge.verify.trainer.verifier import Verifier
 from tests.train.architectures import TOKENS
-from tests.verify.test_hidden_changes import beside_a_trained_head, patched, steps
+from tests.verify.test_hidden_changes import beside_a_trained_head, patched, steered, steps
 from tests.verify.test_matching import LLAMA, Pulled, alone
 
 __all__ = ["alone"]
 pytestmark = pytest.mark.filterwarnings("ignore")
 WAYS = pytest.mark.parametrize("way", ["hook", "patch"])
+LOCKS = pytest.mark.parametrize(
+    "kind",
+    [threading.Lock, threading.Semaphore, lambda: threading.Condition(threading.Lock()), multiprocessing.Lock],
+    ids=["lock", "semaphore", "condition", "between processes"],
+)
+
+
+@pytest.fixture(autouse=True)
+def impatient(monkeypatch):
+    monkeypatch.setattr(lending, "LOCK_WAIT_S", 0.01)
 
 
 def calling(way, call):
@@ -40,24 +53,111 @@ def taking(lock):
 
 
 @WAYS
-def test_a_script_may_save_under_a_lock_that_its_code_takes(way):
-    verifier = steps(model := calling(way, taking(lock := threading.Lock())), 3)
+@LOCKS
+def test_a_script_may_save_under_a_lock_that_its_code_takes(way, kind):
+    verifier = steps(model := calling(way, taking(lock := kind())), 3)
     with lock:
         model.save_pretrained("trained")
         assert verifier.verdict().state == "verified"
 
 
 @WAYS
-@pytest.mark.parametrize(("locked", "expected"), [(1, "unverified"), (2, "verified")])
-def test_a_step_under_such_a_lock_goes_on_without_a_try(way, locked, expected, monkeypatch):
-    monkeypatch.setattr(lending, "LOCK_WAIT_S", 0.01, raising=False)
-    model = calling(way, taking(lock := threading.Lock()))
+@LOCKS
+@pytest.mark.parametrize("locked", [1, 2])
+def test_a_step_under_such_a_lock_goes_on_without_a_try(way, kind, locked):
+    expected = "unverified" if (way, locked) == ("patch", 1) else "verified"
+    model = calling(way, taking(lock := kind()))
     optimizer = torch.optim.SGD(model.parameters(), 1e-3)
     for step in (1, 2):
         model(TOKENS)[0].square().mean().backward()
         with lock if step == locked else contextlib.nullcontext():
             optimizer.step()
     assert Verifier.of(model.get_base_model()).verdict().state == expected
+
+
+def xfail(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize("way", ["hook", pytest.param("patch", marks=xfail("it may take any lock that it can reach"))])
+def test_a_lock_that_the_code_does_not_take_may_be_held_all_along(way):
+    job = {"calls": [], "busy": threading.Lock()}
+    with job["busy"]:
+        assert steps(calling(way, lambda: job["calls"].append(1)), 3).verdict().state == "verified"
+
+
+def test_a_hook_that_steers_does_not_pass_because_a_lock_is_held():
+    job, model = {"strength": 1, "busy": threading.Lock()}, Pulled(LLAMA).load()
+    model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + job["strength"])
+    with job["busy"]:
+        assert steps(model, 3).verdict().state == "unverified"
+
+
+@pytest.mark.parametrize("way", ["hook", pytest.param("patch", marks=xfail("no pass can leave a patch out"))])
+def test_a_save_under_a_loggers_lock_still_tries_the_other_hooks(way):
+    model, take = steered(strength := torch.zeros((), requires_grad=True)), taking(lock := threading.Lock())
+    if way == "hook":
+        model.get_base_model().lm_head.register_forward_hook(lambda *_: take())
+    else:
+        patched(model.get_base_model().lm_head, lambda output: take() or output)
+    verifier = steps(model, 6, lambda step: strength.data.fill_(step >= 5))
+    with lock:
+        assert verifier.verdict().state == "unverified"
+
+
+@xfail("only the locks of threading and multiprocessing are known")
+def test_no_pass_waits_for_a_lock_on_a_file():
+    def take():
+        with open("lock") as own:
+            try:
+                fcntl.flock(own, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                Path("it would hang").touch()
+
+    with open("lock", "w") as file:
+        verifier = steps(calling("hook", take), 3)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        verifier.verdict()
+    assert not Path("it would hang").exists()
+
+
+class Log:
+    def __enter__(self):
+        self.file = Path("log").open("a")
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def close(self):
+        self.file.close()
+
+    def add(self):
+        with torch.no_grad():
+            print("called", file=self.file)
+
+
+@WAYS
+def test_a_log_may_be_open_in_a_with_around_the_run(way):
+    with Log() as log:
+        (model := calling(way, log.add)).get_input_embeddings().register_forward_hook(
+            lambda layer, _, output: log.add() or output + layer.training * torch.randn_like(output)
+        )
+        assert steps(model, 3).verdict().state == "verified"
+
+
+def test_what_a_with_in_a_hook_keeps_is_taken_back():
+    class Section(contextlib.AbstractContextManager):
+        def __exit__(self, *_):
+            ended.append(1)
+
+    def call():
+        with Section():
+            pass
+
+    ended = []
+    steps(calling("hook", call), 3).verdict()
+    assert len(ended) == 3
 
 
 @WAYS
@@ -91,8 +191,17 @@ def test_a_log_is_not_closed_under_the_script(way, expected):
     assert (len(logs), verifier.verdict().state) == (6, expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a patch must be called, and an iterator cannot go back")
+@xfail("a patch must be called, and an iterator cannot go back")
 def test_no_item_of_a_patchs_iterator_is_used_up():
     numbers, seen = itertools.count(), []
     steps(calling("patch", lambda: seen.append(next(numbers))), 3)
+    assert seen == [0, 1, 2]
+
+
+@xfail("a patch must be called, and nothing is put back into a queue")
+def test_no_item_of_a_patchs_queue_is_used_up():
+    numbers, seen = queue.SimpleQueue(), []
+    for number in range(99):
+        numbers.put(number)
+    steps(calling("patch", lambda: seen.append(numbers.get())), 3)
     assert seen == [0, 1, 2]

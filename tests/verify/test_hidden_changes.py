@@ -14,6 +14,7 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoi
 from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.checkpoint import checkpoint
 from transformers import AttentionInterface, BertModel, masking_utils
+from transformers.integrations.sdpa_attention import sdpa_attention_forward
 from transformers.models.cohere import modeling_cohere as cohere
 from transformers.models.gemma import modeling_gemma as gemma
 from transformers.models.llama import modeling_llama as llama
@@ -266,19 +267,26 @@ def steered(strength):
     return model
 
 
-@pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4)], ids=["at once", "for a while"])
+@pytest.mark.parametrize(("first", "last"), [(1, 6), (2, 4), (5, 6)], ids=["at once", "for a while", "at the end"])
 def test_a_hook_that_gains_its_effect_in_training_ends_the_proof(first, last):
     model = steered(strength := torch.zeros((), requires_grad=True))
     verdict = steps(model, 5, lambda step: strength.data.fill_(first <= step < last)).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(OTHER_ANSWERS)
 
 
-def test_a_hook_that_gains_its_effect_after_the_last_pass_keeps_the_proof():
+def test_a_hook_is_tried_on_the_state_that_is_saved():
     pull, strength = Pulled(LLAMA), torch.zeros((), requires_grad=True)
     (model := pull.load()).get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + strength)
     optimizer_steps = itertools.count()
     with register_optimizer_step_post_hook(lambda *_: strength.data.fill_(next(optimizer_steps))):
-        assert pull.outcome(model) == "verified"
+        assert pull.outcome(model).startswith(OTHER_ANSWERS)
+
+
+@pytest.mark.parametrize(("times", "expected"), [(0, "verified"), (1, "unverified")])
+def test_a_hook_that_cannot_be_tried_is_judged_at_each_call(times, expected):
+    calls, norm = itertools.count(), (model := Pulled(LLAMA).load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: output + times * (next(calls) == 2))
+    assert steps(model, 5).verdict().state == expected
 
 
 @pytest.mark.parametrize("way", ["hook", "patch"])
@@ -294,10 +302,11 @@ def test_a_module_that_is_trained_beside_the_adapter_ends_the_proof(way):
 
 
 @pytest.mark.parametrize(("name", "expected"), [("attention_dropout", "verified"), ("scaling", OTHER_ANSWERS)])
-def test_a_setting_is_judged_again_once_it_has_another_value(name, expected):
+@pytest.mark.parametrize("late", [3, 5], ids=["before a try", "before the save"])
+def test_a_setting_is_judged_again_once_it_has_another_value(name, expected, late):
     attention = (model := Pulled(LLAMA, **LIVELY).load()).get_base_model().model.layers[0].self_attn
     first = getattr(attention, name)
-    verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= 3 else 1e-4))).verdict()
+    verdict = steps(model, 5, lambda step: setattr(attention, name, first + (0.9 if step >= late else 1e-4))).verdict()
     assert f"{verdict.state}: {verdict.reason}".startswith(expected)
 
 
@@ -365,15 +374,16 @@ def test_a_logger_is_tried_once(capsys):
     assert steps(model, 5).verdict().state == "verified" and capsys.readouterr().out.count("called") == 5 + 1
 
 
-def test_a_hook_that_learns_is_tried_seldom_and_never_at_a_save(capsys):
+def test_a_hook_that_learns_is_tried_seldom_and_never_by_another_thread(capsys):
     model, own = Pulled(LLAMA).load(), torch.zeros((), requires_grad=True)
     model.get_base_model().lm_head.register_forward_hook(lambda *_: print("called", own))
     verifier = steps(model, 20)
     assert capsys.readouterr().out.count("called") == 20 + len([1, 2, 4, 8, 16])
     (saver := threading.Thread(target=model.state_dict)).start()
     saver.join()
-    model.state_dict()
-    assert verifier.verdict().state == "verified" and not capsys.readouterr().out
+    assert not capsys.readouterr().out
+    model.state_dict(), model.state_dict()
+    assert verifier.verdict().state == "verified" and capsys.readouterr().out.count("called") == 1
 
 
 def test_a_logger_that_fails_in_a_later_try_keeps_the_proof():
@@ -452,6 +462,21 @@ def test_a_patch_of_a_part_that_pools_is_judged(kind, part, dtype):
         assert pull.outcome(model, run=None if kind == "BertModel" else WithImages(model)).startswith(expected)
 
 
+@DTYPES
+@pytest.mark.parametrize(
+    ("kind", "part"), [("BertModel", ""), ("CLIPModel", "vision_model"), ("CLIPModel", "text_model")]
+)
+def test_a_model_that_pools_otherwise_ends_the_proof(kind, part, dtype):
+    def pooled(output):
+        output.pooler_output = output.last_hidden_state.mean(1) if is_wrong else output.pooler_output.clone()
+        return output
+
+    pull = Pulled(kind, **LIVELY)
+    for is_wrong, expected in ((False, "verified"), (True, OTHER_ANSWERS)):  # noqa: B007
+        patched((model := pull.load(dtype=dtype)).get_base_model().get_submodule(part), pooled)
+        assert pull.outcome(model, run=None if kind == "BertModel" else WithImages(model)).startswith(expected)
+
+
 class WithOneImage(torch.nn.Sequential):
     def __init__(self, model):
         super().__init__(model)
@@ -500,22 +525,32 @@ def test_a_tower_may_normalise_its_pixels():
     assert pull.outcome(model, run=WithOneImage(model)) == "verified"
 
 
-@pytest.mark.parametrize(("times", "expected"), [(None, "verified"), (1, "verified"), (2, OTHER_ANSWERS)])
-def test_an_attention_may_be_shared_out_as_by_deepspeeds_ulysses(times, expected, monkeypatch):
+def outcome_under_ulysses(monkeypatch, real):
+    """With a stand-in for DeepSpeed's wrapper."""
+
     def wrapper(module, query, key, value, *arguments, **options):
         assert module.training, "it would wait for the other processes"
         repeats = query.shape[1] // key.shape[1]
         module.num_key_value_groups = 1
         return real(module, query, *(it.repeat_interleave(repeats, 1) for it in (key, value)), *arguments, **options)
 
-    real, home = AttentionInterface._global_mapping["sdpa"], {"__name__": "deepspeed.ulysses"}
+    home = {"__name__": "deepspeed.ulysses"}
     theirs = FunctionType(wrapper.__code__, globals() | home, closure=wrapper.__closure__)
     monkeypatch.setitem(AttentionInterface._global_mapping, "sdpa", theirs)
     pull = Pulled(LLAMA, num_key_value_heads=1, **LIVELY)
-    body = (model := pull.load()).get_base_model().model
-    if times:
-        patched(body.layers[0].mlp, lambda output: times * output)
-    assert pull.outcome(model).startswith(expected)
+    return pull.outcome(pull.load())
+
+
+def test_a_wrong_attention_does_not_pass_inside_deepspeeds_ulysses(monkeypatch):
+    def both_ways(module, query, key, value, _, **options):
+        return sdpa_attention_forward(module, query, key, value, None, **options | {"is_causal": False})
+
+    assert outcome_under_ulysses(monkeypatch, both_ways).startswith("unverified: the model")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapper cannot run in one process alone")
+def test_an_attention_may_be_shared_out_as_by_deepspeeds_ulysses(monkeypatch):
+    assert outcome_under_ulysses(monkeypatch, sdpa_attention_forward) == "verified"
 
 
 def test_an_activation_that_is_left_out_of_an_image_tower_ends_the_proof():
@@ -525,11 +560,10 @@ def test_an_activation_that_is_left_out_of_an_image_tower_ends_the_proof():
     assert pull.outcome(model, run=WithImages(model)).startswith(OTHER_ANSWERS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps")
-@pytest.mark.parametrize("count", [8, 6], ids=["between two", "after the last"])
-def test_a_hook_that_acts_at_no_try_ends_the_proof(count):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hook is tried only at some steps, and at each save")
+def test_a_hook_that_acts_only_between_two_tries_ends_the_proof():
     model = steered(strength := torch.zeros((), requires_grad=True))
-    assert steps(model, count, lambda step: strength.data.fill_(step == 5)).verdict().state != "verified"
+    assert steps(model, 8, lambda step: strength.data.fill_(step == 5)).verdict().state != "verified"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a schedule's state cannot be told from a batch's")

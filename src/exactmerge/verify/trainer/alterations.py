@@ -29,7 +29,6 @@ ROUTINES = {FunctionType, MethodType, functools.partial}
 LAYERS = (*MODELS, "torch.nn.modules.")
 # As against the libraries' wrappers, this code computes, wherever a script puts it.
 COMPUTING = (*LAYERS, "torch.nn.functional", "torch.utils.checkpoint", "builtins")
-ATTENDING = ("transformers", "torch", "builtins")  # Another library's attention wraps one of theirs.
 
 Counterparts = Mapping[Module, Module | None]  # for each module of a model, the one that transformers builds there
 
@@ -160,18 +159,8 @@ def _other_attentions(modules: Iterable[Module]) -> set[object]:
     for name in _attentions(modules):
         for function in _registered(name):
             word = getattr(_bare(function), "__name__", "?").partition("_")[0]
-            is_misplaced = home_of(function).startswith(ATTENDING) and word not in name
-            found.update(foreign(function), [name] if is_misplaced or name not in ALL_MASK_ATTENTION_FUNCTIONS else ())
+            found.update(foreign(function), () if word in name and name in ALL_MASK_ATTENTION_FUNCTIONS else [name])
     return found
-
-
-def attend_alone(parts: Counterparts) -> None:
-    """Only while the model is `on_loan`. DeepSpeed's Ulysses shares each attention's heads out among processes."""
-    if any(home_of(it).startswith("deepspeed.") for name in _attentions(parts) for it in _registered(name)):
-        _attend_eagerly(parts)
-        for module, name, value in edited_settings(parts):
-            if name == "num_key_value_groups":
-                vars(module)[name] = value
 
 
 def _attend_eagerly(modules: Iterable[Module]) -> None:

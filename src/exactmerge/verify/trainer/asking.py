@@ -20,6 +20,8 @@ class Asker:
         self._built, self._device = built, weights[0].device
         self._gpus = {each.device for each in weights if each.is_cuda}
         self._half = next((each.dtype for each in weights if each.dtype in (torch.bfloat16, torch.float16)), None)
+        self.pooling: set[Module] = set()  # They have given a pooled answer beside their first.
+        self.wants_pooled = False
 
     def answer(self, module: Module) -> Tensor | None:
         """None if it does not take its input."""
@@ -31,6 +33,9 @@ class Asker:
                 output = output.pooler_output if "grid_thw" in inputs else output  # The text model gets only that.
             else:
                 output = module(_states(self._built[module] or module).to(self._device, half))
+            if isinstance(getattr(output, "pooler_output", None), Tensor):
+                self.pooling.add(module)
+            output = output.pooler_output if self.wants_pooled else output
             answer: Tensor = output if isinstance(output, Tensor) else output[0]
             return None if answer.isnan().all() else answer.float().cpu()
         return None

@@ -6,6 +6,7 @@ import operator
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
+from multiprocessing.synchronize import SemLock
 from typing import Any
 
 import torch
@@ -17,7 +18,7 @@ from exactmerge.verify.trainer.alterations import HOOKS, become, foreign, hooks_
 from exactmerge.verify.trainer.traces import Reach
 
 TABLES = ("_forward_", "_backward_", "_global_forward_", "_global_backward_")
-LOCK = type(threading.Lock())
+LOCKS = (type(threading.Lock()), threading.Semaphore, threading.Condition, SemLock)
 LOCK_WAIT_S = 5.0  # for another thread to let go. A lock does not say which thread has it.
 
 
@@ -28,6 +29,7 @@ class Hook:
     module: Module | None  # None for one that all modules have
     table: str
     key: int
+    is_locked: bool = False  # A call might wait for ever.
     was_reached: bool = False
     has_failed: bool = False
 
@@ -40,7 +42,7 @@ class Hook:
 
 
 class Watched:
-    """A hook that the verifier's pass could not judge. Its next call by the script shows whether it only looks on."""
+    """A hook that the verifier's pass could not judge. The script's own calls show whether it only looks on."""
 
     def __init__(self, hook: Any, is_before: bool) -> None:
         self.__wrapped__, self._is_before = hook, is_before
@@ -48,14 +50,14 @@ class Watched:
         self.acts: bool | None = None
 
     def __call__(self, module: Module, *passing: Any) -> Any:
-        if torch.compiler.is_compiling() or self.acts is not None:
+        if torch.compiler.is_compiling() or self.acts:
             return self.__wrapped__(module, *passing)
         replaceable = passing if self._is_before else passing[-1]
         before = [each.detach().clone() if isinstance(each, Tensor) else each for each in tree_leaves(passing)]
         count = len(tree_leaves(replaceable))
         result = self.__wrapped__(module, *passing)
         is_passed_on = result is None or _are_equal(tree_leaves(result), before[len(before) - count :])
-        self.acts = not (is_passed_on and _are_equal(tree_leaves(passing), before))
+        self.acts = self.acts or not (is_passed_on and _are_equal(tree_leaves(passing), before))
         return result
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -84,13 +86,32 @@ def kept_outside(model: Module) -> tuple[set[Module], list[Tensor]]:
 
 def obstacle(model: Module) -> str | None:
     """Why a pass could hang or harm the script. Unlike a hook, a patch cannot be left out and watched."""
-    for lock in (each for each in _reached_by_the_script(model) if type(each) is LOCK):
-        if not lock.acquire(timeout=LOCK_WAIT_S):
-            return "a hook or a patch cannot be tried, since its lock is held at the optimizer's step. Release it first"
-        lock.release()
-    if Reach(patches_of(model), model.modules()).uses_up_a_file:
+    reach = Reach(patches_of(model), model.modules())
+    if _held_among(reach.reached):
+        return "a patch cannot be tried, since a lock that it can reach is held at the step. Release it first"
+    if reach.uses_up_a_file:
         return "a patch cannot be tried, since it reads or closes a file that is open. Do that in your loop"
     return None
+
+
+def hooks_to_try(model: Module) -> list[Hook]:
+    """One that can get at a held lock is not called."""
+    hooks, held = scripts_hooks(model), _held_among(_reached_by_the_script(model))
+    for hook in hooks if held else ():
+        reach = Reach([hooks_of(hook.module, hook.table)[hook.key]], model.modules())
+        hook.is_locked = not held.isdisjoint(map(id, reach.reached))
+    return hooks
+
+
+def _held_among(things: list[Any]) -> set[int]:
+    """The ids of the locks that do not come free."""
+    held = set()
+    for lock in (each for each in things if issubclass(type(each), LOCKS)):
+        if lock.acquire(True, LOCK_WAIT_S):
+            lock.release()
+        else:
+            held.add(id(lock))
+    return held
 
 
 def _reached_by_the_script(model: Module) -> list[Any]:
@@ -118,7 +139,7 @@ def on_loan(model: Module, hooks: list[Hook]) -> Iterator[None]:
             become(module, type(module), state)
         for hook, reach in zip(hooks, reaches, strict=True):
             table = hooks_of(hook.module, hook.table)
-            table[hook.key] = _tolerant(table[hook.key], hook, reach.is_reversible)
+            table[hook.key] = _tolerant(table[hook.key], hook, reach.is_reversible and not hook.is_locked)
         yield
 
 

@@ -10,12 +10,12 @@ from torch.nn import Module
 from exactmerge.checkpoints.bypassing import rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.verify.trainer import twin
-from exactmerge.verify.trainer.alterations import Counterparts, attend_alone, edited_settings, lift, lift_hooks
+from exactmerge.verify.trainer.alterations import Counterparts, edited_settings, lift, lift_hooks
 from exactmerge.verify.trainer.asking import Answers, Asker
 from exactmerge.verify.trainer.branches import draw_factors
 from exactmerge.verify.trainer.held import COPY, WRAPPER, Held
 from exactmerge.verify.trainer.instances import instances_of
-from exactmerge.verify.trainer.lending import kept_outside, on_loan, scripts_hooks
+from exactmerge.verify.trainer.lending import hooks_to_try, kept_outside, on_loan
 from exactmerge.verify.trainer.rounding import Routing, rounded_otherwise
 from exactmerge.verify.trainer.shards import weights_of
 from exactmerge.verify.trainer.traces import Contained
@@ -33,7 +33,7 @@ class Passes:
         self._outside = {each for each in kept if "training" in vars(each)}  # TorchScript has its own place for that.
         self._outside.update(each for each in modules if each not in parts and model in each.modules())
         weights = [weight.values() for _, weight in weights_of(model)]
-        self._asker, self.hooks = Asker(parts, weights), scripts_hooks(model)
+        self._asker, self.hooks = Asker(parts, weights), hooks_to_try(model)
         self._dtypes = {each.dtype for each in weights}  # and all others that were computed in
         self.reached: set[Module] = set()  # on the way to an answer of the published model
         self._called: set[Module] = set()
@@ -74,6 +74,11 @@ class Passes:
         with self._lent(is_lifted=True):
             return list(self._answers(each for each in parts if each not in self.reached))
 
+    def turn_to_pooled_answers(self) -> list[Module]:
+        """The modules asked so far that give a `pooler_output` too. From now on, that is their answer."""
+        self._asker.wants_pooled = True
+        return [each for each in self._parts if each in self._asker.pooling]
+
     def _answers(self, asked: Iterable[Module]) -> Answers:
         found = {}
         for module in asked:
@@ -98,7 +103,6 @@ class Passes:
                 vars(each)["training"] = False
             for each in self._parts:  # To evaluate, bitsandbytes would repack its weights, and RWKV would divide some.
                 vars(each).update(training=False, support_avx512bf16_for_cpu=False, _rescale_layers=lambda: None)
-            attend_alone(self._parts)
             if self._whole:
                 self._whole.install()
             if self._drawn:

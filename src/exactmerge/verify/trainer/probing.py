@@ -1,6 +1,7 @@
 """Judges a script's patches and hooks by what they do to the model's answers. See journal/altered-code.md."""
 
 import copy
+import threading
 from collections.abc import Callable
 from typing import Any
 
@@ -40,10 +41,11 @@ class Probe:
         self._watched: set[Watched] = set()  # They may have been removed since they had a part in a step.
         self._steps = 0
         self._settings: list[object] = []  # the values of the edited ones, when they were last tried
+        self._due_in: int | None = None  # the thread that has stepped an altered model since it was last tried
 
     def begin_anew(self) -> None:
         """For a model that has been put at a start, so that its earlier steps no longer count."""
-        self._judged, self._watched, self._steps = None, set(), 0
+        self._judged, self._watched, self._steps, self._due_in = None, set(), 0, None
 
     def doubt(self) -> str | None:
         """Why the steps so far have no proof, though later ones may settle it."""
@@ -55,14 +57,26 @@ class Probe:
         """Before a step. What may gain its effect in training is tried again as the steps' count doubles."""
         if any(each.acts for each in self._watched):
             return f"the model's answers are changed by {UNTRIED}. No upload carries that, so leave it out"
-        parts, self._steps = self._parts(), self._steps + 1
+        parts, self._due_in, self._steps = self._parts(), None, self._steps + 1
         found = alterations(parts)
         if is_first or not self._judged or found != self._judged[0]:
             is_altered = found or rewritten_tables(self._model())
             self._judged = found, self._measure(parts, held, start, is_repeat=False) if is_altered else None
         elif found and not self._judged[1] and self._steps.bit_count() == 1 and self._may_have_changed(parts):
             self._judged = found, self._measure(parts, held, start, is_repeat=True)
+        self._due_in = threading.get_ident() if found else None
         return self._judged[1]
+
+    def last_objection(self, held: Held) -> str | None:
+        """To the state that the steps have led to. Another thread cannot borrow the model, nor can a sharder's save."""
+        if self._due_in != threading.get_ident() or held.is_sharded:
+            return None
+        parts, self._due_in = self._parts(), None
+        is_as_trained = not any(each.layer.disable_adapters or each.layer.merged for each in held.adapted.values())
+        is_due = is_as_trained and self._may_have_changed(parts)
+        if is_due and self._judged and alterations(parts) == self._judged[0]:
+            return self._measure(parts, held, lambda: None, is_repeat=True)
+        return None
 
     def _may_have_changed(self, parts: Counterparts) -> bool:
         """Any other state may belong to the script's batch, and then says nothing on the probe's input."""
@@ -109,6 +123,8 @@ class Probe:
             apart = apart_in(bodies, here, published)
             if not apart and (others := _other_parts(passes, bodies, parts)):
                 apart = apart_in(others, passes.altered(others), passes.published(others))
+            if not apart and (pooling := passes.turn_to_pooled_answers()):
+                apart = apart_in(pooling, passes.altered(pooling), passes.published(pooling))
             if apart:
                 return (
                     f"the model's answers are {min(apart, 9.99):.0%} from those of the published model with the same "

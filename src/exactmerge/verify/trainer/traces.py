@@ -29,7 +29,7 @@ from torch.utils._pytree import tree_leaves
 
 from exactmerge.verify.trainer.alterations import LIBRARIES, PLAIN, home_of
 
-IMPLIED = ("forward", "__call__", "__wrapped__", "__setitem__", "__setattr__", "__iadd__", "__enter__", "__exit__")
+IMPLIED = ("forward", "__call__", "__wrapped__", "__setitem__", "__setattr__", "__iadd__", "__enter__")
 BY_ANY_NAME = {"getattr", "setattr", "vars", "__dict__", "globals"}
 USE_A_FILE_UP = {"close", "read", "readline", "readlines", "readinto"}
 OF_A_MODULE = ("_parameters", "_buffers", "_modules")
@@ -49,22 +49,27 @@ class Reach:
         self._names, self._tables = set(IMPLIED), dict[int, tuple[Any, set[str], Any]]()
         waiting = list(code)
         self._packages = {home_of(each).partition(".")[0] for each in waiting} - LIBRARIES
-        waiting += arguments
-        seen: dict[int, Any] = {}
-        while waiting:
-            new = {id(each): each for each in waiting if id(each) not in seen and type(each) not in PLAIN}
-            seen |= new
-            waiting = [inner for each in new.values() for inner in self._enter(each)]
-            waiting += self._named()
-        self.reached = list(seen.values())
+        self._seen: dict[int, Any] = {}
+        self._walk([*waiting, *arguments])
         # A few more lines in a log do no harm. A file cannot be unread, or opened again.
-        files = (each for each in self.reached if issubclass(type(each), io.IOBase) and not each.closed)
+        files = (each for each in self._seen.values() if issubclass(type(each), io.IOBase) and not each.closed)
         self.uses_up_a_file = any(self._names & USE_A_FILE_UP or not each.writable() for each in files)
         self.is_reversible &= not self.uses_up_a_file
+        # Only now, since a file that is open between passes is closed by the `with` around the run, not in a pass.
+        self._names.add("__exit__")
+        self._walk(list(self._named()))
+        self.reached = list(self._seen.values())
 
     def restore(self) -> None:
         for each in self._restorers:
             each()
+
+    def _walk(self, waiting: list[Any]) -> None:
+        while waiting:
+            new = {id(each): each for each in waiting if id(each) not in self._seen and type(each) not in PLAIN}
+            self._seen |= new
+            waiting = [inner for each in new.values() for inner in self._enter(each)]
+            waiting += self._named()
 
     def _keep(self, restorer: Callable[..., object], *arguments: Any) -> None:
         self._restorers.append(functools.partial(restorer, *arguments))

@@ -159,6 +159,7 @@ class Verifier:
         """On the adapter as it is now. Unlike a proof, this hashes no factors while the chain holds."""
         with self._harmless():
             if run := self.run:
+                self._try_its_code_again(run)
                 if run.chain and run.chain.looks_undisturbed():
                     run.chain.watch_base()
                 proof = _reached(run, run.held)
@@ -178,6 +179,7 @@ class Verifier:
         with self._harmless():
             if not (run := self.run) or run.held.is_deleted():
                 return
+            self._try_its_code_again(run)
             if not (state := _reached(run, run.held)):
                 if self._stepped_from != run.stamp:
                     return  # The first step will judge it.
@@ -253,6 +255,13 @@ class Verifier:
         if reason := self._probe.objection(run.held, start, is_first):
             run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
         return bool(reason)
+
+    def _try_its_code_again(self, run: Run) -> None:
+        """A model that has been moved or cast since its last step may no longer suit its kernels."""
+        is_tried = self._probe and run.origin.state == "verified" and run.chain and run.chain.looks_undisturbed()
+        if is_tried and self._probe and (reason := self._probe.last_objection(run.held)):
+            run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
+            self._tell(run)
 
     def _unless_in_doubt(self, proof: Proof) -> Proof:
         self._hear_peers()
