@@ -270,6 +270,8 @@ async def version_file(call: Call) -> web.StreamResponse:
         return found
 
     call.services.check_serving()
+    if call.admin and file == "receipts":  # An erasure rewrites them, so an old view may name a site that has left.
+        await call.services.mirror.sync()
     await call.services.mirror.check(find_manifest)
     if number not in call.model.versions:  # A held merge may have been withdrawn, and another published in its place.
         await call.services.mirror.sync()
@@ -286,7 +288,7 @@ async def version_file(call: Call) -> web.StreamResponse:
         pieces, _ = await catalog.document(model.version_blob(number), MANIFEST, Manifest)
     elif file == "receipts":
         pieces, _ = await catalog.document(model.version_blob(number), RECEIPTS, Receipts)
-        return await _send(call, digest(pieces), pieces, may_change=True)  # An erasure rewrites them.
+        return await _send(call, digest(pieces), pieces, may_change=True)
     elif file == "fixed" and number == 0:
         pieces = await catalog.file(model, 0, None)
     elif file in KINDS:
