@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import Federation
 from tests.ops.test_backup import admin_of
@@ -141,3 +142,65 @@ def test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_to
     admin.erase_site(model, "leaver")
     restore(admin, folder, ["new"])
     assert valid(admin, "new") == ["stayer"]
+
+
+UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that site from a namesake")
+
+
+@pytest.mark.parametrize("rotated", [["before"], ["after"], pytest.param(["before", "after"], marks=UNLINKED)], ids=str)
+def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(federation, rotated):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    back_up(admin, folder)
+    admin.create_model("heir", federation.base)
+    if "before" in rotated:
+        admin.rotate_token(model, "leaver")
+    admin.take_over_sites("heir", model)
+    if "after" in rotated:
+        admin.rotate_token("heir", "leaver")
+    delete(admin, model)
+    restore(admin, folder), admin.confirm_sites(model)
+    assert [site.moved_to for site in admin.sites(model)] == ["heir", "heir"]
+    with pytest.raises(Refused, match="end it there"):
+        admin.rotate_token(model, "leaver")
+    admin.take_over_sites(model, "heir")
+    assert (valid(admin, model), valid(admin, "heir")) == (["leaver", "stayer"], [])
+
+
+def test_also_on_a_new_cluster_that_has_the_heir(federation, start_cluster):
+    old, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    first = back_up(old, folder).snapshot
+    old.rotate_token(model, "leaver")
+    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    back_up(old, folder)
+    restore(new := admin_of(start_cluster(nodes=1)), folder, ["heir"])
+    restore(new, folder, snapshot=first)
+    assert [site.moved_to for site in new.sites(model)] == ["heir", "heir"]
+
+
+def test_a_new_cluster_heeds_a_later_revocation_at_a_deleted_heir_that_it_has_restored(federation, start_cluster):
+    old, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    first = back_up(old, folder).snapshot
+    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    back_up(old, folder)
+    restore(new := admin_of(start_cluster(nodes=1)), folder, ["heir"])
+    delete(new, "heir")
+    new.erase_site("heir", "leaver")
+    restore(new, folder, snapshot=first)
+    assert valid(new, model) == ["stayer"]
+
+
+@pytest.mark.parametrize("namesake", ["the heir's own", "enrolled before the move", "enrolled after it"])
+def test_but_it_takes_no_namesake_for_that_site(federation, namesake):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    back_up(admin, folder)
+    admin.create_model("heir", federation.base)
+    if namesake == "the heir's own":
+        admin.add_site("heir", "leaver"), admin.revoke_token(model, "leaver")
+    if namesake == "enrolled before the move":
+        admin.erase_site(model, "leaver"), admin.add_site(model, "leaver")
+    admin.take_over_sites("heir", model)
+    if namesake == "enrolled after it":
+        admin.erase_site("heir", "leaver"), admin.add_site("heir", "leaver")
+    delete(admin, model)
+    restore(admin, folder), admin.confirm_sites(model)
+    assert admin.take_over_sites(model, "heir").stayed == ["leaver"]

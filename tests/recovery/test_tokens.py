@@ -2,6 +2,7 @@
 
 import pytest
 
+from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import make_base
 from tests.ops.tools import request
@@ -102,3 +103,80 @@ def test_but_it_does_for_one_at_the_model_that_the_site_came_from(one_machine, t
     scene.choose_copy(copy)
     scene.unlock(), scene.admin.confirm_sites("heir")
     assert request(scene.urls[0], "GET", "/v1/me", token).status == 401
+
+
+def delete(admin, *models):
+    for model in models:
+        admin.delete_model(model, admin.model_status(model).id)
+
+
+def go_back(scene, folder, snapshot):
+    scene.recover("--backup", folder, "--from", f"snapshot:{snapshot}")
+    restore(scene.admin, folder, snapshot=snapshot)
+    for model in scene.admin.status().models:
+        scene.admin.confirm_sites(model.name)
+
+
+def statuses(scene, tokens):
+    return [request(scene.urls[0], "GET", "/v1/me", token).status for token in tokens]
+
+
+@pytest.mark.parametrize("taken", ["before the take-over", "after it", "after it was undone"])
+@pytest.mark.parametrize("ending", ["erase_site", "revoke_token"])
+def test_going_back_to_a_snapshot_revives_no_token_that_ended_at_a_deleted_heir(one_machine, tmp_path, ending, taken):
+    scene, folder, snapshots = one_machine(), tmp_path / "saved", {}
+    admin, model = scene.admin, scene.model
+    tokens = admin.add_sites(model, ["leaver", "stayer"])
+    snapshots["before the take-over"] = back_up(admin, folder).snapshot
+    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model)
+    snapshots["after it"] = back_up(admin, folder).snapshot
+    admin.take_over_sites(model, "heir")
+    snapshots["after it was undone"] = back_up(admin, folder).snapshot
+    admin.take_over_sites("heir", model)
+    delete(admin, "heir")
+    getattr(admin, ending)("heir" if ending == "erase_site" else model, "leaver")
+    go_back(scene, folder, snapshots[taken])
+    assert statuses(scene, tokens.values()) == [401, 200]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_nor_does_it_end_one_that_was_given_after_that(one_machine, tmp_path, is_restored):
+    scene, folder = one_machine(), tmp_path / "saved"
+    admin, model = scene.admin, scene.model
+    first = admin.add_site(model, "a")
+    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model)
+    back_up(admin, folder)
+    delete(admin, "heir")
+    second = admin.rotate_token(model, "a")
+    if is_restored:
+        restore(admin, folder, ["heir"])
+    go_back(scene, folder, back_up(admin, folder).snapshot)
+    assert statuses(scene, [first, second]) == [401, 200]
+
+
+def test_after_going_back_a_revocation_still_names_the_model_beyond_a_deleted_one(one_machine, tmp_path):
+    scene, folder = one_machine(), tmp_path / "saved"
+    admin, model = scene.admin, scene.model
+    admin.add_site(model, "a")
+    for source, heir in ((model, "second"), ("second", "third")):
+        admin.create_model(heir, scene.base), admin.take_over_sites(heir, source)
+    delete(admin, "second")
+    go_back(scene, folder, back_up(admin, folder).snapshot)
+    with pytest.raises(Refused, match="third has taken over"):
+        scene.admin.revoke_token(model, "a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark by name does not say whose token it means")
+def test_a_recovery_spares_a_namesake_at_a_model_that_a_take_over_links(one_machine, tmp_path):
+    scene, folder = one_machine(), tmp_path / "saved"
+    admin, models = scene.admin, (scene.model, scene.admin.create_model("heir", scene.base).name)
+    tokens = [admin.add_site(model, "a") for model in models]
+    admin.add_site(scene.model, "b"), admin.take_over_sites("heir", scene.model)
+    back_up(admin, folder)
+    copy = scene.copy_ledger()
+    delete(admin, "heir")
+    restore(admin, folder, ["heir"])
+    admin.revoke_token("heir", "a")
+    scene.choose_copy(copy)
+    scene.unlock(), scene.admin.confirm_sites("heir")
+    assert statuses(scene, tokens) == [200, 401]

@@ -130,6 +130,14 @@ class SavedModel(Document, frozen=True):
     def with_ended(self, later: frozenset[str]) -> "SavedModel":
         return replace(self, ended=self.ended.union(later, tokens.of_erased_since(self, self.ended, later)))
 
+    def with_outlived(self, home: "Backup") -> "SavedModel":
+        """With a note of each mark by name that its tokens have outlived, at the other models of its snapshot."""
+        hashes = {site: each.token_hash for site, each in self.sites.items() if each.token_hash}
+        sets = [(each.id, each.ended, each.lives[-1].deletions if each.lives else 0) for each in home.every_model]
+        sets += [(model_id, marks, 0) for model_id, marks in home.ended.items()]
+        notes = (ended_tokens.outlived_at(*each, hashes) for each in sets if each[0] != self.id)
+        return replace(self, ended=self.ended.union(*notes))
+
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
         own = {site: safeguards.Limits.of(each) for site, each in later.sites.items() if not each.erased}
         policy, sites = safeguards.tightened(self.policy, self.sites, later.policy, own)
@@ -397,11 +405,13 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     """The ended tokens of both, and the sites less those. Only a ledger that descends from the snapshot knows all."""
     ended, life = saved.ended | tokens.all_ended(view, saved.id), saved.lives[-1] if saved.lives else None
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
-    lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life and knows_all else ()
-    have_left = any(each.startswith(tokens.TAKEN_OVER) for each in ended)
-    is_in_doubt = have_left or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
+    lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life else ()
+    heeded = ended if knows_all else ended - saved.ended  # A snapshot of 0.7.0 does not say which it has outlived.
+    takers = tokens.takers_in(ended)
+    is_in_doubt = takers or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
     facts = [tokens.still_locked(view, saved.id)] if saved.locked or is_in_doubt else []
     forks = given_up.forks_in(ended)
+    heirs = {heir for each in takers for heir in tokens.heirs(view, each)} - {saved.id}
     taken_at = life.lineage.position if life else NOWHERE
     at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, taken_at)
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
@@ -410,13 +420,19 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     for site, enrolment in (sites | dict(participation.numbered(sites, saved.round.number))).items():
         hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
         earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
-        if tokens.any_in(ended, map(tokens.erased, earlier)):
+        if is_erased := tokens.any_in(heeded, map(tokens.erased, earlier)):
             facts += [tokens.ended(saved.id, each) for each in tokens.of_erased(saved, site)]
-        by_name = hashed and (at_heirs(site) or given_up.has_ended(site, hashed, forks, ended))
-        by_name = by_name or (hashed and tokens.was_erased_since(site, saved.ended, ended))
-        if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed, *earlier]):
+        is_erased = is_erased or tokens.was_erased_since(site, saved.ended, ended)
+        by_name = hashed and (is_erased or at_heirs(site, hashed) or given_up.has_ended(site, hashed, forks, ended))
+        by_name = by_name or tokens.any_in(heeded, earlier)
+        if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed]):
+            made_for = {saved.name, enrolment.moved.made_for if enrolment.moved else saved.name}
+            has_left = is_erased or tokens.any_in(ended, [tokens.brought_back(site, saved.sites[site].number)])
+            keeper = tokens.successor(view, heirs, site, hashed, made_for) if hashed and not has_left else None
             enrolment = replace(enrolment, token_hash=None)
-        elif keeper := tokens.keeper(view, site, hashed):
+        else:
+            keeper = tokens.keeper(view, site, hashed)
+        if keeper:
             enrolment = replace(enrolment, token_hash=None, moved=None, moved_to=keeper.name)
             facts.append(tokens.taken_over(saved.id, keeper.round.model_id))
         facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))

@@ -1,6 +1,6 @@
 """The one thing that passes between histories: a token that has ended in any of them has ended in all."""
 
-from collections.abc import Callable, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from functools import partial
 
 from exactmerge.rounds import admin, given_up, tokens
@@ -55,16 +55,32 @@ def _ended_by_name(view: View, model: Model, marks: Set[str]) -> Callable[[str],
     return is_named
 
 
-def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position) -> Callable[[str], bool]:
-    """Says of a site whether a deleted heir has ended its token since a snapshot, which has `seen` these marks."""
+def outlived_at(model_id: str, ended: Set[str], deletions: int, hashes: Mapping[str, str]) -> Iterator[str]:
+    """For the restore of another model, with these tokens, from a snapshot that has this one's set.
+
+    The marks in that have done their work. Only the ledger that the snapshot is of can tell that by itself.
+    """
+    for number in range(max(deletions, tokens.last_deletion(ended))):
+        for site, hashed in hashes.items():
+            if tokens.any_in(ended, [mark := tokens.all_before(site, number + 1)]):
+                yield tokens.outlives(hashed, tokens.ended(model_id, mark).key)[: tokens.DIGITS]
+
+
+def ended_at_heirs(view: View, model_id: str, seen: Set[str], taken_at: Position) -> Callable[[str, str], bool]:
+    """Says of a site's token whether a deleted heir has ended it since a snapshot, which has `seen` these marks."""
     heirs, own = tokens.heirs(view, model_id) - {model_id}, tokens.all_ended(view, model_id)
     later = (each for each in heirs if tokens.any_in(own - seen, [tokens.TAKEN_OVER + each]))
     unseen = set[str]().union(*(tokens.heirs(view, each) for each in later))
     is_same_ledger = view.revision_of(f"{STRETCH}/{taken_at.stretch}") >= taken_at.revision > 0
-    since = dict.fromkeys(heirs, taken_at.revision) if is_same_ledger else dict.fromkeys(heirs & unseen, 0)
-    deletions = [(heir, number + 1) for heir in since for number in range(tokens.deletions_known(view, heir))]
-    return lambda site: any(
-        view.revision_of(tokens.ended(heir, tokens.all_before(site, number)).key) > since[heir]
+    deletions = [(heir, number + 1) for heir in heirs for number in range(tokens.deletions_known(view, heir))]
+
+    def is_later(heir: str, key: str, token_hash: str) -> bool:
+        if is_same_ledger:
+            return view.revision_of(key) > taken_at.revision
+        return key in view.raw and (heir in unseen or not tokens.any_in(seen, [tokens.outlives(token_hash, key)]))
+
+    return lambda site, token_hash: any(
+        is_later(heir, tokens.ended(heir, tokens.all_before(site, number)).key, token_hash)
         for heir, number in deletions
     )
 

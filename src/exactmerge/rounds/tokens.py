@@ -86,6 +86,10 @@ def taken_over(model_id: str, by_id: str) -> Put:
     return ended(model_id, TAKEN_OVER + by_id)
 
 
+def takers_in(digests: Iterable[str]) -> list[str]:
+    return [each.removeprefix(TAKEN_OVER) for each in digests if each.startswith(TAKEN_OVER)]
+
+
 def erased(site_or_upload: str) -> str:
     """Stands in the set for an erased site's name, or for the upload that its erasure has set aside."""
     return digest(encode(["erased", site_or_upload]))
@@ -188,11 +192,23 @@ def as_listed(view: View, model: Model, site: SiteStatus) -> SiteStatus:
 
 def heirs(view: View, model_id: str) -> set[str]:
     """The ids of the models that its sites may have come to, also by way of models that are deleted."""
-    takers = {each.round.model_id for each in view.models.values()}.union(view.deletions)
-    found = [model_id]
+    takers, found = takers_in(view.ended), [model_id]
     for source in found:
         found += [each for each in takers if each not in found and taken_over(source, each).key in view.raw]
     return set(found)
+
+
+def successor(view: View, ids: Collection[str], site: str, token_hash: str, made_for: Collection[str]) -> Model | None:
+    """Of these heirs, the one at which a saved site goes on with a token that it got before its move, or after it."""
+    for model in view.models.values():
+        if (heir := model.round.model_id) not in ids or model.version < 0 or not in_force(view, model, site):
+            continue
+        if moved := model.sites[site].moved:
+            if moved.made_for in made_for:
+                return model
+        elif ended(heir, token_hash).key in view.raw and ended(heir, erased(site)).key not in view.raw:
+            return model
+    return None
 
 
 def working_elsewhere(view: View, model: Model, site: str) -> str | None:

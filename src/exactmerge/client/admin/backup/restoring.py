@@ -255,6 +255,7 @@ def restore(
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         sources = {model.id: each for each, model in picks}
         homes = {model.id: salvage.home_of(model, sources.get(model.id, taken), found.snapshots) for model in lacking}
+        lacking = [model.with_outlived(homes[model.id].backup) for model in lacking]
         lacking = lacking and _as_later_logs_say(admin, blobs, lacking, homes, found.snapshots)
         moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
