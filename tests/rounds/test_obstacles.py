@@ -195,6 +195,24 @@ def test_a_few_sites_that_have_outgrown_the_last_round_get_in():
     upload(toy, b=3000, a=3000)
 
 
+@pytest.mark.parametrize("others", ["", "abc"])
+def test_two_newcomers_do_not_bear_each_other_out(others):
+    toy = Toy(sites="abcde")
+    upload(toy, a=100, b=100, c=100)
+    publish(toy)
+    upload(toy, **dict.fromkeys(others, 100))
+    for site in "ded":
+        refuse(toy, **{site: 2_000_000})
+
+
+def test_the_first_site_that_is_let_in_still_bears_the_others_out():
+    toy = after_small_claims("abcdefg")
+    upload(toy, a=5, b=5, c=5)
+    refuse(toy, d=4500, e=4000, f=3500)
+    upload(toy, g=3000, d=4500, e=4000, f=3500)
+    publish(toy)
+
+
 def test_a_claim_that_dominates_the_refused_ones_too_stays_out():
     toy = after_small_claims("abc")
     refuse(toy, a=3000, b=10**9)

@@ -7,7 +7,6 @@ obstacle has a way out that its message names, and a round can always be discard
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain, islice
-from statistics import median_low
 
 import numpy as np
 
@@ -16,6 +15,7 @@ from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds.facts import Claims, Precedent, unseen_upload
+from exactmerge.rounds.roll import mark
 from exactmerge.rounds.totals import Tally
 from exactmerge.rounds.view import Model
 
@@ -97,15 +97,21 @@ def precedent_after_discard(model: Model) -> Precedent | None:
     return Precedent(model.round.number, claims_of(others), last.norms if last else ())
 
 
-def _most_beside_refused(model: Model, site: str, last: Precedent) -> int:
-    """The last round is no measure once most sites have outgrown it, as after a pause that cut all claims short."""
-    refused = model.roll.too_large.items()
-    claims = [claim for other, (number, claim) in refused if other != site and number == model.round.number]
-    if not claims:
+def _most_beside_refused(model: Model, site: str) -> int:
+    """The last round is no measure once most sites have outgrown it, as after a pause that cut all claims short.
+
+    With this site, over half of the enrolled ones must have made a like claim in this round, refused or counted.
+    """
+    refused = [
+        claim
+        for other, (number, claim) in model.roll.too_large.items()
+        if other != site and number == model.round.number and mark(other) in model.roll.names
+    ]
+    if not refused:
         return 0
-    twice_as_many = 2 * (len(claims) + 1)
-    active = (entry for entry in model.entries.values() if entry.round >= last.round)
-    return TIMES_MEDIAN * median_low(claims) if len(list(islice(active, twice_as_many))) < twice_as_many else 0
+    others = max(1, len(model.roll.names) // 2)
+    claims = sorted([*_tally(model).claims[-others:], *refused])
+    return TIMES_MEDIAN * claims[-others] if len(claims) >= others else 0
 
 
 def most_uncapped(model: Model, site: str) -> int | None:
@@ -118,9 +124,7 @@ def most_uncapped(model: Model, site: str) -> int | None:
         return None
     tally = _tally(model)
     so_far = _most_beside(tally.claims, len(tally.claims), tally.total) if tally.claims else 0
-    return max(
-        TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far, _most_beside_refused(model, site, last)
-    )
+    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far, _most_beside_refused(model, site))
 
 
 def check_claim(model: Model, site: str, examples: int) -> None:
