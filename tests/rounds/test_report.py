@@ -4,7 +4,7 @@ import pytest
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import Measures, RoundMetrics, metrics_csv
-from exactmerge.rounds import admin, outliers, report
+from exactmerge.rounds import admin, outliers, refusals, report
 from exactmerge.rounds.facts import Entry
 from tests.rounds.toy import Toy
 
@@ -52,20 +52,27 @@ def after_a_round_of(**claims):
     return toy
 
 
+def refuse(toy, site, examples, norm):
+    with pytest.raises(Refused, match="times the usual") as caught:
+        toy.accepting(site, "large", examples=examples, rank=8, update_norm=norm)
+    named = refusals.Named(toy.model().round.number, f"refused{toy.revision}")
+    assert toy.commit(refusals.refuse(toy.view(), toy.model(), site, named, caught.value, 0))
+
+
 @pytest.mark.parametrize("sites", ["xyzw", "vwxy"])
-def test_whole_updates_are_no_outliers_beside_a_round_that_was_cut_short(sites):
+def test_whole_updates_get_in_after_a_short_round_once_most_sites_were_refused(sites):
     toy = after_a_round_of(x=16, y=8, z=24)
+    for site in "xxyxz":
+        refuse(toy, site, 800, 200.0)
     for site in sites[:3]:
         assert toy.commit(toy.accepting(site, site, examples=800, rank=8, update_norm=200.0))
-    with pytest.raises(Refused, match="10 times the usual"):
-        toy.accepting(sites[3], "large", examples=800, rank=8, update_norm=2000.0)
+    refuse(toy, sites[3], 800, 2000.0)
 
 
 def test_only_a_claim_that_has_outgrown_the_last_round_excuses_a_large_update():
     toy = after_a_round_of(w=1, x=100, y=100, z=1000)
-    for site, examples in (("v", 1000), ("w", 100), ("x", 100), ("x", 150), ("y", 1), ("z", 1000)):
-        with pytest.raises(Refused, match="times the usual"):
-            toy.accepting(site, "large", examples=examples, rank=8, update_norm=10.0)
+    for site, examples in 2 * (("v", 1000), ("w", 100), ("x", 100), ("x", 150), ("y", 1), ("z", 1000)):
+        refuse(toy, site, examples, 10.0)
 
 
 def test_means_are_weighted_over_the_counted_sites_that_sent_them_and_outlive_the_versions():
