@@ -1,10 +1,14 @@
 """What a recovery must pass on of the safeguards and erasures that it gives up."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.deploy.local import down, up
 from exactmerge.recovery.founding import first_view
 from exactmerge.recovery.survey import Candidate
 from exactmerge.rounds import admin, safeguards
@@ -112,3 +116,62 @@ def test_a_restore_keeps_a_later_cap_that_a_site_has_brought_from_another_model(
     scene.admin.delete_model(model, scene.admin.model_status(model).id)
     restore(scene.admin, folder, [model])
     assert facts_of(scene.admin, look=True).models[0].sites["a"].max_examples == 5
+
+
+@pytest.mark.parametrize("is_removed_in", ["the ledger that went on", "the ledger that went back"])
+def test_a_recovery_from_too_old_a_copy_brings_back_no_exemption(one_machine, is_removed_in):
+    def exempt(epsilon, cap):
+        scene.admin.change_settings(model, {"epsilon": epsilon}, site="a"), scene.admin.cap_site(model, "a", cap)
+
+    scene = one_machine(max_examples=50)
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_site(model, "a"), scene.admin.change_settings(model, {"epsilon": 2}), exempt(8, 1000)
+    copy = scene.copy_ledger()
+    scene.admin.add_site(model, "b")
+    name = back_up(scene.admin, folder).snapshot
+    if is_removed_in == "the ledger that went on":
+        exempt(None, None)
+    scene.choose_copy(copy)
+    if is_removed_in == "the ledger that went back":
+        exempt(None, None)
+    scene.recover("--backup", folder, "--from", f"snapshot:{name}")
+    restore(scene.admin, folder, snapshot=name)
+    (now,) = facts_of(scene.admin, look=True).models
+    assert safeguards.Limits.of(now.sites["a"]).over(safeguards.Limits.of(now.policy)) == safeguards.Limits(50, 2)
+
+
+def test_the_limits_of_enrolled_sites_are_recorded_at_the_deletion_and_not_at_a_start(one_machine):
+    def recorded():
+        with closing(sqlite3.connect(scene.copy_ledger())) as ledger:
+            keys = [bytes(key).decode() for (key,) in ledger.execute("SELECT key FROM entries")]
+        return sum(key.startswith(f"{safeguards.TABLE}/{model_id}/") for key in keys)
+
+    scene = one_machine()
+    model, model_id = scene.model, scene.admin.model_status(scene.model).id
+    scene.admin.add_sites(model, {f"clinic-{number}": 100 + number for number in range(250)})
+    down(scene.cluster.dir), up(scene.cluster.dir)
+    assert recorded() == 0
+    scene.admin.delete_model(model, model_id)
+    assert recorded() == 250
+
+
+def test_the_exclusion_of_an_erased_site_without_an_upload_can_be_repeated(one_machine):
+    def exclude(site):
+        scene.admin.exclude(model, [site], round=1, accept_exposure=True)
+
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_sites(model, ["leaver", "idle"]), scene.admin.revoke_token(model, "idle"), scene.push("stayer")
+    back_up(auditor(scene.admin), folder)
+    scene.admin.delete_model(model, scene.admin.model_status(model).id)
+    scene.admin.erase_site(model, "leaver")
+    restore(scene.admin, folder)
+    with pytest.raises(Refused, match="erased 'leaver'"):
+        scene.admin.exclude(model, ["leaver"], round=1)
+    exclude("leaver"), exclude("leaver")
+    with pytest.raises(Refused, match="no upload from 'idle'"):
+        exclude("idle")
+    scene.close()
+    exclude("leaver")
+    with pytest.raises(Refused, match="too late"):
+        exclude("stayer")

@@ -15,7 +15,6 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
 from exactmerge.recovery.rewritten import expired, superseded
-from exactmerge.rounds import safeguards
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Lineage, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
@@ -333,10 +332,10 @@ def _parted(view: View, other: View) -> int:
 
 
 def _has_only_joins(view: View, other: View) -> bool:
-    """Since they parted. A node that joins also disowns lost blobs, and notes the rounds' figures and sites' limits."""
+    """Since they parted. A node that joins also disowns the blobs that it has lost, and notes the rounds' figures."""
     parted = _parted(other, view)
     tables = {key.partition("/")[0] for key, fact in view.raw.items() if fact.revision > parted and is_fact(key)}
-    return tables <= {"node", "blob", "history", "left", safeguards.TABLE, STRETCH} and all(
+    return tables <= {"node", "blob", "history", "left", STRETCH} and all(
         set(copies.holders) <= set(other.blobs.get(blob, copies).holders)
         for blob, copies in view.blobs.items()
         if view.revision_of(blob.key(copies.kind)) > parted

@@ -388,6 +388,14 @@ def _check_left_out(model: Model, number: int, sites: Sequence[str], receipts: R
         raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
 
 
+def _is_erased_without_upload(view: View, model: Model, site: str, number: int) -> bool:
+    """In a model that has come back. The exclusion of such a site only ends a wait, and sets nothing aside."""
+    enrolment, entry = model.sites.get(site), model.entries.get(site)
+    if enrolment is None or enrolment.token_hash or (entry and entry.round >= number):
+        return False
+    return tokens.ended(model.round.model_id, tokens.brought_back(site, enrolment.number)).key in view.raw
+
+
 def exclude(
     view: View,
     name: str,
@@ -400,10 +408,11 @@ def exclude(
     """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
     model = view.model(name)
     rules.check_round(model, number)
+    erased = set(obstacles.erased_sites(model) if number == model.round.number else ())
+    sites = [site for site in sites if site in erased or not _is_erased_without_upload(view, model, site, number)]
     if number < model.round.number:
         _check_left_out(model, number, sites, receipts)
         return None
-    erased = set(obstacles.erased_sites(model))
     if absent := [site for site in sites if not (model.has_upload_of(site) or site in erased)]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
     fresh = [site for site in dict.fromkeys(sites) if site in erased or not model.is_set_aside(site)]

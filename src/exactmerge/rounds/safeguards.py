@@ -4,8 +4,7 @@ The ledger keeps that word past a deletion: the model's in `safeguards/MODELID`,
 """
 
 import math
-from collections.abc import Iterator, Mapping
-from itertools import islice
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 from msgspec import Struct
@@ -17,7 +16,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, SETTINGS, Setting, Settings, asked_epsilon
 from exactmerge.rounds import obstacles, tokens
 from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import NotWritten, Put, Transaction
+from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.view import Model, View
 
@@ -108,20 +107,38 @@ def at_deletion(model: Model) -> Put:
     return Put(f"{TABLE}/{model.round.model_id}", encode(policy))
 
 
-def mended(view: View) -> Iterator[Put]:
+def _unrecorded(view: View, model: Model, sites: Iterable[str]) -> Iterator[tuple[str, Put]]:
     """A site that was enrolled or taken over may have found an earlier word under its name, and 0.7.0 wrote none."""
-    for model in view.models.values():
-        for site, enrolment in model.sites.items() if model.version >= 0 else ():
-            fact = of_site(model, site, enrolment)
-            if fact.value != (view.raw[fact.key].value if fact.key in view.raw else encode(Limits())):
-                yield fact
+    for site in sites if model.version >= 0 else ():
+        fact = of_site(model, site, model.sites[site])
+        if fact.value != (view.raw[fact.key].value if fact.key in view.raw else encode(Limits())):
+            yield site, fact
 
 
-def next_mending(view: View) -> Transaction | None:
-    """A node does it as it starts."""
-    writes = tuple(islice(mended(view), AT_ONCE))
-    guards = (NotWritten("site/", view.revision), NotWritten(f"{TABLE}/", view.revision))
-    return Transaction(guards, writes) if writes else None
+def mended(view: View) -> Iterator[Put]:
+    return (fact for model in view.models.values() for _, fact in _unrecorded(view, model, model.sites))
+
+
+def to_record(view: View, name: str, model_id: str) -> list[list[str]]:
+    """The sites whose limits must be recorded before the model is deleted, in batches for `record`."""
+    if (model := view.models.get(name)) is None or model.round.model_id != model_id:
+        return []
+    sites = [site for site, _ in _unrecorded(view, model, model.sites)]
+    return [sites[at : at + AT_ONCE] for at in range(0, len(sites), AT_ONCE)]
+
+
+def record(view: View, name: str, sites: Iterable[str]) -> Transaction | None:
+    if (model := view.models.get(name)) is None:
+        return None
+    facts = dict(_unrecorded(view, model, (site for site in sites if site in model.sites)))
+    guards = tuple(view.unchanged(f"site/{name}/{site}") for site in facts)
+    return Transaction(guards, tuple(facts.values())) if facts else None
+
+
+def _in_force(words: Mapping[str, bytes], key: str) -> Limits:
+    """For the site with this key, in one history. Where it has no limit of its own, the model's holds."""
+    policy = msgspec.json.decode(words.get(key.rpartition("/")[0], b"{}"), type=Policy)
+    return msgspec.json.decode(words[key], type=Limits).over(Limits.of(policy))
 
 
 def of_both(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> Iterator[Put]:
@@ -130,8 +147,10 @@ def of_both(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> Iterator[Pu
         first = one.get(key, value)
         if key.count("/") == 1:
             yield Put(key, encode(_policy(*(msgspec.json.decode(each, type=Policy) for each in (first, value)))))
+        elif first == value:
+            yield Put(key, value)
         else:
-            was, later = (msgspec.json.decode(each, type=Limits) for each in (first, value))
+            was, later = _in_force(one, key), _in_force(other, key)
             yield Put(key, encode(_stricter(was, later).over(was)))
 
 

@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, intents, status, tokens
+from exactmerge.rounds import admin, intents, safeguards, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -70,6 +70,10 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
+    mirror = call.services.mirror
+    await mirror.sync()
+    for sites in safeguards.to_record(mirror.view, name, model_id):
+        await mirror.transact(partial(safeguards.record, name=name, sites=sites))
     await change(
         call, about(NAMES, name), lambda view: admin.delete_model(view, name, model_id, host.wall()), model_id, "delete"
     )

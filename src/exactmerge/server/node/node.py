@@ -15,7 +15,7 @@ from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import head_bytes, plan_for
 from exactmerge.formats.names import token_hash
-from exactmerge.rounds import migration, participation, safeguards, trail
+from exactmerge.rounds import migration, participation, trail
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
 from exactmerge.server.gateway import renewing
@@ -177,7 +177,7 @@ class Node:
 async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.take_up(services.hold_back)
     await persist(partial(tools.store.memory.take_up, services.hold_back), "reading this node's notes")
-    for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites, safeguards.next_mending):
+    for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")
     await services.presence.load()
