@@ -259,7 +259,7 @@ class Site(Client):
         try:
             version = sender.started_from(stamp)
         except Refused as refusal:
-            self._doubt_if_left_behind(refusal, saved_as, examples)
+            self._doubt_if_left_behind(refusal, stamp, saved_as, examples)
             raise
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
@@ -284,7 +284,7 @@ class Site(Client):
             return receipt
         except Refused as refusal:
             if not is_known:
-                self._doubt_if_left_behind(refusal, saved_as, examples)
+                self._doubt_if_left_behind(refusal, stamp, saved_as, examples)
             for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal, examples):
                 cover = Cover(self.name, own.version, own.manifest, examples, True, True)
                 try:
@@ -312,7 +312,7 @@ class Site(Client):
         try:
             version = sender.started_from(stamp)
         except Refused as refusal:
-            self._doubt_if_left_behind(refusal, name_of(records), cover.examples)
+            self._doubt_if_left_behind(refusal, stamp, name_of(records), cover.examples)
             raise
         check_shapes(records, version.layout)
         verdict = judge_factors(records, stamp, self.workspace.folder)
@@ -406,16 +406,14 @@ class Site(Client):
         self._has_begun = True
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _doubt_if_left_behind(self, refusal: Refused, known_as: str | None, examples: int) -> None:
-        """A model that the site has left does not tell it what became of a push."""
+    def _doubt_if_left_behind(self, refusal: Refused, stamp: Stamp, known_as: str | None, examples: int) -> None:
+        """A model that the site has left does not tell it what became of a push. Only the start's is asked."""
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.to_any_model(known_as, self.name, examples)
         if earlier and refusal.code not in SHUT_OUT:
-            if not self._moved_to:
-                return
             with contextlib.suppress(Refused):  # It may have left this one too.
-                current = self.run(get_latest(self.transport, self.model)).model_id
-                earlier = [pushed for pushed in earlier if pushed.model_id != current]
+                if self.run(get_latest(self.transport, self.model)).model_id == stamp.model_id:
+                    earlier = [pushed for pushed in earlier if pushed.model_id != stamp.model_id]
         if earlier:
             raise ExactMergeError(
                 f"{refusal}. An earlier push of this adapter may have counted, in round {earlier[0].round} of a model "
