@@ -108,3 +108,20 @@ def test_that_loop_ends_if_its_round_must_begin_again(federation):
     step(second, 1)
     assert not second.seconds_left and second.push(4) is None
     assert (again := next(turns)).number == 2 and again.push(4).round == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the push switches the version in")
+def test_that_loop_does_not_leave_the_scoring_until_its_time_is_up(federation):
+    federation.admin.set_policy(federation.model, close_at=1, round_every_s=3600)
+    learner = federation.learner("site", rank=2, evaluate=(evaluate := mock.Mock(return_value={"accuracy": 0.5})))
+    step(first := next(turns := learner.rounds(2, overlap=True)))
+    first.push(4)
+    second = next(turns)
+    learner.trip.brought()
+    for seed in (1, 2):
+        assert 0 < second.seconds_left < 3600
+        step(second, seed)
+    evaluate.reset_mock()
+    assert second.push(4).round == 2
+    if evaluate.called:
+        pytest.fail("the version was scored in the time that is kept for the upload")

@@ -8,7 +8,7 @@ import transformers
 
 from tests.train.architectures import tiny
 from tests.train.federation import TOKENS, Federation
-from tests.train.test_overlap import step
+from tests.train.test_overlap import hold_uploads, step
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -50,3 +50,31 @@ def test_a_reference_has_the_biases_of_the_version(cluster, tmp_path, name, dtyp
         assert not round.push(5).unverified
         federation.close()
         learner.rank = 4 if round.number == 1 else 2
+
+
+MIXED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It has pushed factors and older biases")
+
+
+@pytest.mark.usefixtures("always_short_of_time")
+@pytest.mark.parametrize("extra", ["ln_f", pytest.param("bias", marks=MIXED)])
+def test_a_reference_that_is_made_ahead_is_the_version_before_or_the_policys_start(cluster, tmp_path, extra):
+    tiny("GPT2LMHeadModel", vocab_size=64, max_position_embeddings=64).save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", max_rank=4, extras=[extra], close_at=1)
+    learner = federation.learner("site", rank=4)
+    released, turns = hold_uploads(learner), learner.rounds(2, overlap=True)
+    try:
+        version = logits((first := next(turns)).model).detach()
+        step(first)
+        first.push(4)
+        second = next(turns)
+        assert second.is_ahead
+        model, policy = second.model, logits(second.model).detach()
+        model.add_adapter("ref", copy.copy(model.peft_config["default"]))
+        learner.live.renew_reference()
+        model.set_adapter("ref")
+        reference = logits(model).detach()
+    finally:
+        released.set()
+        turns.close()
+    if min((reference - each).norm() for each in (version, policy)) > 1e-3 * (policy - version).norm():
+        pytest.fail("the reference is neither")
