@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from exactmerge import Refused
+from exactmerge.cli.status import model_text
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.deploy.local import down, up
@@ -175,3 +176,29 @@ def test_the_exclusion_of_an_erased_site_without_an_upload_can_be_repeated(one_m
     exclude("leaver")
     with pytest.raises(Refused, match="too late"):
         exclude("stayer")
+
+
+def restore_after_an_erasure(scene):
+    back_up(auditor(scene.admin), scene.folder / "backup")
+    scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+    scene.admin.erase_site(scene.model, "leaver")
+    restore(scene.admin, scene.folder / "backup")
+
+
+def test_a_new_token_does_not_end_the_wait_for_an_erased_site(one_machine):
+    scene = one_machine()
+    scene.admin.add_site(scene.model, "leaver"), scene.push("stayer")
+    restore_after_an_erasure(scene)
+    scene.admin.rotate_token(scene.model, "leaver")
+    with pytest.raises(Refused, match="erased 'leaver'"):
+        scene.admin.close_round(scene.model)
+    scene.admin.exclude(scene.model, ["leaver"], round=1, accept_exposure=True)
+    scene.close()
+
+
+def test_an_ended_programme_names_the_erased_site_that_it_waits_for(one_machine):
+    scene = one_machine()
+    scene.admin.add_site(scene.model, "leaver"), scene.advance()
+    scene.admin.set_policy(scene.model, ended=True)
+    restore_after_an_erasure(scene)
+    assert "leaver" in model_text(scene.admin.model_status(scene.model))

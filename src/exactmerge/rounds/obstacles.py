@@ -167,7 +167,7 @@ def erased_sites(model: Model) -> list[str]:
     """For whom the round under way, which has come back, waits for the admin; see `erasure.set_aside_again`."""
     if not (erased := set(model.round.erased)) or model.round.restores is not None:
         return []
-    absent = (site for site, each in model.sites.items() if not (each.token_hash or model.has_upload_of(site)))
+    absent = (site for site in model.sites if not model.has_upload_of(site))
     unseen = [site for site in absent if unseen_upload(site, model.round.number) in erased]
     return [receipt.site for receipt in model.counted if receipt.upload in erased] + unseen
 
