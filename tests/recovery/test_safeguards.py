@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.cli.status import model_text
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
@@ -202,3 +202,16 @@ def test_an_ended_programme_names_the_erased_site_that_it_waits_for(one_machine)
     scene.admin.set_policy(scene.model, ended=True)
     restore_after_an_erasure(scene)
     assert "leaver" in model_text(scene.admin.model_status(scene.model))
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/restore-ends-a-token-at-the-heir.md")
+def test_a_restore_takes_no_token_from_the_heir_after_an_erasure_at_the_deleted_model(one_machine):
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    token = scene.admin.add_site(model, "north")
+    back_up(scene.admin, folder)
+    scene.admin.create_model("heir", scene.base), scene.admin.take_over_sites("heir", model)
+    scene.admin.delete_model(model, scene.admin.model_status(model).id)
+    scene.admin.erase_site(model, "north")
+    restore(scene.admin, folder, [model])
+    assert Site(scene.urls, token, scene.folder / "north").pull(rank=2).version == 0

@@ -1,0 +1,7 @@
+# Open: a restore ends the token of a site at the model that took it over
+
+- **Found by** a model-run test of going back.
+- **How it showed.** A model's sites were taken over, the model was deleted, and one site was erased from it. After a restore of the old model, that site was refused at the new one.
+- **Cause, by reading.** The restore puts the token's hash among the ended ones, which hold for all models.
+- **No fix was tried.** It fails safe, and `site rotate` at the new model gives the site another token.
+- **Test.** `test_a_restore_takes_no_token_from_the_heir_after_an_erasure_at_the_deleted_model` in `tests/recovery/test_safeguards.py`, an expected failure.
