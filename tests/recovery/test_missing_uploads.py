@@ -171,3 +171,21 @@ def test_no_other_site_that_does_not_send_again_is_given_away_without_a_flag(sce
     key = "model.layers.0.self_attn.q_proj.weight"
     error = np.linalg.norm(4 * first[key] - 3 * second[key] - own[key]) / np.linalg.norm(own[key] - base[key])
     assert error > 0.01 or any(row.flags for row in scene.admin.round_report(scene.model, 1).sites), error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-upload-ends-the-wait-for-good.md")
+def test_nor_is_an_erased_site_that_is_let_back_in_sends_again_and_is_erased_again(scene, start_cluster):
+    scene.site("leaver")
+    past = Past(scene, start_cluster)
+    scene.push("leaver"), scene.close()
+    scene.admin.erase_site(scene.model, "leaver")
+    past.go_back("deletion")
+    scene.tokens["leaver"] = scene.admin.rotate_token(scene.model, "leaver")
+    scene.push("leaver")
+    try:
+        scene.admin.erase_site(scene.model, "leaver")
+        version = scene.close()
+    except Refused as refusal:
+        assert refusal.code == "exposed_update"
+    else:
+        assert version.sites == 4 or any(row.flags for row in scene.admin.round_report(scene.model, 1).sites)
