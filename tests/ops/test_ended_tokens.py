@@ -144,10 +144,11 @@ def test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_to
     assert valid(admin, "new") == ["stayer"]
 
 
-UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that site from a namesake")
+UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that site from a revoked one")
 
 
-@pytest.mark.parametrize("rotated", [["before"], ["after"], pytest.param(["before", "after"], marks=UNLINKED)], ids=str)
+@UNLINKED
+@pytest.mark.parametrize("rotated", [["before"], ["after"], ["before", "after"]], ids=str)
 def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(federation, rotated):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
     back_up(admin, folder)
@@ -166,6 +167,7 @@ def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(feder
     assert (valid(admin, model), valid(admin, "heir")) == (["leaver", "stayer"], [])
 
 
+@UNLINKED
 def test_also_on_a_new_cluster_that_has_the_heir(federation, start_cluster):
     old, model, folder = federation.admin, federation.model, federation.folder / "backup"
     first = back_up(old, folder).snapshot
@@ -204,3 +206,34 @@ def test_but_it_takes_no_namesake_for_that_site(federation, namesake):
     delete(admin, model)
     restore(admin, folder), admin.confirm_sites(model)
     assert admin.take_over_sites(model, "heir").stayed == ["leaver"]
+
+
+UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revoking a moved site leaves no mark")
+
+
+@pytest.mark.parametrize("has_moved", [False, pytest.param(True, marks=UNMARKED)])
+def test_a_restore_turns_no_revocation_into_a_move(federation, has_moved):
+    admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
+    back_up(admin, folder)
+    admin.create_model("heir", federation.base), admin.take_over_sites("heir", model)
+    if has_moved:
+        back_up(admin, folder)
+    admin.revoke_token("heir", "leaver"), admin.revoke_token(model, "leaver")
+    admin.rotate_token("heir", "leaver")
+    delete(admin, model)
+    restore(admin, folder), admin.confirm_sites(model)
+    admin.take_over_sites(model, "heir")
+    assert (valid(admin, model), valid(admin, "heir")) == (["stayer"], ["leaver"])
+
+
+def test_nor_one_of_a_site_that_reached_the_heir_from_the_model_before(federation):
+    admin, first, folder = federation.admin, federation.model, federation.folder / "backup"
+    admin.create_model("second", federation.base), admin.take_over_sites("second", first)
+    back_up(admin, folder)
+    admin.revoke_token("second", "leaver"), admin.rotate_token(first, "leaver")
+    admin.create_model("heir", federation.base)
+    admin.take_over_sites("heir", first), admin.take_over_sites("heir", "second")
+    delete(admin, "second")
+    restore(admin, folder, ["second"]), admin.confirm_sites("second")
+    admin.take_over_sites("second", "heir")
+    assert (valid(admin, "second"), valid(admin, "heir")) == (["stayer"], ["leaver"])

@@ -407,11 +407,9 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
     knows_all = life is not None and view.lineage.includes(life.lineage.position)
     lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life else ()
     heeded = ended if knows_all else ended - saved.ended  # A snapshot of 0.7.0 does not say which it has outlived.
-    takers = tokens.takers_in(ended)
-    is_in_doubt = takers or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
+    is_in_doubt = tokens.takers_in(ended) or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
     facts = [tokens.still_locked(view, saved.id)] if saved.locked or is_in_doubt else []
     forks = given_up.forks_in(ended)
-    heirs = {heir for each in takers for heir in tokens.heirs(view, each)} - {saved.id}
     taken_at = life.lineage.position if life else NOWHERE
     at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, taken_at)
     facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
@@ -426,13 +424,8 @@ def _token_facts(view: View, saved: SavedModel) -> list[Put]:
         by_name = hashed and (is_erased or at_heirs(site, hashed) or given_up.has_ended(site, hashed, forks, ended))
         by_name = by_name or tokens.any_in(heeded, earlier)
         if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed]):
-            made_for = {saved.name, enrolment.moved.made_for if enrolment.moved else saved.name}
-            has_left = is_erased or tokens.any_in(ended, [tokens.brought_back(site, saved.sites[site].number)])
-            keeper = tokens.successor(view, heirs, site, hashed, made_for) if hashed and not has_left else None
             enrolment = replace(enrolment, token_hash=None)
-        else:
-            keeper = tokens.keeper(view, site, hashed)
-        if keeper:
+        elif keeper := tokens.keeper(view, site, hashed):
             enrolment = replace(enrolment, token_hash=None, moved=None, moved_to=keeper.name)
             facts.append(tokens.taken_over(saved.id, keeper.round.model_id))
         facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))

@@ -198,19 +198,6 @@ def heirs(view: View, model_id: str) -> set[str]:
     return set(found)
 
 
-def successor(view: View, ids: Collection[str], site: str, token_hash: str, made_for: Collection[str]) -> Model | None:
-    """Of these heirs, the one at which a saved site goes on with a token that it got before its move, or after it."""
-    for model in view.models.values():
-        if (heir := model.round.model_id) not in ids or model.version < 0 or not in_force(view, model, site):
-            continue
-        if moved := model.sites[site].moved:
-            if moved.made_for in made_for:
-                return model
-        elif ended(heir, token_hash).key in view.raw and ended(heir, erased(site)).key not in view.raw:
-            return model
-    return None
-
-
 def working_elsewhere(view: View, model: Model, site: str) -> str | None:
     """The model at which a site that has left this one now has a token, even a rotated one."""
     if not (moved_to := model.sites[site].moved_to):
