@@ -5,6 +5,7 @@ import pytest
 from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import make_base
+from tests.ops.test_backup import admin_of
 from tests.ops.tools import request
 
 
@@ -180,3 +181,44 @@ def test_a_recovery_spares_a_namesake_at_a_model_that_a_take_over_links(one_mach
     scene.choose_copy(copy)
     scene.unlock(), scene.admin.confirm_sites("heir")
     assert statuses(scene, tokens) == [200, 401]
+
+
+SHUT_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted heir's mark ends a valid token")
+OLD_OR_ROTATED = pytest.mark.parametrize("is_rotated", [pytest.param(False, marks=SHUT_OUT), True])
+
+
+@OLD_OR_ROTATED
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_a_site_works_at_home_after_its_erasure_at_an_heir_that_it_left(
+    one_machine, tmp_path, is_recovered, is_rotated
+):
+    scene, folder = one_machine(), tmp_path / "saved"
+    admin, model = scene.admin, scene.model
+    token = admin.add_site(model, "a")
+    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model), admin.take_over_sites(model, "heir")
+    snapshot = back_up(admin, folder).snapshot
+    delete(admin, "heir")
+    admin.erase_site("heir", "a")
+    if is_recovered:
+        scene.recover("--backup", folder, "--from", f"snapshot:{snapshot}")
+    else:
+        delete(admin, model)
+    restore(scene.admin, folder, [model], snapshot=snapshot), scene.unlock()
+    assert statuses(scene, [scene.admin.rotate_token(model, "a") if is_rotated else token]) == [200]
+
+
+@OLD_OR_ROTATED
+def test_a_token_from_a_standby_works_after_failing_back(one_machine, start_cluster, tmp_path, is_rotated):
+    scene, standby, folder = one_machine(), admin_of(start_cluster(nodes=1)), tmp_path / "saved"
+    admin, model = scene.admin, scene.model
+    admin.add_site(model, "a")
+    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model)
+    delete(admin, "heir")
+    admin.rotate_token(model, "a")
+    back_up(admin, folder)
+    restore(standby, folder), standby.confirm_sites(model)
+    token = standby.rotate_token(model, "a")
+    snapshot = back_up(standby, folder).snapshot
+    delete(admin, model)
+    restore(admin, folder, snapshot=snapshot), scene.unlock()
+    assert statuses(scene, [admin.rotate_token(model, "a") if is_rotated else token]) == [200]
