@@ -176,7 +176,13 @@ def after_small_claims(sites):
     return toy
 
 
-@pytest.mark.parametrize("sites", ["ab", "abc", "abcd", "abcdefg"])
+SHORT_ROUND = pytest.mark.xfail(
+    strict=True, raises=Refused, reason="Claims are judged by the last round, however short"
+)
+
+
+@SHORT_ROUND
+@pytest.mark.parametrize("sites", ["ab", "abcdefg"])
 def test_sites_that_have_all_outgrown_the_last_round_get_in(sites):
     toy, half = after_small_claims(sites), len(sites) // 2
     refuse(toy, **dict.fromkeys(sites[:half], 3000))
@@ -184,7 +190,7 @@ def test_sites_that_have_all_outgrown_the_last_round_get_in(sites):
     publish(toy)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Refused claims bear each other out only if most sites make one")
+@SHORT_ROUND
 def test_a_few_sites_that_have_outgrown_the_last_round_get_in():
     toy = Toy(sites="abcde")
     for large in (3000, 4):
@@ -205,19 +211,13 @@ def test_two_newcomers_do_not_bear_each_other_out(others):
         refuse(toy, **{site: 2_000_000})
 
 
-def test_the_first_site_that_is_let_in_still_bears_the_others_out():
-    toy = after_small_claims("abcdefg")
-    upload(toy, a=5, b=5, c=5)
-    refuse(toy, d=4500, e=4000, f=3500)
-    upload(toy, g=3000, d=4500, e=4000, f=3500)
+def test_an_ordinary_claim_bears_out_no_wrong_ones():
+    toy = Toy(sites="abcde")
+    upload(toy, a=100, b=100, c=300, d=100, e=100)
     publish(toy)
-
-
-def test_a_claim_that_dominates_the_refused_ones_too_stays_out():
-    toy = after_small_claims("abc")
-    refuse(toy, a=3000, b=10**9)
-    upload(toy, c=3000, a=3000)
-    refuse(toy, b=10**9)
+    upload(toy, a=100, b=100, c=300)
+    for site in "ded":
+        refuse(toy, **{site: 30_000})
 
 
 def test_a_refused_claim_bears_out_no_repeat_and_nothing_once_it_is_mended_or_past():

@@ -59,6 +59,7 @@ def refuse(toy, site, examples, norm):
     assert toy.commit(refusals.refuse(toy.view(), toy.model(), site, named, caught.value, 0))
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="Updates are judged by the last round, however short")
 @pytest.mark.parametrize("sites", ["xyzw", "vwxy"])
 def test_whole_updates_get_in_after_a_short_round_once_most_sites_were_refused(sites):
     toy = after_a_round_of(x=16, y=8, z=24)
@@ -69,7 +70,13 @@ def test_whole_updates_get_in_after_a_short_round_once_most_sites_were_refused(s
     refuse(toy, sites[3], 800, 2000.0)
 
 
-def test_only_a_claim_that_has_outgrown_the_last_round_excuses_a_large_update():
+def test_a_large_site_that_missed_a_round_is_judged_like_the_others():
+    toy = after_a_round_of(x=100, y=100, z=100)
+    for site, examples in (("x", 100), ("y", 100), ("z", 100), ("w", 8000)):
+        refuse(toy, site, examples, 281.0)
+
+
+def test_a_claim_excuses_no_large_update():
     toy = after_a_round_of(w=1, x=100, y=100, z=1000)
     for site, examples in 2 * (("v", 1000), ("w", 100), ("x", 100), ("x", 150), ("y", 1), ("z", 1000)):
         refuse(toy, site, examples, 10.0)

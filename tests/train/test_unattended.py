@@ -21,7 +21,6 @@ from exactmerge.train import Round, privacy, shifts, steps, stopping, troubles
 from exactmerge.train.hours import Hours
 from exactmerge.train.schedule import Schedule
 from tests.ops.tools import until
-from tests.train.federation import train
 from tests.train.test_command import after_each_push, command, interrupt, when_blocked
 from tests.train.test_spending import PRIVATE, after_first_steps, charged, push_as
 
@@ -47,21 +46,6 @@ def status(federation):
 
 def change(federation, site=None, **settings):
     federation.admin.change_settings(federation.model, settings, site=site)
-
-
-def test_a_site_trains_again_once_another_has_borne_its_claim_out(federation, command, monkeypatch, tmp_path):
-    def push(name, examples):
-        train(learner := federation.learner(name, rank=2), round := next(learner.rounds()))
-        assert round.push(examples)
-
-    push("other", 1), push("third", 1)
-    federation.close()
-    (tmp_path / "notes.txt").write_text("\n".join(f"Note {number}" for number in range(101)))
-    waiting = when_blocked(monkeypatch, lambda: push("other", 101))
-    monkeypatch.setattr(troubles, "LOOK_S", 0.1)
-    code, lines, said = command("--until", 2)
-    assert (code, lines[-1]["examples"], lines[-1]["accepted"], waiting) == (0, 101, True, [])
-    assert said.count("going by the last round") == 1
 
 
 @pytest.mark.parametrize(

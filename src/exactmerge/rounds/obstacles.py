@@ -15,7 +15,6 @@ from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
 from exactmerge.rounds.facts import Claims, Precedent, unseen_upload
-from exactmerge.rounds.roll import mark
 from exactmerge.rounds.totals import Tally
 from exactmerge.rounds.view import Model
 
@@ -97,23 +96,6 @@ def precedent_after_discard(model: Model) -> Precedent | None:
     return Precedent(model.round.number, claims_of(others), last.norms if last else ())
 
 
-def _most_beside_refused(model: Model, site: str) -> int:
-    """The last round is no measure once most sites have outgrown it, as after a pause that cut all claims short.
-
-    With this site, over half of the enrolled ones must have made a like claim in this round, refused or counted.
-    """
-    refused = [
-        claim
-        for other, (number, claim) in model.roll.too_large.items()
-        if other != site and number == model.round.number and mark(other) in model.roll.names
-    ]
-    if not refused:
-        return 0
-    others = max(1, len(model.roll.names) // 2)
-    claims = sorted([*_tally(model).claims[-others:], *refused])
-    return TIMES_MEDIAN * claims[-others] if len(claims) >= others else 0
-
-
 def most_uncapped(model: Model, site: str) -> int | None:
     """A larger claim would have held up the last round, and so would this one. None if no claim would."""
     last, entry = model.round.precedent, model.entries.get(site)
@@ -124,7 +106,7 @@ def most_uncapped(model: Model, site: str) -> int | None:
         return None
     tally = _tally(model)
     so_far = _most_beside(tally.claims, len(tally.claims), tally.total) if tally.claims else 0
-    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far, _most_beside_refused(model, site))
+    return max(TIMES_MEDIAN * last.claims.median, last.claims.total - own, so_far)
 
 
 def check_claim(model: Model, site: str, examples: int) -> None:

@@ -8,12 +8,9 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from msgspec.structs import replace
-
 from exactmerge.errors import Refused
 from exactmerge.formats.review import Measures
 from exactmerge.rounds.facts import Usual, UsualNorm
-from exactmerge.rounds.roll import mark
 from exactmerge.rounds.view import Model
 
 FEWEST = 3  # values, of which one can stand apart
@@ -97,36 +94,11 @@ def _usual_so_far(model: Model) -> tuple[UsualNorm, ...]:
     return kept[2]
 
 
-def _has_refused_most(model: Model) -> bool:
-    """Whether over half of the enrolled sites have been refused as outliers in this round."""
-    refused = sum(
-        any(refusal.code == "outlier" and refusal.round == model.round.number for refusal in known.recent)
-        for site, known in model.refusals.items()
-        if mark(site) in model.roll.names
-    )
-    return 2 * refused > len(model.roll.names)
-
-
-def growth_of(model: Model, site: str, examples: int) -> float:
-    """The most by which a site's update can have outgrown the last round's by more steps, as after a pause.
-
-    A round that is cut short claims less. A norm grows with the steps, by at most their square, as in a warm-up.
-    No site is believed by itself, and none once this round has a measure of its own.
-    """
-    last, entry = model.round.precedent, model.entries.get(site)
-    if last is None or _usual_so_far(model) or not _has_refused_most(model):
-        return 1.0
-    before = max(entry.examples, last.claims.median) if entry and entry.round == last.round else last.claims.total
-    return max(1.0, examples / before) ** 2
-
-
-def check_not_outlier(model: Model, upload: Measures, growth: float = 1.0) -> None:
+def check_not_outlier(model: Model, upload: Measures) -> None:
     """Refuses an update that is too large both for the last round and for this one so far, as far as each can tell."""
     last = model.round.precedent.norms if model.round.precedent else ()
     if last and (norm_ratio(last, upload) or 0) < 1:
         return
-    if upload.update_norm:
-        upload = replace(upload, update_norm=upload.update_norm / growth)
     if (ratio := norm_ratio(_usual_so_far(model) or last, upload) or 0) > 1:
         raise Refused(
             f"the update is {ratio:.3g} times the usual size at its rank, and the model refuses outliers; "

@@ -31,7 +31,6 @@ class Roll:
         self.names: dict[int, str] = {}  # of the sites with a valid token, by their marks
         self.late: set[str] = set()  # those that have missed the close MISSES times since their last accepted upload
         self.awaited: set[str] | None = None  # those that are drawn and have yet to upload; made by sampling.py
-        self.too_large: dict[str, tuple[int, int]] = {}  # the round and claim of each that is refused as dominant
         self._marks: NDArray[np.uint64] | None = None
 
     @property
@@ -58,8 +57,3 @@ class Roll:
             self.late.add(site)
         else:
             self.late.discard(site)
-        self.too_large.pop(site, None)
-        for refusal in reversed(refusals.recent if refusals else ()):
-            claim = refusal.adapter.partition(".")[2]
-            if refusal.code == "dominant_site" and refusal.round and refusal.round > accepted and claim.isdecimal():
-                self.too_large[site] = refusal.round, int(claim)

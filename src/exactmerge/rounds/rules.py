@@ -211,7 +211,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     check_offer(model, offer)
     check_proof(model, offer)
     if model.policy.refuse_outliers:
-        outliers.check_not_outlier(model, offer.measures, outliers.growth_of(model, site, offer.cover.examples))
+        outliers.check_not_outlier(model, offer.measures)
     if model.policy.max_update != offer.max_update:
         raise Unavailable("the model's max_update changed during the upload")
     guards, copies = register(view, placed, "upload")

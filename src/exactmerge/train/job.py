@@ -126,7 +126,6 @@ class Job:
         self._tally, self._earlier = tally, Tally(tally.rounds, tally.counted)
         self._stop, self._paid_refusal = stop, PaidRefusal(site.workspace.folder)
         self._failures = 0  # since the last upload that was accepted
-        self._claimed = 0  # examples, in its last try
         self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
         # Through any link, so that every name for one budget has the same lock and the same file.
         self._budget_path = Path(os.path.realpath(options.budget or site.workspace.folder / BUDGET_FILE))
@@ -245,10 +244,7 @@ class Job:
         def is_over(latest: Latest) -> bool:
             if latest.ended or options.is_over(latest):
                 return True
-            standing = payments.standing(self._site, options.epsilon is not None)
-            self._limits = Limits.of(latest, standing)
-            if refusal.code == "dominant_site" and standing.most and self._claimed <= standing.most:
-                return True  # Other sites' claims have borne its own out.
+            self._limits = Limits.of(latest, payments.standing(self._site, options.epsilon is not None))
             has_moved_on = self._failures == 1 and latest.manifest != self._learner.held.stamp.manifest
             return has_moved_on or self._terms(latest.settings, self._limits) != failed_under
 
@@ -419,7 +415,6 @@ class Job:
                 raise
 
     def _claim(self, examples: int) -> int:
-        self._claimed = examples
         with mendable():
             return self._standing().claim(examples)
 
@@ -440,7 +435,6 @@ class Job:
                 raise Mendable(f"round {round.number} refused this site: {MISSED[answer.code]}", answer.code)
 
         def prepare() -> None:
-            self._claimed = round.claim.examples
             if not self._budget:
                 self._check_privacy()
             outbox = self._site.workspace.outbox
