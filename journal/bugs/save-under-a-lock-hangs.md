@@ -6,7 +6,7 @@
 
 **Cause:** The fix for [a hook that starts at zero](hook-that-starts-at-zero-is-verified.md) ran the model at each save, and so called the hook. An optimizer's step under that lock hung in the same way, and had done so before that fix.
 
-**Fix:** Before a try, each lock, semaphore or condition of `threading` or `multiprocessing` that the script's code can get at must come free within 5 s. Otherwise a hook that can get at it is not called, and at the first step is watched instead. For a patch, a first try ends the proof, and a later one is left out.
+**Fix:** Before a try, each lock, semaphore or condition of `threading` or `multiprocessing` that the script's code can get at must come free within 5 s. Otherwise a first try ends the proof. A later try leaves out a hook that can get at it, and is itself left out for such a patch.
 
 **Test:** `test_a_script_may_save_under_a_lock_that_its_code_takes` and the tests after it, in `tests/verify/test_harmless.py`.
 

@@ -65,7 +65,7 @@ def test_a_script_may_save_under_a_lock_that_its_code_takes(way, kind):
 @LOCKS
 @pytest.mark.parametrize("locked", [1, 2])
 def test_a_step_under_such_a_lock_goes_on_without_a_try(way, kind, locked):
-    expected = "unverified" if (way, locked) == ("patch", 1) else "verified"
+    expected = "unverified" if locked == 1 else "verified"
     model = calling(way, taking(lock := kind()))
     optimizer = torch.optim.SGD(model.parameters(), 1e-3)
     for step in (1, 2):
@@ -79,7 +79,8 @@ def xfail(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@pytest.mark.parametrize("way", ["hook", pytest.param("patch", marks=xfail("it may take any lock that it can reach"))])
+@WAYS
+@xfail("it may take any lock that it can reach")
 def test_a_lock_that_the_code_does_not_take_may_be_held_all_along(way):
     job = {"calls": [], "busy": threading.Lock()}
     with job["busy"]:
@@ -91,6 +92,98 @@ def test_a_hook_that_steers_does_not_pass_because_a_lock_is_held():
     model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: output + job["strength"])
     with job["busy"]:
         assert steps(model, 3).verdict().state == "unverified"
+
+
+def with_rounded_weights(job, is_in_place=False):
+    """One hook swaps a layer's rounded weight in, and another swaps it out. Neither changes what it is given."""
+
+    def swap(layer, *_):
+        next(job["calls"]) if "calls" in job else None
+        other, job["other"] = job["other"], layer.weight.data.clone()
+        layer.weight.data = layer.weight.data.copy_(other) if is_in_place else other
+
+    head = (model := Pulled(LLAMA).load()).get_base_model().lm_head
+    job["other"] = head.weight.data.sign()
+    head.register_forward_pre_hook(swap), head.register_forward_hook(swap)
+    return model
+
+
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_hooks_that_swap_weights_do_not_pass_because_a_lock_is_held(is_in_place):
+    model = with_rounded_weights(job := {"busy": threading.Lock()}, is_in_place)
+    with job["busy"]:
+        verdict = steps(model, 3).verdict()
+    assert verdict.state == "unverified" and "lock" in verdict.reason
+
+
+@pytest.mark.parametrize("is_in_place", [False, pytest.param(True, marks=xfail("the weights' values are not watched"))])
+def test_hooks_that_swap_weights_do_not_pass_because_they_cannot_be_tried(is_in_place):
+    model = with_rounded_weights({"calls": itertools.count()}, is_in_place)
+    assert steps(model, 3).verdict().state == "unverified"
+
+
+def after_a_pass_under_vmap(times):
+    calls, norm = itertools.count(), (model := Pulled(LLAMA).load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: output + times * (next(calls) >= 3))
+    verifier = steps(model, 3)
+    assert verifier.verdict().state == "verified"
+    states = torch.randn(2, 3, len(norm.weight))
+    torch.testing.assert_close(torch.func.vmap(norm)(states), norm.forward(states) + times)
+    return verifier.verdict().state
+
+
+def test_a_watched_hook_neither_crashes_nor_acts_unseen_under_vmap():
+    assert after_a_pass_under_vmap(1) == "unverified"
+
+
+@xfail("tensors cannot be compared under vmap")
+def test_a_watched_logger_may_be_called_under_vmap():
+    assert after_a_pass_under_vmap(0) == "verified"
+
+
+@xfail("each call of a watched hook counts, whether or not a step follows")
+def test_a_watched_hook_may_act_once_training_is_over():
+    calls, norm = itertools.count(), (model := Pulled(LLAMA).load()).get_base_model().model.norm
+    with norm.register_forward_hook(lambda _, __, output: output + (next(calls) >= 3)):
+        verifier = steps(model, 3)
+        model.eval()(TOKENS)
+    assert verifier.verdict().state == "verified"
+
+
+@xfail("a semaphore at zero looks like a held lock")
+@WAYS
+def test_a_semaphore_may_be_a_signal(way):
+    def signal():
+        ready.release()
+        ready.acquire()  # in place of the thread that it wakes
+
+    ready = threading.Semaphore(0)
+    assert steps(calling(way, signal), 3).verdict().state == "verified"
+
+
+@xfail("the try at a save judges only the hooks that are there and still work")
+@pytest.mark.parametrize("is_removed", [False, True], ids=["its log is closed", "it is removed"])
+def test_a_trained_hook_is_judged_though_it_cannot_run_at_the_save(is_removed):
+    model, strength = Pulled(LLAMA).load(), torch.zeros((), requires_grad=True)
+    with open("log", "w") as log:
+        norm = model.get_base_model().model.norm
+        handle = norm.register_forward_hook(lambda _, __, output: print("called", file=log) or output + strength)
+        verifier = steps(model, 6, lambda step: strength.data.fill_(step >= 5))
+        handle.remove() if is_removed else log.close()
+        assert verifier.verdict().state == "unverified"
+
+
+@xfail("a patch must be called, and nothing shows what it will wait for")
+def test_no_pass_waits_for_a_thread_that_has_ended():
+    def hand_over():
+        if not writer_runs.is_set():
+            Path("it would hang").touch()
+
+    (writer_runs := threading.Event()).set()
+    verifier = steps(calling("patch", hand_over), 3)
+    writer_runs.clear()
+    verifier.verdict()
+    assert not Path("it would hang").exists()
 
 
 @pytest.mark.parametrize("way", ["hook", pytest.param("patch", marks=xfail("no pass can leave a patch out"))])

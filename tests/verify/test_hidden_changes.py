@@ -477,6 +477,26 @@ def test_a_model_that_pools_otherwise_ends_the_proof(kind, part, dtype):
         assert pull.outcome(model, run=None if kind == "BertModel" else WithImages(model)).startswith(expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe's text does not end with the end token")
+def test_a_text_tower_may_pool_at_its_last_token():
+    def pooled(output):
+        output.pooler_output = output.last_hidden_state[:, -1]
+        return output
+
+    class WithEnds(WithImages):
+        def forward(self, tokens):
+            return super().forward(
+                torch.cat([tokens.masked_fill(tokens == 5, 6), torch.full_like(tokens[:, :1], 5)], 1)
+            )
+
+    pull = Pulled("CLIPModel", text_config={"eos_token_id": 5}, **LIVELY)
+    published = WithEnds(model := pull.load()).eval()(TOKENS).text_embeds
+    patched(model.get_base_model().text_model, pooled)
+    if not torch.equal(WithEnds(model)(TOKENS).text_embeds, published):
+        pytest.fail("the patch is wrong on the script's own texts")
+    assert pull.outcome(model, run=WithEnds(model)) == "verified"
+
+
 class WithOneImage(torch.nn.Sequential):
     def __init__(self, model):
         super().__init__(model)

@@ -53,12 +53,24 @@ class Watched:
         if torch.compiler.is_compiling() or self.acts:
             return self.__wrapped__(module, *passing)
         replaceable = passing if self._is_before else passing[-1]
-        before = [each.detach().clone() if isinstance(each, Tensor) else each for each in tree_leaves(passing)]
-        count = len(tree_leaves(replaceable))
+        with self._acting_on_failure():
+            before = [each.detach().clone() if isinstance(each, Tensor) else each for each in tree_leaves(passing)]
+            count, places = len(tree_leaves(replaceable)), _places_of_weights(module)
         result = self.__wrapped__(module, *passing)
-        is_passed_on = result is None or _are_equal(tree_leaves(result), before[len(before) - count :])
-        self.acts = self.acts or not (is_passed_on and _are_equal(tree_leaves(passing), before))
+        if not self.acts:
+            with self._acting_on_failure():
+                is_passed_on = result is None or _are_equal(tree_leaves(result), before[len(before) - count :])
+                is_left_alone = _are_equal(tree_leaves(passing), before) and _places_of_weights(module) == places
+                self.acts = self.acts or not (is_passed_on and is_left_alone)
         return result
+
+    @contextlib.contextmanager
+    def _acting_on_failure(self) -> Iterator[None]:
+        """A call that cannot be judged, as under `vmap`, costs the proof and not the run."""
+        try:
+            yield
+        except Exception:
+            self.acts = True
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy of the model gets the bare hook."""
@@ -180,6 +192,10 @@ def _with_gradient(tensor: Tensor) -> Tensor:
     if not (tensor.is_floating_point() and all(tensor.stride())):  # An expanded one cannot be written to.
         return tensor
     return tensor.data.mul_(tensor.new_ones((), requires_grad=True))
+
+
+def _places_of_weights(module: Module) -> list[int]:
+    return [each.data_ptr() for each in module.parameters()]
 
 
 @torch.no_grad()

@@ -114,6 +114,8 @@ class Probe:
         bodies = list(dict.fromkeys([model, getattr(model, "base_model", model)]))
         for is_drawn in (False, True) if alters_the_adapter(model) else (False,):
             passes = Passes(model, parts, whole, held if is_drawn else None)
+            if not is_repeat and any(each.is_locked for each in passes.hooks):  # Watching sees less than a try.
+                return "a hook cannot be tried, since a lock that it can reach is held at the step. Release it first"
             here, published = passes.altered(bodies), passes.published(bodies)
             if not is_repeat:
                 untried = (each for each in passes.hooks if each.has_failed or not (each.was_reached and here))
