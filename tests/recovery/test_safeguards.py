@@ -215,3 +215,32 @@ def test_a_restore_takes_no_token_from_the_heir_after_an_erasure_at_the_deleted_
     scene.admin.erase_site(model, "north")
     restore(scene.admin, folder, [model])
     assert Site(scene.urls, token, scene.folder / "north").pull(rank=2).version == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A deletion takes a restored cap for the admin's last word"
+)
+def test_a_raised_cap_outlasts_the_restore_of_too_old_a_snapshot(one_machine):
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_sites(model, {"north": 100})
+    first = back_up(scene.admin, folder).snapshot
+    scene.admin.cap_site(model, "north", 1000)
+    for name in (first, back_up(scene.admin, folder).snapshot):
+        scene.admin.delete_model(model, scene.admin.model_status(model).id)
+        restore(scene.admin, folder, snapshot=name)
+    assert facts_of(scene.admin, look=True).models[0].sites["north"].max_examples == 1000
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="A repeat is known only by the site's having no token")
+def test_the_exclusion_of_an_erased_site_can_be_repeated_once_it_has_a_new_token(one_machine):
+    scene = one_machine()
+    model, folder = scene.model, scene.folder / "backup"
+    scene.admin.add_sites(model, ["leaver"]), scene.push("stayer")
+    back_up(auditor(scene.admin), folder)
+    scene.admin.delete_model(model, scene.admin.model_status(model).id)
+    scene.admin.erase_site(model, "leaver")
+    restore(scene.admin, folder)
+    scene.admin.rotate_token(model, "leaver")
+    scene.admin.exclude(model, ["leaver"], round=1, accept_exposure=True)
+    scene.admin.exclude(model, ["leaver"], round=1, accept_exposure=True)  # The repeat
