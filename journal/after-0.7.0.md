@@ -21,37 +21,47 @@ Three new tests of `f73436ac` found 28 faults, and four tests of the fixes for t
 - **Evidence that a client carries needs an end.** [An old word](bugs/withdrawn-word-stops-the-cluster.md) could stop every node.
 - **A fault test that had to change pointed to a regression.** It is as strict again as it was.
 
-Two short tests of the next fixes found [one more](bugs/last-record-of-each-batch.md). Nobody has tried to break its fix.
+Two short tests of the next fixes found [one more](bugs/last-record-of-each-batch.md).
+
+Three new tests of `37b7fe67` found 23 faults, and nine tests of the fixes found 35. Three more of `a8ea4393` found 17, and six tests of those fixes found 34.
+Most of what the tests of fixes found came from the fixes. Three things stood out:
+
+- **The verifier's probe does not converge.** It runs a script's own code, so each rule that spared a right script let a wrong one through, or the reverse. Four rounds of fixes each brought new faults. We ended by refusing wherever the two could not be told apart.
+- **A guard that is loosened by inference lets the wrong case in.** We built and took back [two allowances for claims](bugs/small-claims-block-every-site.md) and [two for outliers](bugs/short-round-makes-every-site-an-outlier.md).
+- **Marks by name cannot say whose token they mean.** After take-overs, deletions and restores, each fix either revived a token or ended a valid one. We kept the side that ends it.
+
+The tests had not stopped finding faults when the work ended. None of the last 51 was a lost upload, a double count or an inexact mean.
 
 ## Checks of the whole
 
-- The clients' record on `f73436ac` had 16,633 pushes, 9,402 scores and 409 faults on both ledgers, with restores, erasures, take-overs, TLS and wrong clocks. No version was inexact, and nothing counted twice. Its checker met two losses, which are mended.
-- Of the 57 earlier cases, 55 pass on `f73436ac`. `rows_of_new_tokens` asks for a feature. `only_first_shard_loaded` is a wrong start under `--allow-unverified`, and fails on 0.7.0 too.
-- Nothing has run on CUDA. The verifier's probe now uses a dispatch mode, which needs that run most.
+- The clients' record on `a8ea4393` had 20 runs on both ledgers, with 24,836 pushes, 15,836 scores, 2,782 versions, 31 restores and 90 calls of `recover`. Its faults were kills, pauses, cuts, power cuts, wrong clocks, and full, old or empty disks.
+  No confirmed upload or score was lost, nothing counted twice, and no merge was inexact. It did not cover privacy flags, seals, roles, `--plateau`, S3 or upgrades.
+- What 0.2.0 to 0.7.0 stored opened whole on both ledgers, after a stop, after a kill and from a backup. Each half-full round then finished within 8e-8 of the exact mean.
+- The README's commands and the main job from a wheel passed, with a tiny local model in place of the README's. Its download failed on that machine, so the README's figures for it were not checked again.
+- Nothing has run on CUDA. The verifier's probe uses a dispatch mode, which needs that run most. `round.seconds_left` now hashes the adapter, which may fail there in a forked worker.
 
 ## Gaps that have no test
 
-- `recover` counts, and does not name, lines of the log that only nodes of 0.7.0 hold. A ledger that 0.7.0 recovered past an erasure lists that upload until it expires.
-- A node that is draining, or is killed inside a prune, may keep files of given-up rounds until the model passes them.
-- A counted form without a stamp is refused when it is repeated from a workspace after a later upload, or once its start has expired.
-- A checkpoint with dropped late work is not noticed if it is pushed by hand.
-- A reader of about 1 KB/s behind nginx is still cut.
-- An erased name in the nodes' own logs, the timing of a private push, and 20,000 TLS sites at one node.
+[A few parts of the known issues](open-bugs.md) have none. Nor do these:
+
 - In a host-by-host upgrade from the unreleased `f73436ac`, the first upgraded node is not ready until the second is, and an older node refuses a new renewal. Upgrades from releases have neither fault.
+- With several processes, `round.seconds_left` does not hear of a pause. The verifier does not judge compiled calls of a hook that it only watches.
+
+## Tests that became weaker
+
 - `test_a_file_that_is_rolled_back_under_running_nodes_...` now patches the node that only sets its scene, since a lone node no longer serves. Its assertions are unchanged.
 - `tests/train/test_overlap.py` lost its test of a capped claim to one that drops the work. Its test that late work keeps its weight now covers only a loop with no seconds left.
-- The verifier does not look for a patch of GPT-2's `Conv1D`, or among a partial's keywords.
-- `pull --carry` on a folder with only whole checkpoints says that the save was cut short. It should list them.
-- Six tests of the ledger run under a leader that cannot change.
+- `test_one_from_before_a_restore_and_an_erasure_keeps_...` now needs the admin's exclusion, so it no longer shows that the round goes on by itself. That wait is [a false alarm which we accept](bugs/going-back-before-an-erased-upload.md).
+- The limit of the simulated crowd with an outage [rose by 21 s](repeated-tests.md), since it follows the time of calm uploads.
 
 ## Leads
 
-- The simulated crowd with an outage has [1 to 4 s to spare](repeated-tests.md), of 162. `test_one_of_many_racing_writers_wins[etcd]` timed out once, with 200 runnable threads on 32 cores.
+- The fault schedules [fail on a machine that is too busy](bugs/late-site-searches-itself-late.md#what-remains) for a pull and a push to fit into 4 s.
+- One run of the clients' record had gaps of 40 to 48 s with no fault in force, beside 260 runnable threads. In another, a site with 4 s of patience kept giving up at one paused node.
 - In one run of five, one of 19,000 scores at a single busy node got another answer than 204. That run did not record which.
-- In one run of 17, `audit` exited with 0 while a damaged copy of a manifest was on a disk. Its node may have disowned it already. That is untraced.
 - An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. Both are blamed on their harnesses, without full proof.
 - A kept Trainer under ZeRO-2 crashed once, and a site once ended with SIGSEGV at a SIGTERM. Neither is traced.
-- Each change of the best version drops expired ones from the plateau's count, so a bar that keeps moving could put off the end. That was only read.
-- A recovery from an older copy may unlist an expired version whose files are on a node that did not answer. That was only read.
-- The README's `train` on all 4,100 notes exceeded the default `max_update` on a tiny random base. No real base was tried.
+- After one SIGTERM during an upload, `train` ended with no result line, and its late work was gone without a word.
+- ALBERT with its `pooler_activation` replaced is verified. We did not measure its export.
+- These were only read: a restore can bring back an exemption from `epsilon` that 0.7.0 removed; a deletion leaves one key for each capped site; and `number_sites` rescans all sites for each batch at a node's start.
 - Not timed: hashing the base at each pull, decoding extras on one core, looking at the gradients in each step, and a restart of 12 nodes with 30,000 sites since peers stopped decoding their notes for it.
