@@ -30,7 +30,7 @@ Most of what the tests of fixes found came from the fixes. Three things stood ou
 - **A guard that is loosened by inference lets the wrong case in.** We built and took back [two allowances for claims](bugs/small-claims-block-every-site.md) and [two for outliers](bugs/short-round-makes-every-site-an-outlier.md).
 - **Marks by name cannot say whose token they mean.** After take-overs, deletions and restores, each fix either revived a token or ended a valid one. We kept the side that ends it.
 
-The tests had not stopped finding faults when the work ended. None of the last 51 was a lost upload, a double count or an inexact mean.
+The tests had not stopped finding faults when the work ended. None of those 51 was a lost upload, a double count or an inexact mean.
 
 ## Checks of the whole
 
@@ -46,6 +46,8 @@ The tests had not stopped finding faults when the work ended. None of the last 5
 
 - In a host-by-host upgrade from the unreleased `f73436ac`, the first upgraded node is not ready until the second is, and an older node refuses a new renewal. Upgrades from releases have neither fault.
 - With several processes, `round.seconds_left` does not hear of a pause. The verifier does not judge compiled calls of a hook that it only watches.
+- Two fixes have parts with no test: the dashboard's wait for the ranking, and a lost answer at the end of a multipart upload. The alerts fire only on made-up series, and a real node supplies the names, the labels and some values.
+- Two promises of an earlier manual were neither put back nor checked: that `status` says when no disk has the newest version, and that two parted ledgers stop when they meet.
 
 ## Tests that became weaker
 

@@ -9,9 +9,10 @@ Each known issue in the README and the docs has a test that is expected to fail,
 | An erased name is in what nodes of 0.7.0 have logged | Those logs are the operator's files, which no later release holds. |
 | A lost upload of 0.7.0's `train` is sent again after a withdrawal | It would take that release with torch. Its folder has no list of records, just like a `Learner`'s, which has a test. |
 
-For these, the test shows the cause. The symptom takes minutes, or depends on the machine.
+For these, the test shows the cause. The symptom takes minutes, depends on the machine, or is one of several alike.
 
 | Issue | What the test shows |
 |---|---|
 | `status` takes seconds at 600,000 values | One new score makes a node read the scores of every kept version again. |
+| The verifier stops a baseline, or an adapter whose pull was replaced | It stops a site's own model on the pulled base, which it cannot tell from a mistake either. |
 | With TLS, too few open files make uploads take minutes | A site past a node's places needs a new handshake. |

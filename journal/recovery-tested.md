@@ -55,7 +55,7 @@ A wrong guess was that holders would be misread because incarnations are revisio
 | `faults/stories.py`, `independent/walk.py` | As strict, with the same faults and checks. They confirm the sites even when nothing locked them |
 | `faults/test_storage.py`, `faults/test_deletion.py`, `simulation/ledger.py` | As strict: only what they wait for, and the new guard, changed |
 
-## Still open
+## Open at the time
 
 The gaps that the design left on purpose remain. So does a false `--lost`, which no command can detect, and `disk_bytes` does not count `left/`.
 A node with an empty disk that starts on a rolled-back ledger writes to it, so the command sees two histories and asks for `--from`.

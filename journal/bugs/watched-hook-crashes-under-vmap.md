@@ -11,3 +11,4 @@
 **Test:** `test_a_watched_hook_neither_crashes_nor_acts_unseen_under_vmap` in `tests/verify/test_harmless.py`.
 
 **Still open:** Such a run is refused though it is right, and `test_a_watched_logger_may_be_called_under_vmap` is expected to fail. Passing over those calls would verify a hook that acts only in them.
+A model-run test of the fix found the same under `torch.func.grad`, where the check for swapped weights fails. That is new, and the last but one test in that file is expected to fail.

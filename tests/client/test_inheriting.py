@@ -105,3 +105,14 @@ def test_with_reflinks_only_matrices_that_changed_are_written(cluster, tmp_path,
         assert psutil.Process().io_counters().write_chars - written < 0.6 * len(before)
         assert contents(base) == contents(other.pull(rank=0).base) and contents(base)["model.safetensors"] != before
         assert os.pread(last.fileno(), len(before), 0) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A file that no round changes is linked, not copied")
+def test_a_file_that_was_opened_before_a_pull_writes_into_no_new_start(in_two_files):
+    site = in_two_files.site()
+    with (site.pull(rank=4).base / FIXED).open("r+b") as earlier:
+        in_two_files.advance()
+        before = contents(base := site.pull(rank=4).base)
+        earlier.seek(-9, os.SEEK_END)
+        earlier.write(b"123456789")
+    assert contents(base) == before

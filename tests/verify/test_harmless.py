@@ -10,9 +10,11 @@ from pathlib import Path
 
 import pytest
 import torch
+from peft import LoraConfig, get_peft_model
+from transformers import AutoModelForCausalLM
 
 from exactmerge.verify.trainer import lending
-from exactmerge.verify.trainer.verifier import Verifier
+from exactmerge.verify.trainer.verifier import Verifier, WrongStart
 from tests.train.architectures import TOKENS
 from tests.verify.test_hidden_changes import beside_a_trained_head, patched, steered, steps
 from tests.verify.test_matching import LLAMA, Pulled, alone
@@ -298,3 +300,19 @@ def test_no_item_of_a_patchs_queue_is_used_up():
         numbers.put(number)
     steps(calling("patch", lambda: seen.append(numbers.get())), 3)
     assert seen == [0, 1, 2]
+
+
+@xfail("tensors under torch.func have no memory whose place can be compared")
+def test_a_watched_logger_may_be_called_under_func_grad():
+    calls, norm = itertools.count(), (model := Pulled(LLAMA).load()).get_base_model().model.norm
+    norm.register_forward_hook(lambda _, __, output: output + 0 * next(calls))
+    verifier, states = steps(model, 3), torch.randn(3, len(norm.weight))
+    torch.func.grad(lambda weight: torch.func.functional_call(norm, {"weight": weight}, states).sum())(norm.weight)
+    assert verifier.verdict().state == "verified"
+
+
+@pytest.mark.xfail(strict=True, raises=WrongStart, reason="in memory it is the same as a wrong start")
+def test_a_site_may_train_a_model_of_its_own_on_the_pulled_base():
+    Pulled(LLAMA)
+    own = LoraConfig(r=2, target_modules=["q_proj"], modules_to_save=["lm_head"])
+    steps(get_peft_model(AutoModelForCausalLM.from_pretrained("base"), own), 1)
