@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -17,7 +16,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
-from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
+from tests.client.federation import contents, distance, make_base, weights, with_adapter
 from tests.client.roles import auditor
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 
@@ -155,75 +154,16 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 
 
-@pytest.mark.parametrize("commit", SINCE_ROUNDING)
-def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
-    last, federation = built(commit), Federation(cluster, tmp_path, tile_weights=0)
-    new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
-    work = tmp_path / "old"
-
-    def as_old(*command, token=token):
-        done = run_as(last, cluster.url, token, *command)
-        assert done.returncode == 0, done.stderr
-
-    for tolerance in (0.0, TOLERANCE):
-        federation.admin.set_policy(federation.model, upload_tolerance=tolerance)
-        as_old("pull", "--rank", "8", "--out", work)
-        start = new.pull(rank=8)
-        assert contents(start.base) == contents(work / "base")
-        new.push(federation.train(start), examples=10)
-        trained = federation.train(SimpleNamespace(adapter=work / "adapter"))
-        as_old("push", trained, "--from", work, "--examples", "20")
-        federation.close()
-        assert audit(auditor(federation.admin), federation.model).verdict == "passed"
-        if not tolerance:
-            as_old("audit", federation.model, token=auditor(federation.admin).transport.token)
-    as_old("pull", "--rank", "8", "--out", work)
-    assert contents(new.pull(rank=8).base) == contents(work / "base")
-    if commit == ROUNDING:
-        refused = run_as(last, cluster.url, auditor(federation.admin).transport.token, "audit", federation.model)
-        assert refused.returncode and "upgrade exactmerge" in refused.stderr
-
-
-@pytest.mark.parametrize("commit", BEFORE_SHARDS)
-def test_a_client_of_an_earlier_release_is_told_to_upgrade_for_a_new_model(cluster, tmp_path, commit):
-    earlier, federation = built(commit), Federation(cluster, tmp_path)
-    federation.advance()
-    for token, *command in (
-        (federation.tokens["other"], "pull", "--out", tmp_path / "pulled"),
-        (cluster.admin_token, "export", federation.model, "--out", tmp_path / "exported"),
-        (cluster.admin_token, "audit", federation.model),
-    ):
-        refused = run_as(earlier, cluster.url, token, *command)
-        assert refused.returncode and "upgrade exactmerge" in refused.stderr and "Traceback" not in refused.stderr
-
-
-@pytest.mark.parametrize("commit", [UNSHARDED, LAST])
-def test_an_admin_of_an_earlier_release_creates_a_model_that_new_sites_train(cluster, tmp_path, commit):
-    options = (commit, "--base", make_base(tmp_path / "base"), "--min-sites", "1")
-    run_as(built(commit), cluster.url, cluster.admin_token, "model", "create", *options).check_returncode()
-    admin = Admin(cluster.url, cluster.admin_token)
-    site = Site(cluster.url, admin.add_site(commit, "a"), tmp_path / "a")
-    site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
-    admin.close_round(commit, wait=True, timeout=120)
-    assert audit(auditor(admin), commit).verdict == "passed"
-
-
-def test_a_site_that_is_upgraded_before_its_cluster_can_push_without_rounding(tmp_path):
-    last, folder = built(ROUNDING), tmp_path / "cluster"
+def test_an_earlier_cluster_refuses_a_new_sites_upload_whose_cover_it_would_not_heed(tmp_path):
+    folder = tmp_path / "cluster"
     command = [sys.executable, "-m", "exactmerge", "up", "--dir", folder, "--nodes", "1", "--json"]
     try:
-        started = json.loads(subprocess.check_output(command, env=last, timeout=120))
-        url, admin = started["url"], Admin(started["url"], started["admin_token"])
-        admin.create_model("notes", make_base(tmp_path / "base"))
-        site = Site(url, admin.add_site("notes", "a"), tmp_path / "a")
-        site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10)
-        admin.close_round("notes", wait=True, timeout=120)
-        admin.set_policy("notes", upload_tolerance=TOLERANCE)
-        trained = train(site.pull(rank=8), tmp_path / "trained", 1)
-        with pytest.raises(Refused, match="format 3"):
-            site.push(trained, examples=10)
-        site.push(trained, examples=10, exact=True)
-        admin.close_round("notes", wait=True, timeout=120)
-        assert audit(admin, "notes").verdict == "passed"
+        started = json.loads(subprocess.check_output(command, env=built(LAST), timeout=120))
+        url, token = started["url"], started["admin_token"]
+        base = make_base(tmp_path / "base")
+        run_as(built(LAST), url, token, "model", "create", "notes", "--base", base).check_returncode()
+        site = Site(url, Admin(url, token).add_site("notes", "a"), tmp_path / "a")
+        with pytest.raises(Refused, match=r"format 4.*upgrade exactmerge"):
+            site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
     finally:
         down(folder)

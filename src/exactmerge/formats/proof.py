@@ -3,11 +3,12 @@
 import secrets
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 import numpy as np
 from blake3 import blake3
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, raw_bytes
@@ -33,8 +34,9 @@ class Extra(Struct, frozen=True, array_like=True):
 
 
 class Proof(Document, frozen=True):
-    """Of one state of an adapter."""
+    """Of one state of an adapter. Format 2 adds fields by which a push may be refused."""
 
+    NEWEST: ClassVar[int] = 2
     stamp: Annotated[str, Meta(max_length=STAMP_LETTERS)]  # of the pull that the model was compared with
     marks: Marks  # of the factors
     state: State
@@ -46,6 +48,10 @@ class Proof(Document, frozen=True):
     since: Annotated[int, Meta(ge=0)] | None = None  # the version under its oldest step, if work was carried into it
     site: Annotated[str, Meta(max_length=256)] = ""  # on whose pull the training began; none for pull.tar
     parent: Annotated[str, Meta(max_length=32)] = ""  # the mark of the last saved state that its steps went through
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        force_setattr(self, "format", self.NEWEST)  # One that was read in an older format may be added to.
 
 
 @dataclass(frozen=True)

@@ -65,10 +65,10 @@ class Coded:
 class Cover(Document, frozen=True):
     """Uploads of format 1 have only plain records. Those that were stored are still read, and no new one is taken.
 
-    Format 3 adds counted records. An upload with none states format 2, so that 0.4.0 can still take and audit it.
+    Format 3 adds counted records, and format 4 adds fields by which a node may refuse an upload.
     """
 
-    NEWEST: ClassVar[int] = 3
+    NEWEST: ClassVar[int] = 4
     site: str
     version: Annotated[int, Meta(ge=0)]  # that the site trained from; the upload belongs to the next round
     manifest: str  # the digest of that version's manifest
@@ -163,8 +163,7 @@ def upload_buffers(
     """
     runs = layout.parts if layout else [range(matrix, matrix + 1) for matrix in range(len(records))]
     digests = digests or list(map(record_digest, records))
-    is_counted = any(isinstance(record, Coded) and record.units for record in records)
-    cover = replace(cover, format=Cover.NEWEST if is_counted else 2)
+    cover = replace(cover, format=Cover.NEWEST)
     if len(runs) < len(records) and not cover.factors:
         cover = replace(cover, factors=adapter_digest(digests))
     parts = [part_buffers([record_buffers(records[matrix]) for matrix in run]) for run in runs]

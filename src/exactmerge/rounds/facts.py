@@ -86,7 +86,7 @@ def unseen_upload(site: str, number: int) -> str:
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 7  # Raise it with each new field: a node rewrites only those that it knows.
+    NEWEST: ClassVar[int] = 8  # Raise it with each new field: a node rewrites only those that it knows.
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
