@@ -13,6 +13,7 @@ from msgspec.structs import force_setattr
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, raw_bytes
 from exactmerge.formats.documents import Document
+from exactmerge.formats.own_code import Names
 
 PROOF_FILE = "exactmerge-proof.json"
 PROOF_BYTES = limits.MIB
@@ -23,6 +24,7 @@ Casts = Annotated[tuple[Literal["F32", "F16", "BF16"], ...], Meta(max_length=8)]
 Marks = Annotated[tuple[Annotated[str, Meta(max_length=32)], ...], Meta(max_length=3)]  # as held, and in 16 bits
 # Drawn as a run leaves the pulled start, and kept by each run that goes on from it. It counts for one site only.
 TrainingId = Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")]
+Mask = Annotated[bytes, Meta(max_length=limits.MATRICES // 8)]  # a bit for each matrix, the first in the highest
 Trained = Mapping[int, Factors | Array]  # by matrix: its factors, or an extra's values
 
 
@@ -48,6 +50,9 @@ class Proof(Document, frozen=True):
     since: Annotated[int, Meta(ge=0)] | None = None  # the version under its oldest step, if work was carried into it
     site: Annotated[str, Meta(max_length=256)] = ""  # on whose pull the training began; none for pull.tar
     parent: Annotated[str, Meta(max_length=32)] = ""  # the mark of the last saved state that its steps went through
+    own_code: Names = ()  # all that was on the model during its steps, and is not the libraries'
+    allowed_code: Names = ()  # the patterns that those runs were given
+    unreached: Mask = b""  # the matrices that had a gradient in none of its steps
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -61,6 +66,9 @@ class Verdict:
     casts: Mapping[int, Casts] = field(default_factory=dict)
     training: TrainingId = field(default="", compare=False)
     site: str = field(default="", compare=False)  # whose training that is
+    own_code: tuple[str, ...] = field(default=(), compare=False)  # these three as in a proof
+    allowed_code: tuple[str, ...] = field(default=(), compare=False)
+    unreached: bytes = field(default=b"", compare=False)
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:
@@ -68,6 +76,27 @@ class Verdict:
         for dtype in self.casts.get(matrix, ()):
             pulled = pulled.astype(np.float32).astype(FLOATS[dtype])
         return pulled
+
+
+def verdict_of(proof: Proof) -> Verdict:
+    casts = {extra.matrix: extra.casts for extra in proof.extras}
+    of_steps = (proof.training, proof.site, proof.own_code, proof.allowed_code, proof.unreached)
+    return Verdict(proof.state, proof.reason, casts, *of_steps)
+
+
+def proof_of(verdict: Verdict, stamp: str, marks: Marks = ()) -> Proof:
+    """The proof of values that take over this verdict. It has no extras."""
+    return Proof(
+        stamp,
+        marks,
+        verdict.state,
+        verdict.reason,
+        training=verdict.training,
+        site=verdict.site,
+        own_code=verdict.own_code,
+        allowed_code=verdict.allowed_code,
+        unreached=verdict.unreached,
+    )
 
 
 def new_training() -> TrainingId:
@@ -103,8 +132,7 @@ def match(trained: Trained, proofs: Iterable[Proof]) -> list[tuple[Proof, Verdic
         if whole in proof.marks and proof.borrowed:
             found.append((proof, Verdict("wrong", NOT_CONVERTED)))
         elif whole in proof.marks or (ends in proof.marks and starts in proof.borrowed):
-            casts = {extra.matrix: extra.casts for extra in proof.extras}
-            found.append((proof, Verdict(proof.state, proof.reason, casts, proof.training, proof.site)))
+            found.append((proof, verdict_of(proof)))
     return found
 
 

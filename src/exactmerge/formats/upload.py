@@ -26,12 +26,13 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import bundle
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.own_code import COVER_NAME_BYTES, Name, check_allowed_by_site, shortened
 from exactmerge.formats.pack import ROW, Buffer, Header, digest
-from exactmerge.formats.proof import TrainingId, Verdict
+from exactmerge.formats.proof import Mask, TrainingId, Verdict
 
 RECORD = struct.Struct("<HH4sd")
 ALIGNMENT = 16
-COVER_BYTES = 2048
+COVER_BYTES = 16384  # The mask of the largest model takes 11 KB.
 UNVERIFIED = "unverified"  # the code of a refusal for want of proof
 JOINED_BYTES = 1 << 18  # A record up to this is hashed quicker as one copy, since BLAKE3 is slow to regain its stride.
 STREAM_BYTES = struct.Struct("<I")
@@ -80,10 +81,16 @@ class Cover(Document, frozen=True):
     rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
     verified: bool = False  # its maker has matched the exact factors with a proof of their start
     training: TrainingId = ""  # of that proof
+    own_code: Annotated[tuple[Name, ...], Meta(max_length=COVER_NAME_BYTES)] = ()  # that the site allows
+    unreached: Mask = b""  # as in that proof
 
-    def with_verdict(self, verdict: Verdict) -> "Cover":
-        verified = verdict.state == "verified"
-        return replace(self, verified=verified, training=verdict.training if verified else "")
+    def with_verdict(self, verdict: Verdict, is_private: bool = False) -> "Cover":
+        """A private upload must not show which matrices its records have reached."""
+        cover = replace(self, own_code=shortened(verdict.own_code, COVER_NAME_BYTES))
+        if verdict.state != "verified":
+            return replace(cover, verified=False, training="")
+        unreached = b"" if is_private else verdict.unreached
+        return replace(cover, verified=True, training=verdict.training, unreached=unreached)
 
 
 def check_format(cover: Cover) -> None:
@@ -109,6 +116,7 @@ def check_verdict(verdict: Verdict, site: str, vouched: bool) -> None:
             "of its own. Only if no other site will send it, push with --assume-start (assume_start=True)",
             "duplicate",
         )
+    check_allowed_by_site(verdict.own_code, verdict.allowed_code)
 
 
 def lack_of_proof(model: str, reason: str) -> Refused:
