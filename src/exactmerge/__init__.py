@@ -3,6 +3,7 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from exactmerge import hub
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 
 if TYPE_CHECKING:
@@ -14,6 +15,8 @@ __all__ = ["Admin", "ExactMergeError", "Factors", "Refused", "Site", "Unavailabl
 
 # These load numpy and aiohttp, which `exactmerge --help` should not wait for.
 _LAZY = {"Admin": "client.admin.admin", "Factors": "arithmetic.types", "Site": "client.site.site"}
+
+hub.stop_unasked_calls()  # Here, since merely importing PEFT can fetch a kernel.
 
 
 def __getattr__(name: str) -> object:

@@ -12,10 +12,12 @@ import transformers
 from exactmerge.checkpoints.loaded_config import config_options
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
+from exactmerge.hub import are_kernels_wanted
 from exactmerge.train.group import own_group
 
 Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
+OWN_CODE = "to allow custom code to be run"  # A kernel that cannot be fetched names `trust_remote_code` too.
 
 
 def without_code(kind: Any, folder: Path, **options: Any) -> Any:
@@ -23,7 +25,7 @@ def without_code(kind: Any, folder: Path, **options: Any) -> Any:
     try:
         return kind.from_pretrained(folder, trust_remote_code=False, **options)
     except ValueError as error:
-        if "trust_remote_code" not in str(error):
+        if OWN_CODE not in str(error):
             raise
         raise Refused(
             f"{kind.__name__} needs the model's own Python code, which exactmerge never runs. Read that code in "
@@ -59,7 +61,7 @@ def default_loader(layout: Layout) -> Load:
     kind = getattr(transformers, name, None)
     if not isinstance(kind, type):
         raise Refused(f"transformers {transformers.__version__} has no class {name}; upgrade it")
-    return lambda folder: without_code(kind, folder, **config_options(kind, folder))
+    return lambda folder: without_code(kind, folder, use_kernels=are_kernels_wanted(), **config_options(kind, folder))
 
 
 def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
@@ -72,7 +74,7 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
     if several and device.type == "cuda" and device.index != torch.cuda.current_device():
         raise Refused(f"each process needs a GPU of its own, not {device_name}; choose them with CUDA_VISIBLE_DEVICES")
     dtype = getattr(torch, dtype_name or ("float32" if device.type == "cpu" else "bfloat16"))
-    options: dict[str, Any] = {"dtype": dtype, "device_map": {"": device}}
+    options: dict[str, Any] = {"dtype": dtype, "device_map": {"": device}, "use_kernels": are_kernels_wanted()}
     if quantize:
         from exactmerge.train.quantizing import quantization
 

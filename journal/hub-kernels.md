@@ -1,0 +1,16 @@
+# Keeping a site off the Hugging Face Hub
+
+**The problem.** transformers 5.27 fetches kernels for CUDA in `from_pretrained`, and again in `train()`. bitsandbytes 0.51 fetches one when PEFT imports it, on a CPU with AVX-512 BF16.
+A local stand-in for the Hub showed both, with the CPU given transformers' table for CUDA. When it refused, `train` failed and advised `trust_remote_code`, since we matched any error with that word. When it was silent, `train` hung.
+
+| Option | Outcome |
+|---|---|
+| `use_kernels=False` in our loaders | Too little alone. It misses a site's script, a Learner's `load`, and bitsandbytes. |
+| `HF_HUB_OFFLINE=1` | Not built. It also stops `--base NAME`, and the data sets and metrics that a script asks for. It is read once, at import. |
+| Defaults in the environment, set by `import exactmerge` | Chosen. Commands, scripts under `run`, their child processes and Learners all pass there. |
+
+`USE_HUB_KERNELS=0` is read at each load. bitsandbytes ignores it, so `LOCAL_KERNELS` points its two kernels at nothing, and it falls back on its own code. `HF_HUB_DISABLE_TELEMETRY=1` stops TRL's report of each Trainer.
+
+**A trap.** A model that was loaded with kernels on raises in `train()` once the variable is 0, even on a CPU. A notebook may import exactmerge after loading its model, so there the variable is left alone. Our own loaders therefore pass `use_kernels` too.
+
+**What remains.** A program that imports PEFT before exactmerge, and not under `run`, has made bitsandbytes' call before any code of ours runs. We did not measure what the kernels would gain on a GPU.

@@ -1,0 +1,86 @@
+"""A site calls the Hugging Face Hub only for what it asks of it. The Hub here is a local server that refuses all."""
+
+import http.server
+import os
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from exactmerge.train.loading import without_code
+
+# transformers has its kernels for CUDA only, so the CPU is given those.
+TRAINING = """
+import sys, kernels, peft, torch, transformers
+from transformers.integrations.hub_kernels import get_kernel_mapping_transformers as defaults
+kernels.register_kernel_mapping({name: {"cpu": each["cuda"]} for name, each in defaults().items() if "cuda" in each})
+model = transformers.AutoModelForCausalLM.from_pretrained(sys.argv[1])
+model = peft.get_peft_model(model, peft.LoraConfig()).train()
+model(input_ids=(ids := torch.tensor([[2, 3]])), labels=ids).loss.backward()
+"""
+LATE_IMPORT = """
+import sys, transformers
+model = transformers.AutoModelForCausalLM.from_pretrained(sys.argv[1])
+import exactmerge
+model.train().eval()
+"""
+
+
+@pytest.fixture
+def python(tmp_path):
+    """Runs Python as a user would, and returns the outcome and what the Hub was asked for."""
+    asked = []
+
+    class Hub(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            asked.append(self.path)
+            self.send_error(403)
+
+        do_HEAD = do_GET
+
+    def run(*words, **more):
+        ours = ("HF_", "USE_HUB_KERNELS", "LOCAL_KERNELS")
+        env = {name: value for name, value in os.environ.items() if not name.startswith(ours)}
+        env |= {"HF_ENDPOINT": f"http://127.0.0.1:{hub.server_port}", "HF_HOME": str(tmp_path / "hub"), **more}
+        return subprocess.run([sys.executable, *words], env=env, cwd=tmp_path, capture_output=True, text=True), asked
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Hub) as hub:
+        threading.Thread(target=hub.serve_forever, daemon=True).start()
+        yield run
+        hub.shutdown()
+
+
+@pytest.mark.parametrize(
+    "words",
+    [["-m", "exactmerge", "run", "--", sys.executable, "-c", TRAINING], ["-c", "import exactmerge" + TRAINING]],
+    ids=["run", "import"],
+)
+def test_training_does_not_call_the_hub(python, tiny_model, words):
+    done, asked = python(*words, tiny_model())
+    assert (done.returncode, asked) == (0, []), done.stderr
+    assert "pip install" not in done.stderr
+
+
+def test_a_site_may_ask_for_kernels(python, tiny_model):
+    _, asked = python("-c", "import exactmerge" + TRAINING, tiny_model(), USE_HUB_KERNELS="1")
+    assert any("kernels-community" in path for path in asked)
+
+
+def test_a_model_that_is_named_is_still_asked_for(python):
+    _, asked = python("-c", "from exactmerge.client.admin.creating import base_folder; base_folder('maker/model')")
+    assert any("maker/model" in path for path in asked)
+
+
+def test_a_model_that_was_loaded_before_the_import_still_trains(python, tiny_model):
+    done, _ = python("-c", LATE_IMPORT, tiny_model())
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_kernel_that_cannot_be_fetched_is_not_blamed_on_the_models_code(tmp_path):
+    class Model:
+        def from_pretrained(*_, **__):
+            raise ValueError("The kernel's publisher could not be verified. Set trust_remote_code=True")
+
+    with pytest.raises(ValueError, match="publisher"):
+        without_code(Model, tmp_path)
