@@ -216,7 +216,7 @@ def _published(model: Any, folder: Path, stored: State) -> tuple[Any, State]:
         # Only transformers knows how it renames, ties and fuses the keys.
         kind = cast(Any, type(model))
         twin, found = kind.from_pretrained(
-            folder, dtype=dtype, output_loading_info=True, **config_options(kind, folder)
+            folder, dtype=dtype, output_loading_info=True, use_kernels=False, **config_options(kind, folder)
         )
     finally:
         transformers.logging.set_verbosity(verbosity)
