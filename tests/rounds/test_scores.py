@@ -79,6 +79,13 @@ def test_a_report_lists_first_the_sites_that_got_worse(metric, against, worse):
     assert found.worse == found.versions[-1].worse == len(worse)
 
 
+def test_a_report_has_one_value_for_each_version_that_it_shows_and_judges_by_all():
+    sheets = [sheet(version, x=version, y=20 - version) for version in range(1, 12)]
+    found = report(Toy().model(), sheets, None, None, None, shown={3, 10, 11})
+    assert [(each.version, each.worst) for each in found.versions] == [(3, 17), (10, 10), (11, 11)]
+    assert [(row.values, row.baseline) for row in found.sites] == [([3, 10, 11], 1), ([17, 10, 9], 1)]
+
+
 def test_the_best_version_outlasts_the_retention_and_a_plateau_longer_than_that_ends_the_programme():
     programme = Programme(plateau=5)
     model = programme.go(3, 1, 2, 2, 1, 2)

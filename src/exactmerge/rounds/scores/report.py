@@ -65,5 +65,5 @@ def report(
             sheet.version, sheet.manifest, sheet.state, len(column), means, worst, worse[sheet.version]
         )
 
-    versions, got_worse = list(map(summary, sheets)), sum(row.worse for row in rows)
+    versions, got_worse = list(map(summary, listed)), sum(row.worse for row in rows)
     return ScoreReport(*goal, sorted(counts), versions, rows[:most_sites], len(rows), got_worse, model.best)
