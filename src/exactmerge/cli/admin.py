@@ -88,7 +88,10 @@ def _register_models(commands: Commands) -> None:
     create.add_argument(
         "--targets", type=names, metavar="A,B", help="name endings (by default every linear layer but the output head)"
     )
-    create.add_argument("--max-rank", type=int, default=64, metavar="N", help="the largest rank of a site (default 64)")
+    create.add_argument(
+        "--like", metavar="MODEL", help="copy that model's settings, policy and largest rank, unless they are given"
+    )
+    create.add_argument("--max-rank", type=int, metavar="N", help="the largest rank of a site (default 64)")
     create.add_argument(
         "--extras",
         type=names,
@@ -140,6 +143,9 @@ def _register_sites(commands: Commands) -> None:
     add_model_command(commands, "confirm", "unlock the sites after a restore, once their tokens are checked", _confirm)
     take = add_model_command(commands, "take-over", "move another model's sites here, with their tokens", _take_over)
     take.add_argument("--from", dest="source", required=True, metavar="MODEL", help="the model that has them now")
+    take.add_argument(
+        "--accept-differences", action="store_true", help="move them even if the models' settings or safeguards differ"
+    )
     cap = add("cap", "limit the weight that a site may claim", _cap)
     cap.add_argument("max_examples", type=_or_none(int), help="a number of examples, or none")
 
@@ -160,6 +166,7 @@ def _create(args: argparse.Namespace) -> None:
         args.model,
         args.base,
         args.targets,
+        like=args.like,
         max_rank=args.max_rank,
         site_dtype=args.site_dtype,
         tile_weights=args.tile_weights,
@@ -224,7 +231,7 @@ def _confirm(args: argparse.Namespace) -> None:
 
 
 def _take_over(args: argparse.Namespace) -> None:
-    taken = open_admin(args).take_over_sites(args.model, args.source)
+    taken = open_admin(args).take_over_sites(args.model, args.source, accept_differences=args.accept_differences)
     text = f"{args.model} has taken over {taken.moved:,} of the sites of {args.source}."
     if taken.stayed:
         text += f" These stay, since {args.model} has sites of their names: {', '.join(taken.stayed)}"

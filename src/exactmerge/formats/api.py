@@ -131,6 +131,7 @@ class NewToken(Request, frozen=True):
 
 class TakeOver(Request, frozen=True):
     source: str  # the model whose sites move
+    accept_differences: bool = False  # between the two models' settings and safeguards
 
 
 class TakenOver(Struct, frozen=True):

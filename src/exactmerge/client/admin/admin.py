@@ -26,6 +26,7 @@ from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, SettingChanges, Settings
 from exactmerge.formats.scores import BEST, HELD
@@ -169,7 +170,8 @@ class Admin(Erasing, Scores):
         base: str | Path,
         targets: Sequence[str] | None = None,
         *,
-        max_rank: int = 64,
+        like: str | None = None,
+        max_rank: int | None = None,
         extras: Sequence[str] = (),
         task: str | None = None,
         labels: Sequence[str] | int | None = None,
@@ -180,6 +182,7 @@ class Admin(Erasing, Scores):
     ) -> api.ModelStatus:
         """Publish a checkpoint as version 0. `base` is its folder, or its name on the Hugging Face Hub.
 
+        `like` is a model whose settings, policy and `max_rank` hold where none are given. Else `max_rank` is 64.
         `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
         for these `labels`, names or a number, and makes it an extra.
         `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
@@ -190,14 +193,26 @@ class Admin(Erasing, Scores):
         """
         # These load numpy, which most admin commands can start without.
         from exactmerge.checkpoints.base import Checkpoint
-        from exactmerge.client.admin.creating import base_folder, create_model, in_shards, served_in, with_source
+        from exactmerge.client.admin.creating import (
+            base_folder,
+            create_model,
+            in_shards,
+            policy_like,
+            served_in,
+            with_source,
+        )
         from exactmerge.client.site.unfolded import target_list
 
         check_name(name, "model")
-        if policy.get("allow_unverified") is None:
-            policy["allow_unverified"] = os.environ.get(ALLOW_UNVERIFIED) == "1"
-        rules = api.NewPolicy(**_policy_fields(policy))
-        max_rank = whole_number(max_rank, "max_rank", 1, limits.RANK)
+        given = _policy_fields(policy)
+        if given.get("allow_unverified") is None:
+            given.pop("allow_unverified", None)
+        if like is None:
+            given.setdefault("allow_unverified", os.environ.get(ALLOW_UNVERIFIED) == "1")
+            rules, usual_rank = api.NewPolicy(**given), 64
+        else:
+            rules, usual_rank = policy_like(self.model_status(like), given), self._layout(like).max_rank
+        max_rank = whole_number(usual_rank if max_rank is None else max_rank, "max_rank", 1, limits.RANK)
         sizes = [
             None if value is None else whole_number(value, option, 0, limits.MATRIX_ENTRIES)
             for option, value in (("tile_weights", tile_weights), ("group_weights", group_weights))
@@ -217,8 +232,10 @@ class Admin(Erasing, Scores):
         """In words: about what a round of this model costs a site each way."""
         from exactmerge.client.admin.costs import round_cost
 
-        origin = self.run(get_origin(self.transport, self.run(get_version(self.transport, model, 0)).manifest))
-        return round_cost(origin.layout, self.model_status(model).policy.upload_tolerance > 0)
+        return round_cost(self._layout(model), self.model_status(model).policy.upload_tolerance > 0)
+
+    def _layout(self, model: str) -> Layout:
+        return self.run(get_origin(self.transport, self.run(get_version(self.transport, model, 0)).manifest)).layout
 
     def delete_model(self, model: str, id: str) -> None:
         """Delete a model for good, with its versions, uploads and sites. `id` is `model_status(model).id`.
@@ -299,9 +316,14 @@ class Admin(Erasing, Scores):
             self._unshown.pop((model, name), None)
         return tokens
 
-    def take_over_sites(self, model: str, source: str) -> api.TakenOver:
-        """Move the sites of `source` to `model`, with their tokens, caps and privacy records. It is safe to repeat."""
-        request = api.TakeOver(source=check_name(source, "model"))
+    def take_over_sites(self, model: str, source: str, *, accept_differences: bool = False) -> api.TakenOver:
+        """Move the sites of `source` to `model`, with their tokens, caps and privacy records. It is safe to repeat.
+
+        If the two models' settings or safeguards differ, that takes `accept_differences`.
+        """
+        request = _request(
+            api.TakeOver, {"source": check_name(source, "model"), "accept_differences": accept_differences}
+        )
         return self._change("POST", _model(model, "takeover"), api.TakenOver, request)
 
     def rotate_token(self, model: str, site: str) -> str:

@@ -5,10 +5,11 @@ import logging
 import os
 import re
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.base import CONFIG, INDEX, PICKLED, PICKLES, Checkpoint
@@ -24,6 +25,7 @@ from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPo
 from exactmerge.formats.layout import SHARDED_FORMAT, Chunk, Layout, runs_within
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
+from exactmerge.rounds import settings
 
 log = logging.getLogger(__name__)
 
@@ -73,6 +75,17 @@ def base_folder(base: str | Path) -> Path:
     if pickled:
         raise Refused(PICKLED)
     return folder
+
+
+def policy_like(model: ModelStatus, given: Mapping[str, Any]) -> NewPolicy:
+    """That model's policy with the given changes. Given settings are added to its own, but an empty set stays empty."""
+    fields: dict[str, Any] = asdict(model.policy) | {"paused": False, "ended": False}
+    fields["allow_unverified"] = bool(model.policy.allow_unverified) and not model.unverified_ends
+    fields |= given
+    if given.get("settings"):
+        fields["settings"] = settings.changed(model.policy.settings, given["settings"])
+        settings.check_count(fields["settings"])
+    return NewPolicy(**fields)
 
 
 def served_in(layout: Layout, dtype: object) -> Layout:
