@@ -8,12 +8,14 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
 from exactmerge.rounds import admin, backup, books, tokens, trail
-from exactmerge.rounds.facts import Copies, Enrolment, Placed, Volume
+from exactmerge.rounds.facts import Copies, Enrolment, Volume
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.lineage import Lineage
 from exactmerge.rounds.seals import sealed
 from exactmerge.server.ledger.bounds import check_transaction
 from tests.rounds.toy import Toy
+
+delete, begin, restore = Toy.delete, Toy.begin_restore, Toy.restore
 
 
 def snapshot(toy):
@@ -25,35 +27,14 @@ def as_of_an_earlier_release(taken, name="earlier"):
     return backup.with_lives(replace(taken, models=models, lineage=Lineage()), name)
 
 
-def delete(toy):
-    assert toy.commit(admin.delete_model(toy.view(), "m", "m1", toy.revision))
-
-
 def roll_back(toy, disks):
     toy.keys = dict(disks)
     toy.start("a")
 
 
-def begin(toy, saved):
-    """As far as the last blob."""
-    assert toy.commit(backup.begin(toy.view(), saved))
-    begun = backup.restoring(toy.view(), "m", "m1")
-    for blob in saved.blobs:
-        placed = Placed(saved.id_of(blob), blob.size, toy.holders("abc"))
-        assert toy.commit(backup.add_blob(toy.view(), "m", begun, placed, blob.kind))
-    return backup.Finishing(toy.view(), saved)
-
-
 def restore_in_place(toy, taken):
     delete(toy)
     restore(toy, taken.models[0])
-
-
-def restore(toy, saved):
-    finishing = begin(toy, saved)
-    for facts in finishing.batches:
-        assert (adding := finishing.add(toy.view(), facts)) is None or toy.commit(adding)
-    assert toy.commit(finishing.end(toy.view(), toy.revision))
 
 
 def check_against_restored_head(lines, head):

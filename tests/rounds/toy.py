@@ -8,10 +8,11 @@ from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import admin, lineage, rules, trail
+from exactmerge.rounds import admin, backup, lineage, rules, trail
 from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
 from exactmerge.rounds.ledger import Change, Is, Put, Reached, Snapshot, Transaction
 from exactmerge.rounds.view import View
+from tests.rounds.declared import check_fact
 
 LAYOUT = Layout(
     tuple(Tensor(key, "F32", (4, 4), "model.safetensors") for key in "pq"),
@@ -42,6 +43,12 @@ class Toy:
         return self.view().models["m"]
 
     def commit(self, transaction):
+        for write in transaction.writes:
+            if isinstance(write, Put):
+                check_fact(write.key, write.value)
+        return self._commit(transaction)
+
+    def _commit(self, transaction):
         transaction = lineage.following(lineage.NOWHERE, self.stretch, transaction)
         for guard in transaction.guards:
             if isinstance(guard, Is):
@@ -66,7 +73,7 @@ class Toy:
         return self.commit(trail.chained(self.view(), transaction, trail.Actor(actor, "10.0.0.1"), secrets.token_hex))
 
     def put(self, key, value):
-        self.commit(Transaction((), (Put(key, encode(value)),)))
+        self._commit(Transaction((), (Put(key, encode(value)),)))
 
     def start(self, node, zone=None):
         """It begins a stretch, so a scenario that puts `keys` back must start a node."""
@@ -118,3 +125,21 @@ class Toy:
         assert self.commit(self.accepting("x", f"upload{self.revision}"))
         assert self.commit(self.closing())
         self.finish(nodes)
+
+    def delete(self):
+        assert self.commit(admin.delete_model(self.view(), "m", "m1", self.revision))
+
+    def begin_restore(self, saved):
+        """As far as the last blob."""
+        assert self.commit(backup.begin(self.view(), saved))
+        begun = backup.restoring(self.view(), "m", "m1")
+        for blob in saved.blobs:
+            placed = Placed(saved.id_of(blob), blob.size, self.holders("abc"))
+            assert self.commit(backup.add_blob(self.view(), "m", begun, placed, blob.kind))
+        return backup.Finishing(self.view(), saved)
+
+    def restore(self, saved):
+        finishing = self.begin_restore(saved)
+        for facts in finishing.batches:
+            assert (adding := finishing.add(self.view(), facts)) is None or self.commit(adding)
+        assert self.commit(finishing.end(self.view(), self.revision))

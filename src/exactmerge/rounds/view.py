@@ -3,9 +3,10 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
+from msgspec.json import Decoder
 
 from exactmerge.errors import Refused, quote
 from exactmerge.flow import capacity
@@ -38,33 +39,39 @@ from exactmerge.rounds.facts import (
     Volume,
 )
 from exactmerge.rounds.ledger import Change, Is, Snapshot
-from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH, Lineage, Position
+from exactmerge.rounds.lineage import INHERITED, STRETCH, Lineage, Position
 from exactmerge.rounds.roll import Roll, Turnout
 from exactmerge.rounds.seals import DamagedFact, opened
+from exactmerge.rounds.tables import MODEL, TABLES, Table
 from exactmerge.rounds.totals import Sizes, Split, Tally
 
-K = TypeVar("K")
-V = TypeVar("V")
-
 WEIGHTS_DIGITS = 16
-MODEL_TABLES = frozenset(
-    ("model", "policy", "site", "entry", "result", "version", "pin", "held", "refusal", "means", "asked", "ranking")
-)
 _NO_ROUND = Round("", "", 0, 0, False, 0.0)
 
 
-def _update(table: dict[K, V], key: K, value: bytes | None, kind: type[V]) -> None:
+def _put(table: dict[Any, Any], key: object, value: object) -> None:
     if value is None:
         table.pop(key, None)
     else:
-        table[key] = msgspec.json.decode(value, type=kind)
+        table[key] = value
 
 
-def _mark(marks: set[K], key: K, value: bytes | None) -> None:
-    if value is None:
-        marks.discard(key)
-    else:
-        marks.add(key)
+class _Field:
+    """Where a table's facts are held: one by itself, the keys in a set, or the values in a dict."""
+
+    def __init__(self, table: Table, holder: "View | Model") -> None:
+        self.name, self.is_of_model = table.field, table.owner is MODEL
+        self._absent, self._item = getattr(holder, table.field), int if table.key.endswith("/NUMBER") else str
+        self._decode = Decoder(object if isinstance(self._absent, set) else table.kind).decode
+
+    def update(self, holder: "View | Model", item: str, value: bytes | None) -> None:
+        held = getattr(holder, self.name)
+        if isinstance(held, set):
+            (held.discard if value is None else held.add)(self._item(item))
+        elif isinstance(held, dict):
+            _put(held, self._item(item), None if value is None else self._decode(value))
+        else:
+            setattr(holder, self.name, self._absent if value is None else self._decode(value))
 
 
 @dataclass
@@ -271,7 +278,7 @@ class Model:
             self.trainings[training].remove(site)
             if not self.trainings[training]:
                 del self.trainings[training]
-        _update(self.entries, site, value, Entry)
+        _FIELDS["entry"].update(self, site, value)
         if site in self.entries and (training := self.entries[site].training):
             self.trainings.setdefault(training, set()).add(site)
         if receipt := self.receipt(site):
@@ -288,31 +295,14 @@ class Model:
             self.tally = Tally()
         if table == "entry":
             self._apply_entry(item, value)
-        elif table == "site":
-            _update(self.sites, item, value, Enrolment)
-            _mark(self.joined, item, None if value is None or self.sites[item].unused else value)
+        else:
+            _FIELDS[table].update(self, item, value)
+        if table == "site":
+            (self.joined.discard if value is None or self.sites[item].unused else self.joined.add)(item)
             self.roll.note_enrolment(item, self.sites.get(item), self.drawn)
-        elif table == "result":
-            _update(self.results, int(item), value, Recorded)
-        elif table == "version":
-            _update(self.versions, int(item), value, Version)
-        elif table == "refusal":
-            _update(self.refusals, item, value, Refusals)
-        elif table == "means":
-            _update(self.means, int(item), value, RoundMetrics)
-        elif table == "held":
-            self.held = None if value is None else msgspec.json.decode(value, type=Version)
-        elif table == "asked":
-            self.asked = msgspec.json.decode(value or b"{}", type=Asked)
-        elif table == "ranking":
-            self.ranking = msgspec.json.decode(value or b"{}", type=Ranking)
-        elif table == "pin":
-            _mark(self.pins, int(item), value)
-        elif table == "policy" and value:
-            self.policy = msgspec.json.decode(value, type=Policy)
+        elif table == "policy":
             self.roll.awaited = None
-        elif table == "model" and value:
-            self.round = msgspec.json.decode(value, type=Round)
+        elif table == "model":
             if not self.round.number:  # A creation or a restore begins, perhaps over one that was interrupted.
                 self._by_round.clear()
             for number in [number for number in self._by_round if number < self.round.number]:
@@ -351,7 +341,7 @@ class View:
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
     losses: int = field(default=0, compare=False)  # changes after which a round may lack an input or a result
-    _founding: Founding | None = None
+    stated_founding: Founding | None = None
 
     @classmethod
     def of(cls, snapshot: Snapshot) -> "View":
@@ -363,7 +353,7 @@ class View:
 
     @property
     def founding(self) -> Founding:
-        return self._founding or Founding(self.cluster.id if self.cluster else "")
+        return self.stated_founding or Founding(self.cluster.id if self.cluster else "")
 
     @property
     def position(self) -> Position:
@@ -438,8 +428,10 @@ class View:
             try:
                 if table in (STRETCH, INHERITED):
                     self._apply_stretch(change)
+                elif table == "blob":
+                    self._apply_blob(rest, change.value)
                 elif table in ("row", "volume"):
-                    self._apply_to_book(table, rest, change.value)
+                    self._apply_to_book(change.key, change.value)
                 else:
                     self._apply(table, rest, change.value)
             except ValueError as error:
@@ -473,57 +465,44 @@ class View:
     def _rows_under(self, key: str) -> int:
         return self.volumes[key].rows if key in self.volumes else int(key in self.rows)
 
-    def _apply_to_book(self, table: str, rest: str, value: bytes | None) -> None:
-        book, before = tuple(rest.split("/")[:2]), self._rows_under(f"{table}/{rest}")
-        self._apply(table, rest, value)
-        if rows := self.book_rows.pop(book, 0) + self._rows_under(f"{table}/{rest}") - before:
+    def _apply_to_book(self, key: str, value: bytes | None) -> None:
+        book, before = tuple(key.split("/")[1:3]), self._rows_under(key)
+        if key.startswith("row/"):
+            _put(self.rows, key, value)
+        else:
+            _put(self.volumes, key, None if value is None else _decode_volume(value))
+        if rows := self.book_rows.pop(book, 0) + self._rows_under(key) - before:
             self.book_rows[book] = rows
 
+    def _apply_blob(self, rest: str, value: bytes | None) -> None:
+        owner, _, name = rest.split("/")
+        _put(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), None if value is None else _decode_copies(value))
+        self.losses += not self.live_holders(blob)
+        for model in self.models.values():
+            if model.earlier_uploads:
+                model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
+
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
-        if table in ("log", "row") and value is None:
-            self.rows.pop(f"{table}/{rest}", None)
-        elif table in ("log", "row") and value:
-            self.rows[f"{table}/{rest}"] = value
-        if table == "blob":
-            owner, _, name = rest.split("/")
-            _update(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), value, Copies)
-            self.losses += not self.live_holders(blob)
-            for model in self.models.values():
-                if model.earlier_uploads:
-                    model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
-        elif table == "node":
-            _update(self.members, rest, value, Member)
-        elif table == "alive":
-            _update(self.presence, rest, value, Presence)
-        elif table == "drain":
-            _mark(self.draining, rest, value)
-        elif table == SAVED:
-            _update(self.saved, rest, value, int)
-        elif table == "locked":
-            _mark(self.locked, rest, value)
-        elif table == "token" and value and "/ended/" in rest:
-            self.ended.add(rest.rpartition("/")[2])
-        elif table == "outcome":
-            _update(self.outcomes, rest, value, Outcome)
-        elif table == "log":
-            _update(self.log, rest, value, Action)
-        elif table == "volume":
-            _update(self.volumes, f"{table}/{rest}", value, Volume)
-        elif table == "trail":
-            self.trail = msgspec.json.decode(value or b"{}", type=Trail)
-        elif table == "admin":
-            _update(self.admins, rest, value, Person)
-        elif table == "cluster":
-            self.cluster = None if value is None else decode(value, Cluster, "the ledger")
-        elif table == "founding":
-            self._founding = None if value is None else msgspec.json.decode(value, type=Founding)
-        elif table == "deleted":
-            _update(self.deletions, rest, value, int)
-        elif table == "model" and value is None:
+        held = _FIELDS.get(table)
+        if table == "model" and value is None:
             self.models.pop(rest, None)  # Work that still holds the object finds it whole, and fails at its write.
-        elif table in MODEL_TABLES:
+        elif held and held.is_of_model:
             name, _, item = rest.partition("/")
             if name not in self.models and value is not None:
                 self.models[name] = Model(name, locks=self.locked)
             if name in self.models:
                 self.models[name].apply(table, item, value)
+        elif held:
+            held.update(self, rest, value)
+            if table == "log":
+                _put(self.rows, f"log/{rest}", value)
+        elif table == "token" and value and "/ended/" in rest:
+            self.ended.add(rest.rpartition("/")[2])
+        elif table == "cluster":
+            self.cluster = None if value is None else decode(value, Cluster, "the ledger")
+
+
+_FIELDS = {
+    name: _Field(each, Model("") if each.owner is MODEL else View()) for name, each in TABLES.items() if each.field
+}
+_decode_copies, _decode_volume = (Decoder(TABLES[name].kind).decode for name in ("blob", "volume"))

@@ -19,6 +19,7 @@ from exactmerge.rounds.facts import BlobId, Member
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Position
 from exactmerge.rounds.seals import DamagedFact, sealed
+from exactmerge.rounds.tables import check_declared
 from exactmerge.rounds.view import View
 from exactmerge.rounds.witness import Witness
 from exactmerge.server import host
@@ -276,6 +277,7 @@ class Mirror:
 
     async def commit(self, transaction: Transaction, is_alone: bool = True) -> int | None:
         """One try, which the view may not show yet. A heartbeat waits for no other write."""
+        check_declared(transaction)
         if lineage.changes_facts(transaction):
             return await self._committer.commit(transaction, is_alone)
         return await self._send(transaction)

@@ -1,0 +1,35 @@
+"""Holds a fact against its table's declaration."""
+
+import re
+from functools import cache
+from importlib import import_module
+
+import msgspec
+
+from exactmerge.rounds import tables
+
+_PARTS = {"PATH": ".+", "NUMBER": r"\d+", "ROUND": r"\d+"}
+
+
+@cache
+def _forms(name):
+    table = tables.TABLES[name]
+    pattern = re.compile(re.sub("[A-Z]+", lambda part: _PARTS.get(part[0], "[^/]*"), re.escape(table.key)))
+    if not isinstance(table.kind, str):
+        return pattern, [table.kind]
+    modules = {each: import_module(f"exactmerge.rounds.{each}") for each in re.findall(r"(\w+)\.", table.kind)}
+    return pattern, [eval(kind, vars(tables) | modules) for kind in table.kind.split(" | ")]
+
+
+def _is_of(value, kind):
+    try:
+        msgspec.json.decode(value, type=kind)
+    except msgspec.ValidationError:
+        return False
+    return True
+
+
+def check_fact(key, value):
+    pattern, kinds = _forms(key.partition("/")[0])
+    assert pattern.fullmatch(key), f"{key} is not {tables.table_of(key).key}"
+    assert any(_is_of(value, kind) for kind in kinds), f"{key} is declared as {kinds}, and has {value[:200]}"
