@@ -9,7 +9,7 @@ from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.errors import Unavailable
 from tests.ledger.members import Scene, eventually
-from tests.upgrade.test_upgrade import built
+from tests.upgrade.releases import built
 
 JOINS_ANY_QUORUM = """
 from exactmerge.cli.main import main

@@ -15,7 +15,9 @@ from tests.client.federation import distance, weights
 from tests.client.roles import auditor
 from tests.ops.tools import until
 from tests.recovery.scenes import recover
-from tests.upgrade.test_upgrade import LAST, ROOT, UNSHARDED, built
+from tests.upgrade.releases import ROOT, SHARDED, UNSHARDED, built, needs_history
+
+pytestmark = needs_history
 
 # Node 2 sees an upload. All else is rolled back to before it, and publishes that round while node 2 is away.
 ROLLED_BACK = """
@@ -152,7 +154,7 @@ def test_an_erasure_that_is_repeated_takes_an_upload_which_a_recovery_by_0_7_0_h
     start_cluster, tmp_path
 ):
     subprocess.run(
-        [sys.executable, "-c", PAST_AN_ERASURE, tmp_path], env=built(LAST), cwd=ROOT, check=True, timeout=300
+        [sys.executable, "-c", PAST_AN_ERASURE, tmp_path], env=built(SHARDED), cwd=ROOT, check=True, timeout=300
     )
     cluster = start_cluster(dir=tmp_path / "cluster")
     (path,) = tmp_path.glob(f"cluster/node0/data/blobs/*{(tmp_path / 'upload').read_text()}")
@@ -192,7 +194,7 @@ admin.erase_site("m", "second")
 )
 def test_changes_that_only_the_files_of_a_node_of_0_7_0_hold_are_named_as_given_up(tmp_path, is_stopped):
     try:
-        subprocess.run([sys.executable, "-c", ERASED_TWICE, tmp_path], env=built(LAST), cwd=ROOT, check=True)
+        subprocess.run([sys.executable, "-c", ERASED_TWICE, tmp_path], env=built(SHARDED), cwd=ROOT, check=True)
         if is_stopped:
             down(tmp_path / "cluster")
         found = recover("--dir", tmp_path / "cluster", "--copy", tmp_path / "copy.db", "--list")["candidates"]
@@ -220,7 +222,7 @@ admin.cap_site("m", "a", 5)
 
 def test_a_restore_keeps_a_later_cap_that_0_7_0_has_set(tmp_path):
     try:
-        subprocess.run([sys.executable, "-c", CAPPED, tmp_path], env=built(LAST), cwd=ROOT, check=True)
+        subprocess.run([sys.executable, "-c", CAPPED, tmp_path], env=built(SHARDED), cwd=ROOT, check=True)
         down(tmp_path / "cluster")
         admin = Admin((cluster := up(tmp_path / "cluster")).url, cluster.admin_token)
         admin.delete_model("m", admin.model_status("m").id)

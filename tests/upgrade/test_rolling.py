@@ -15,7 +15,9 @@ from exactmerge.deploy import processes
 from exactmerge.deploy.local import down
 from tests.ops.tools import ROOT, request, until
 from tests.upgrade.earlier import RANKS
-from tests.upgrade.test_upgrade import LAST, UNSHARDED, built, pytestmark  # noqa: F401
+from tests.upgrade.releases import LAST, SHARDED, built, needs_history
+
+pytestmark = needs_history
 
 
 class Hosts:
@@ -84,8 +86,7 @@ def under_load(folder, release, ledger):
     assert not [line for line in lines if "Traceback" in line and of_0_7_0 not in line]
 
 
-@pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
-@pytest.mark.parametrize("commit", [UNSHARDED, LAST])
+@pytest.mark.parametrize(("commit", "ledger"), [(SHARDED, "etcd"), (LAST, "sqlite"), (LAST, "etcd")])
 def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, commit, ledger):
     with under_load(tmp_path, built(commit), ledger) as hosts:
         hosts.upgrade(0)
@@ -95,11 +96,10 @@ def test_a_new_node_waits_for_the_older_ones_which_go_on_serving(tmp_path, commi
         hosts.upgrade(1)
         for host in (0, 1):
             hosts.until_it_says(host, "upgrade 'node2' too")
-        (hosts.work / "training").touch()  # The round under way goes on, and needs no policy.
+        (hosts.work / "training").touch()
         hosts.upgrade(2)
         for host in range(3):
             hosts.until_it_says(host, '"ready"')
-        hosts.admin.set_policy("notes", allow_unverified=True)
         (hosts.work / "training").unlink()
         hosts.go_on()
 

@@ -1,17 +1,14 @@
-"""What earlier releases stored opens whole, and rounds go on. Each release is built from the repository's history."""
+"""What earlier releases stored opens whole, and rounds go on."""
 
 import json
-import os
 import shutil
 import subprocess
 import sys
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from exactmerge import Admin, Refused, Site
-from exactmerge.client import files
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.deploy.local import down
@@ -19,30 +16,13 @@ from exactmerge.formats.upload import COUNTED
 from tests.client.federation import contents, distance, make_base, weights, with_adapter
 from tests.client.roles import auditor
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
+from tests.upgrade.releases import LAST, ROOT, ROUNDING, SHARDED, UNSHARDED, built, needs_history, run_as
 
-ROOT = Path(__file__).parents[2]
-ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that could round an upload
-UNSHARDED = "1e64b1e"  # 0.6.0, with ledger and backup 5, and the last without shards and positions
-LAST = "e14ea7f"  # 0.7.0, with ledger and backup 6
-BEFORE_SHARDS = (ROUNDING, "2ad6f79", UNSHARDED)
-SINCE_ROUNDING = (*BEFORE_SHARDS, LAST)
+SINCE_ROUNDING = (ROUNDING, "2ad6f79", UNSHARDED, SHARDED, LAST)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
 STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
 
-pytestmark = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
-
-
-def built(commit):
-    """The environment in which Python runs that commit."""
-    folder = ROOT / "build" / "releases" / commit
-    folder.mkdir(parents=True, exist_ok=True)
-    with files.locked(folder / "lock"):
-        if not (folder / "built").exists():
-            source = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
-            subprocess.run(["tar", "-x"], input=source, cwd=folder, check=True)
-            subprocess.run([sys.executable, "setup.py", "-q", "build_ext", "--inplace"], cwd=folder, check=True)
-            (folder / "built").touch()
-    return os.environ | {"PYTHONPATH": str(folder / "src")}
+pytestmark = needs_history
 
 
 def moved_by(folder, base, name):
@@ -77,6 +57,7 @@ def go_on(cluster, model, folder):
     assert admin.verify_log().lines and "root" in {line.actor for line in admin.log() if line.action == "create_model"}
     assert [each.version for each in admin.site_history(model, "a").versions][:3] == [1, 2, 3]
 
+    admin.set_policy(model, allow_unverified=True)  # No trainer makes these adapters.
     counted = "ab" if model == "merged" else "abc"
     updates = {name: moved_by(folder, folder / "base", name) for name in counted}
     if model != "merged":
@@ -98,7 +79,6 @@ def go_on(cluster, model, folder):
         mean = sum(EXAMPLES[name] * updates[name][key] for name in counted) / total
         assert np.linalg.norm(after[key] - before[key] - mean) <= 1e-6 * np.linalg.norm(mean)
 
-    admin.set_policy(model, allow_unverified=True)  # No trainer makes these adapters.
     for version in (4, 5):
         assert audit(auditor(admin), model, version).verdict == "passed"
         for number, (name, start) in enumerate(list(check_starts(version))):
@@ -111,11 +91,6 @@ def go_on(cluster, model, folder):
     assert sites["a"].wait(after=6, timeout=120) == 7
     assert distance(exported(7), weights(folder / "version-2")) == 0
     assert len(list(check_starts(7))) == len(sites)
-
-
-def run_as(release, url, token, *command):
-    command = [sys.executable, "-m", "exactmerge", *command, "--url", url, "--token", token]
-    return subprocess.run(command, env=release, capture_output=True, text=True, timeout=120)
 
 
 @pytest.mark.parametrize(("commit", "ledger"), STORED)
@@ -141,7 +116,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
         assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
         assert restore(admin, out).snapshot == added.snapshot
         assert verify(out, first).versions == dict.fromkeys(models, 3)
-        has_recorded_descent = cluster is restored or commit == LAST
+        has_recorded_descent = cluster is restored or commit in (SHARDED, LAST)
         assert (first in prune(out, keep=1).kept) != has_recorded_descent
 
     if commit in SINCE_ROUNDING:
