@@ -70,7 +70,7 @@ def _of_member(seen: Sequence[LedgerMember], fingerprint: str) -> tuple[State, s
     if not voting:
         return "not ready", reached[0].problem or "its ledger member does not vote yet"
     if not any(member.fingerprint for member in voting):
-        return "not ready", "its ledger member is slow to say which files it has, or runs a release before 0.7.0"
+        return "not ready", "its ledger member is slow to say which files it has"
     if any(member.fingerprint == fingerprint for member in voting):
         return "current", ""
     return "behind", "its ledger member runs with other files"
@@ -84,8 +84,6 @@ async def _ask(config: NodeConfig) -> Running | str:
             aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(ASK_S)) as session,
             session.get(f"{config.url}/peer/running", headers=headers, ssl=tls) as response,
         ):
-            if response.status == 404:
-                return "runs a release before 0.7.0, and must be upgraded"
             if response.status != 200:
                 return f"answers HTTP {response.status}"
             return msgspec.json.decode(await response.read(), type=Running)
