@@ -1,6 +1,6 @@
 # Open bugs that have no test of their own
 
-Each known issue in the README and the docs has a test that is expected to fail, and each such test has a line there. These parts of lines have none, and nor do [a few gaps](after-0.7.0.md#gaps-that-have-no-test).
+Each known issue in the README, the docs and the changelog's upgrade steps has a test that is expected to fail, and each such test has a line there. These parts of lines have none, and nor do [a few gaps](after-0.7.0.md#gaps-that-have-no-test).
 
 | Issue | Why |
 |---|---|
