@@ -21,7 +21,7 @@ def test_a_push_that_counted_before_a_take_over_is_not_called_refused(federation
             federation.urls, admin.rotate_token(heir, site.name), site.workspace.folder, ca=federation.cluster.ca
         )
     else:
-        admin.take_over_sites(federation.model, heir)
+        admin.take_over_sites(federation.model, heir, accept_differences=True)
         assert site.follow()
     with pytest.raises(ExactMergeError) as caught:
         site.push(trained, 1)

@@ -573,7 +573,7 @@ def test_a_snapshot_that_has_lost_a_part_of_its_log_still_heeds_a_later_revocati
     old.add_sites(model, ["forgiven", "revoked"])
     old.revoke_token(model, "forgiven"), old.rotate_token(model, "forgiven")
     fill_a_volume_of_the_log(federation)
-    old.create_model("heir", federation.base), old.take_over_sites("heir", model)
+    old.create_model("heir", federation.base, like=model), old.take_over_sites("heir", model)
     back_up(old, folder)
     restore(new, folder, [model])
     new.revoke_token(model, "revoked")

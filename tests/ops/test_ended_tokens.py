@@ -31,7 +31,7 @@ def test_an_erasure_at_a_deleted_heir_holds_when_the_old_model_is_restored(feder
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
     admin.create_model("heir", federation.base)
     if knows_heir:
-        admin.take_over_sites("heir", model), admin.take_over_sites(model, "heir")
+        admin.take_over_sites("heir", model), admin.take_over_sites(model, "heir", accept_differences=True)
     back_up(admin, folder)
     admin.take_over_sites("heir", model)
     delete(admin, model, "heir")
@@ -83,7 +83,7 @@ def test_a_revocation_at_a_later_heir_reaches_a_rebuilt_cluster(federation, star
     old, model, folder = federation.admin, federation.model, federation.folder / "backup"
     first = back_up(old, folder).snapshot
     old.create_model("heir", federation.base), old.take_over_sites("heir", model)
-    old.revoke_token("heir", "leaver"), old.take_over_sites(model, "heir")
+    old.revoke_token("heir", "leaver"), old.take_over_sites(model, "heir", accept_differences=True)
     delete(old, "heir")
     old.create_model("heir", federation.base), old.add_site("heir", "stayer"), old.revoke_token("heir", "stayer")
     delete(old, "heir")
@@ -137,7 +137,7 @@ def test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_to
     admin.create_model("new", federation.base)
     admin.take_over_sites("new", model)
     back_up(admin, folder)
-    admin.take_over_sites(model, "new")
+    admin.take_over_sites(model, "new", accept_differences=True)
     delete(admin, "new", model)
     admin.erase_site(model, "leaver")
     restore(admin, folder, ["new"])
@@ -163,7 +163,7 @@ def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(feder
     assert [site.moved_to for site in admin.sites(model)] == ["heir", "heir"]
     with pytest.raises(Refused, match="end it there"):
         admin.rotate_token(model, "leaver")
-    admin.take_over_sites(model, "heir")
+    admin.take_over_sites(model, "heir", accept_differences=True)
     assert (valid(admin, model), valid(admin, "heir")) == (["leaver", "stayer"], [])
 
 
@@ -205,7 +205,7 @@ def test_but_it_takes_no_namesake_for_that_site(federation, namesake):
         admin.erase_site("heir", "leaver"), admin.add_site("heir", "leaver")
     delete(admin, model)
     restore(admin, folder), admin.confirm_sites(model)
-    assert admin.take_over_sites(model, "heir").stayed == ["leaver"]
+    assert admin.take_over_sites(model, "heir", accept_differences=True).stayed == ["leaver"]
 
 
 UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revoking a moved site leaves no mark")
@@ -222,7 +222,7 @@ def test_a_restore_turns_no_revocation_into_a_move(federation, has_moved):
     admin.rotate_token("heir", "leaver")
     delete(admin, model)
     restore(admin, folder), admin.confirm_sites(model)
-    admin.take_over_sites(model, "heir")
+    admin.take_over_sites(model, "heir", accept_differences=True)
     assert (valid(admin, model), valid(admin, "heir")) == (["stayer"], ["leaver"])
 
 

@@ -191,7 +191,7 @@ def test_a_changed_lifetime_runs_from_the_change_for_what_works_then_and_revives
     assert programme.ends() == {"active": 242, "new": 242, "off": 40}
     assert list(map(end_with, ("", long, short))) == ["unauthorized", "unauthorized", 242]
     heir = Federation(programme.cluster, tmp_path, width=16, token_lifetime="20d").model
-    admin.take_over_sites(heir, model)
+    admin.take_over_sites(heir, model, accept_differences=True)
     assert programme.ends(heir) == {"active": 62, "new": 62, "off": 40}
     assert list(map(end_with, ("", long, short))) == ["unauthorized", "unauthorized", 62]
 

@@ -275,7 +275,7 @@ def test_a_restore_after_one_keeps_a_token_that_was_rotated_at_a_later_heir_befo
     back_up(scene.admin, folder)
     scene.choose_copy(scene.copy_ledger())
     scene.admin.confirm_sites("new"), scene.unlock()
-    scene.admin.take_over_sites(model, "new")
+    scene.admin.take_over_sites(model, "new", accept_differences=True)
     delete("new", model)
     restore(scene.admin, folder, ["new"])
     assert [site.revoked for site in scene.admin.sites("new") if site.name == "a"] == [False]

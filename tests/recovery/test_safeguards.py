@@ -113,7 +113,7 @@ def test_a_restore_keeps_a_later_cap_that_a_site_has_brought_from_another_model(
     scene.admin.add_site(model, "a")
     back_up(scene.admin, folder)
     scene.admin.create_model("other", scene.base), scene.admin.take_over_sites("other", model)
-    scene.admin.cap_site("other", "a", 5), scene.admin.take_over_sites(model, "other")
+    scene.admin.cap_site("other", "a", 5), scene.admin.take_over_sites(model, "other", accept_differences=True)
     scene.admin.delete_model(model, scene.admin.model_status(model).id)
     restore(scene.admin, folder, [model])
     assert facts_of(scene.admin, look=True).models[0].sites["a"].max_examples == 5

@@ -131,7 +131,7 @@ def test_going_back_to_a_snapshot_revives_no_token_that_ended_at_a_deleted_heir(
     snapshots["before the take-over"] = back_up(admin, folder).snapshot
     admin.create_model("heir", scene.base), admin.take_over_sites("heir", model)
     snapshots["after it"] = back_up(admin, folder).snapshot
-    admin.take_over_sites(model, "heir")
+    admin.take_over_sites(model, "heir", accept_differences=True)
     snapshots["after it was undone"] = back_up(admin, folder).snapshot
     admin.take_over_sites("heir", model)
     delete(admin, "heir")
@@ -195,7 +195,11 @@ def test_a_site_works_at_home_after_its_erasure_at_an_heir_that_it_left(
     scene, folder = one_machine(), tmp_path / "saved"
     admin, model = scene.admin, scene.model
     token = admin.add_site(model, "a")
-    admin.create_model("heir", scene.base), admin.take_over_sites("heir", model), admin.take_over_sites(model, "heir")
+    (
+        admin.create_model("heir", scene.base),
+        admin.take_over_sites("heir", model),
+        admin.take_over_sites(model, "heir", accept_differences=True),
+    )
     snapshot = back_up(admin, folder).snapshot
     delete(admin, "heir")
     admin.erase_site("heir", "a")

@@ -40,7 +40,7 @@ class Dated(Toy):
                 self.put("/".join((table, "heir", *rest[1:])), json.loads(fact.value.replace(b'"m1"', b'"h1"')))
 
     def move(self, day, site):
-        assert self.commit(takeover.move(self.view(), "m", "heir", [site], day * DAY))
+        assert self.commit(takeover.move(self.view(), "m", "heir", [site], day * DAY, accepts_differences=True))
 
     def rewrite_as_0_7_0(self, key):
         def known(fields):

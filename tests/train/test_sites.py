@@ -157,6 +157,6 @@ def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model
         assert "batch_size of 'many' is not used" in err
         assert federation.admin.round_report(federation.model, round=number).sites[0].rank == 2
 
-    federation.admin.set_policy(federation.model, settings={"rank": 999, "targets": "qproj", "batch-size": 0})
+    federation.admin.set_policy(federation.model, settings={"rank": 999, "targets": 7, "batch-size": 0})
     assert run(command) == 0
     assert capsys.readouterr().err.count("is not used") >= 3

@@ -57,13 +57,13 @@ def _stricter(was: Limits, later: Limits) -> Limits:
     )
 
 
-def _least_sites(policy: Policy) -> float:
+def least_sites(policy: Policy) -> float:
     return policy.min_sites or obstacles.MIN_SITES - 0.5  # The default gives way in a smaller fleet.
 
 
 def _policy(was: Policy, later: Policy) -> Policy:
     limits = _stricter(Limits.of(was), Limits.of(later))
-    closing = later if _least_sites(later) > _least_sites(was) else was  # These four are valid only together.
+    closing = later if least_sites(later) > least_sites(was) else was  # These four are valid only together.
     return replace(
         was,
         min_sites=closing.min_sites,

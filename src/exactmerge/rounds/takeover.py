@@ -11,7 +11,17 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName, token_matches
-from exactmerge.rounds import admin, charges, expiry, obstacles, participation, refusals, safeguards, tokens
+from exactmerge.rounds import (
+    admin,
+    charges,
+    differences,
+    expiry,
+    obstacles,
+    participation,
+    refusals,
+    safeguards,
+    tokens,
+)
 from exactmerge.rounds.facts import Enrolment, Moved
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -63,11 +73,15 @@ def can_move(old: Model, new: Model, site: str) -> bool:
     return site in old.sites and bool(old.sites[site].token_hash) and (there is None or there.moved_to is not None)
 
 
-def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -> Transaction | None:
+def move(
+    view: View, source: str, name: str, sites: Sequence[str], now: float, accepts_differences: bool = False
+) -> Transaction | None:
     old, new = view.model(source), view.model(name)
     check(old, new)
     if not (moving := [site for site in sites if can_move(old, new, site)]):
         return None
+    if not accepts_differences:
+        differences.check_none(source, old.policy, name, new.policy)
     writes = expiry.first_terms(view, new)
     # Its line in the log fails the write if another has given out a number meanwhile.
     for number, site in enumerate(moving, participation.next_number(new.sites)):
@@ -79,7 +93,8 @@ def move(view: View, source: str, name: str, sites: Sequence[str], now: float) -
             known = refusals.of_all_so_far(new, known)
         if known != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
-    relied_on = (f"policy/{name}", *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
+    policies = (f"policy/{name}", f"policy/{source}")
+    relied_on = (*policies, *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     mark = tokens.taken_over(old.round.model_id, new.round.model_id)
     brought = (write for site in moving for write in expiry.brought(view, old, new, site, now))
     limited = (site for site in moving if safeguards.Limits.of(old.sites[site]) != safeguards.Limits())

@@ -14,8 +14,8 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor
 
-from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.targets import select_for_site
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.folding import Scaling
 from exactmerge.client.site.site import Site
@@ -275,7 +275,8 @@ class Member(Generic[R]):
     def _shape(self, layout: Layout, stamp: Stamp, present: Collection[int]) -> tuple[Lora, Stamp]:
         rank = whole_number(self.rank, "the rank", 1, layout.max_rank)
         Scaling(self.alpha, self.rslora).check(rank)
-        matrices = tuple(matrix for matrix in select(layout, target_list(self.targets)) if matrix in present)
+        chosen = select_for_site(layout, target_list(self.targets))
+        matrices = tuple(matrix for matrix in chosen if matrix in present)
         if not matrices:
             raise Refused("the loaded model has none of the layers that the targets name")
         if self.dropout and any(layout.matrices[matrix].parameter for matrix in matrices):

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from exactmerge.checkpoints.base import select
+from exactmerge.checkpoints.targets import unmatched
 from exactmerge.client.settings import PRIVACY, Settings, one_setting
 from exactmerge.client.site.unfolded import target_list
 from exactmerge.client.units import whole_number
@@ -110,4 +111,6 @@ def follow(
             pass_over(f"the admin's {name} of {quote(value)} is not used: {error}")
         else:
             usable[plain(name)] = value
+            if "targets" not in own and (problem := unmatched(layout, settings.targets)):  # As after a take-over
+                pass_over(f"the admin's {name} of {quote(value)} is used only in part: {problem}")
     return msgspec.convert({**usable, **own}, Settings, strict=False)

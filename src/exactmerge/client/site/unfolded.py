@@ -11,8 +11,8 @@ import numpy as np
 
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
-from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.targets import select_for_site
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.versions import Version, fixed_spans, get_version
@@ -69,7 +69,7 @@ class Unfolded:
         rank = whole_number(rank, "the rank", 0)
         if rank > self.layout.max_rank:
             raise Refused(f"rank {rank} is above this model's largest rank, {self.layout.max_rank}")
-        matrices = tuple(select(self.layout, target_list(targets)))
+        matrices = tuple(select_for_site(self.layout, target_list(targets)))
         return Stamp(self.origin.model_id, self.version, self.published.digest, rank, matrices)
 
     def changed_since(self, earlier: "Unfolded | None") -> list[int]:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.types import FLOATS, raw_bytes
+from exactmerge.checkpoints import targets
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.checkpoints.writer import converted
 from exactmerge.codec.shard import bases_in
@@ -57,6 +58,7 @@ async def create_model(call: Call) -> Draft:
     check_name(new.name, "model")
     new.layout.check()
     admin.check_policy(new.policy)
+    targets.check_setting(new.layout, new.policy.settings)
     model_id = new.id or made_token(call, lambda seed: digest(seed)[:16] if seed else host.token(8), None, new)
 
     def decide(view: View) -> Transaction | None:

@@ -17,6 +17,7 @@ from exactmerge.server import host
 from exactmerge.server.dashboard import names
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.changing import POLICY, SITES, ChangeQuery, about, change
+from exactmerge.server.gateway.models import check_settings
 from exactmerge.server.store import binding
 
 T = TypeVar("T")
@@ -87,6 +88,7 @@ async def peer_presence(call: Call) -> News:
 async def change_settings(call: Call) -> Settings:
     """Change these settings for all sites, and keep the others. Null removes one."""
     name, changes = call.model.name, await call.json(SettingChanges)
+    await check_settings(call, changes)
 
     def decide(view: View) -> Transaction | None:
         central = settings.changed(view.model(name).policy.settings, changes)
@@ -102,6 +104,7 @@ async def change_settings(call: Call) -> Settings:
 async def change_site_settings(call: Call) -> Settings:
     """Change settings that one site gets in place of the model's, and answer with all such. Null removes one."""
     name, site, changes = call.model.name, check_site_name(call.path("site")), await call.json(SettingChanges)
+    await check_settings(call, changes)
 
     def decide(view: View) -> Transaction | None:
         return admin.set_site_settings(view, name, site, changes, host.wall())

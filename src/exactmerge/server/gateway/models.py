@@ -1,12 +1,14 @@
 """The admin's routes for one model: its policy, sites, rounds and versions."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
 import msgspec
 
+from exactmerge.checkpoints import targets
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
@@ -79,6 +81,12 @@ async def delete_model(call: Call) -> None:
     )
 
 
+async def check_settings(call: Call, settings: Mapping[str, object]) -> None:
+    """Only a change of the targets waits for the layout, so that the others work while no blob can be read."""
+    if settings.get(targets.SETTING):
+        targets.check_setting(await call.services.catalog.layout(call.model), settings)
+
+
 @routes.add("PATCH", MODEL + "/policy", Access.OWNER, query=ChangeQuery, body=api.NewPolicy, answer=api.Policy)
 async def set_policy(call: Call) -> api.Policy:
     """Change the fields that are given. They apply to the round under way."""
@@ -88,6 +96,7 @@ async def set_policy(call: Call) -> api.Policy:
     except msgspec.ValidationError as error:
         raise Refused(f"the policy is not valid: {str(error)[:300]}") from error
     changes = {field: getattr(checked, field) for field in given}
+    await check_settings(call, checked.settings)
     now = await dating(call, checked.token_lifetime_s)
     if changes.keys() & {"keep_versions", "keep_uploads"}:
         await rank_now(call.services, call.path("model"))

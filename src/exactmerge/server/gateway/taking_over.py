@@ -21,12 +21,16 @@ routes = Routes()
 
 @routes.add("POST", MODEL + "/takeover", Access.OWNER, query=changing.ChangeQuery, body=TakeOver, answer=TakenOver)
 async def take_over_sites(call: Call) -> TakenOver:
-    """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short."""
-    name, source = call.model.name, (await call.json(TakeOver)).source
+    """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short.
+
+    It is refused if the models' settings or safeguards differ, unless the request accepts that.
+    """
+    asked = await call.json(TakeOver)
+    name, source = call.model.name, asked.source
     intent = changing.intent_of(call, SITES, source, TAKING_OVER)
     both = [replace(intent, model=each) for each in dict.fromkeys((name, source))]
     if both[0].name not in call.services.view.outcomes:
-        await _move_all(call, source, both)
+        await _move_all(call, asked, both)
     view = call.services.view
     with unless_landed(lambda: "some sites were taken over" if intent.name + intents.BEGUN in view.outcomes else None):
         changing.check_granted(call, intent)
@@ -36,7 +40,8 @@ async def take_over_sites(call: Call) -> TakenOver:
     return TakenOver(view.outcomes[both[0].name].moved or 0, stayed)
 
 
-async def _move_all(call: Call, source: str, both: list[Intent]) -> None:
+async def _move_all(call: Call, asked: TakeOver, both: list[Intent]) -> None:
+    source, accepts = asked.source, asked.accept_differences
     name, old = call.model.name, call.services.view.model(source)
     sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
     now = await dating(call, call.model.policy.token_lifetime_s)
@@ -53,7 +58,7 @@ async def _move_all(call: Call, source: str, both: list[Intent]) -> None:
         last = None
         if end >= len(sites):
             last = Outcome(moved=len(batch) + sum(enrolment.moved_to == name for enrolment in old.sites.values()))
-        return intents.step(view, both, lambda view: takeover.move(view, source, name, batch, now), last)
+        return intents.step(view, both, lambda view: takeover.move(view, source, name, batch, now, accepts), last)
 
     with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
         for done in range(0, len(sites) or 1, takeover.AT_ONCE):

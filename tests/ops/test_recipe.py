@@ -1,0 +1,106 @@
+"""A model's settings and safeguards reach its successor, and no target is dropped in silence."""
+
+import msgspec
+import pytest
+
+from exactmerge import Refused
+from exactmerge.formats.api import Policy
+from exactmerge.rounds import differences
+from exactmerge.train.options import follow
+from tests.client.federation import Federation
+
+RECIPE = {"completions_only": True, "learning-rate": 5e-5, "epsilon": 3}
+SAFEGUARDS = {
+    "max_update": 0.5,
+    "max_examples": 100,
+    "hold": True,
+    "refuse_outliers": True,
+    "upload_tolerance": 0.1,
+    "allow_unverified": True,
+    "token_lifetime_s": 86400.0,
+    "best": "loss",
+    "plateau": 3,
+    "seal_uploads": True,
+}
+
+
+@pytest.mark.parametrize("name", SAFEGUARDS)
+def test_each_safeguard_that_differs_is_named_either_way(name):
+    policies = Policy(), Policy(**{name: SAFEGUARDS[name]})
+    for old, new in (policies, policies[::-1]):
+        assert [line.split()[0] for line in differences.between(old, new)] == [name]
+
+
+@pytest.mark.parametrize(("more", "fewer"), [(None, 2), (3, None), (5, 4)])
+def test_only_a_lower_minimum_of_sites_is_a_difference(more, fewer):
+    assert len(list(differences.between(Policy(min_sites=more), Policy(min_sites=fewer)))) == 1
+    assert not list(differences.between(Policy(min_sites=fewer), Policy(min_sites=more)))
+
+
+def test_spelling_timing_and_a_pause_are_no_differences():
+    old = Policy(close_at=4, round_every_s=60, paused=True, ended=True, settings={"batch-size": 4, "length": 64})
+    new = Policy(allow_unverified=False, settings={"length": 64.0, "batch_size": 4})
+    assert not list(differences.between(old, new))
+
+
+def test_sites_move_to_other_settings_only_if_the_admin_says_so(cluster, tmp_path, command):
+    old, new = Federation(cluster, tmp_path, 16, settings=RECIPE, hold=True), Federation(cluster, tmp_path, 16)
+    admin, site = old.admin, old.site("a")
+    admin.change_settings(new.model, {"learning_rate": 1e-3, "steps": 5})
+    with pytest.raises(Refused) as refusal:
+        admin.take_over_sites(new.model, old.model)
+    named = ["completions_only from true to none", "learning_rate from 5e-05 to 0.001", "epsilon from 3 to none"]
+    assert all(each in str(refusal.value) for each in [*named, "steps from none to 5", "hold from true to false"])
+    assert site.settings() == RECIPE and not admin.sites(new.model)
+
+    command(cluster, "site", "take-over", new.model, "--from", old.model, "--accept-differences")
+    assert site.follow() and site.settings() == {"learning_rate": 1e-3, "steps": 5}
+    assert admin.take_over_sites(new.model, old.model).moved == 1  # A repeat has nothing left to change.
+
+
+def test_a_model_like_another_has_its_recipe_and_takes_its_sites(cluster, tmp_path, command):
+    old = Federation(cluster, tmp_path, 16, max_rank=128, round_every="20m", min_sites=2, settings=RECIPE, **SAFEGUARDS)
+    admin, site, policy = old.admin, old.site("a"), old.admin.model_status(old.model).policy
+    admin.set_policy(old.model, paused=True, ended=True)
+    alike, changed = (f"{old.model}-{number}" for number in (2, 3))
+
+    created = command(cluster, "model", "create", alike, "--base", old.base, "--like", old.model, "--json")
+    assert created["policy"] == msgspec.to_builtins(policy)
+    assert admin.take_over_sites(alike, old.model).moved == 1
+    assert site.follow() and site.settings() == RECIPE and site.fetch().layout.max_rank == 128
+
+    found = admin.create_model(changed, old.base, like=alike, hold=False, settings={"learning_rate": 1e-5}).policy
+    settings = {"completions_only": True, "epsilon": 3, "learning_rate": 1e-5}
+    assert found == msgspec.structs.replace(policy, hold=False, settings=settings)
+    with pytest.raises(Refused, match="no model"):
+        admin.create_model(f"{old.model}-4", old.base, like="misspelt")
+
+
+def test_a_targets_setting_that_the_model_lacks_in_part_is_refused_on_every_route(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, 16, targets=["q_proj"], settings={"targets": "q_proj"})
+    admin, model, asked = federation.admin, federation.model, {"targets": "q_proj,v_proj"}
+    site = federation.site("a")
+    for attempt in (
+        lambda: admin.change_settings(model, asked),
+        lambda: admin.change_settings(model, asked, site="a"),
+        lambda: admin.set_policy(model, settings=asked),
+        lambda: admin.create_model(f"{model}-2", federation.base, ["q_proj"], settings=asked),
+    ):
+        with pytest.raises(Refused, match="not created to train 'v_proj'; its targets are q_proj"):
+            attempt()
+    assert site.settings() == {"targets": "q_proj"}
+    for fitting in ("all-linear", "self_attn.q_proj", None):
+        assert admin.change_settings(model, {"targets": fitting}).get("targets") == fitting
+
+
+def test_a_site_is_told_of_targets_that_train_nothing(cluster, tmp_path, caplog):
+    federation = Federation(cluster, tmp_path, 16, targets=["q_proj"])
+    site, slips = federation.site("a"), []
+    site.pull(rank=2, targets=["q_proj"])
+    assert "not created to train" not in caplog.text
+    site.pull(rank=2, targets=["q_proj", "v_proj"])
+    assert "not created to train 'v_proj'" in caplog.text
+
+    layout = site.fetch().layout
+    assert follow({}, {"targets": "q_proj,v_proj", "steps": 2}, layout, [0, 1], slips.append).targets == "q_proj,v_proj"
+    assert len(slips) == 1 and "not created to train 'v_proj'" in slips[0]
