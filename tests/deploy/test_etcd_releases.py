@@ -18,6 +18,10 @@ def test_a_release_that_can_lose_a_write_or_is_untested_is_refused(tmp_path, ver
 def test_settings_left_over_from_another_etcd_do_not_reach_a_member(tmp_path, monkeypatch):
     monkeypatch.setenv("ETCD_CONFIG_FILE", str(tmp_path / "other.yml"))
     monkeypatch.setenv("ETCD_WAL_DIR", str(tmp_path / "other-log"))
+    leftovers = {"VERSION": "v3.5.16", "PROXY": "on", "MAX_TXN_OPS": "1"}
+    for name, value in (leftovers | {"AUTO_TLS": "maybe", "MAX_REQUEST_BYTES": "1"}).items():
+        monkeypatch.setenv(f"ETCD_{name}", value)
+    require_etcd()
     with Scene(tmp_path, count=1) as scene:
         scene.found()
         scene.write(count=1)

@@ -18,15 +18,26 @@ RELEASES = {(3, 4): 21, (3, 5): 5}
 ON_ARM = {"ETCD_UNSUPPORTED_ARCH": "arm64"}  # 3.4 runs there only when told to.
 # With TLS, etcd warns at every call through its gateway, which would bury all else.
 LOGGING = {"logger": "zap", "log-outputs": "stderr", "log-level": "error"}
-# Left over from another etcd, these would void all our settings, move the log out of the supervisor's sight,
-# split a member off from the others, and acknowledge writes that are not on disk.
-NEVER_INHERITED = ("ETCD_CONFIG_FILE", "ETCD_WAL_DIR", "ETCD_FORCE_NEW_CLUSTER", "ETCD_UNSAFE_NO_FSYNC")
+# etcd takes each of its flags from a variable, and images and other etcds leave such variables set. Many would stop
+# a member or break the supervisor's promises, so only an operator's choices for metrics and for TLS reach it.
+INHERITED = (
+    "ETCD_LISTEN_METRICS_URLS",
+    "ETCD_METRICS",
+    "ETCD_CIPHER_SUITES",
+    "ETCD_TLS_MIN_VERSION",
+    "ETCD_TLS_MAX_VERSION",
+    "ETCD_CLIENT_CRL_FILE",
+    "ETCD_PEER_CRL_FILE",
+    "ETCD_CLIENT_CERT_ALLOWED_HOSTNAME",
+    "ETCD_PEER_CERT_ALLOWED_HOSTNAME",
+    "ETCD_PEER_CERT_ALLOWED_CN",
+)
 
 
 def require_etcd(program: str = "etcd") -> None:
     if not shutil.which(program):
         raise Refused(f"the ledger needs the program `{program}` on PATH; on Debian, run `apt install etcd-server`")
-    printed = subprocess.run([program, "--version"], capture_output=True, text=True, env=os.environ | ON_ARM)
+    printed = subprocess.run([program, "--version"], capture_output=True, text=True, env=environment({}))
     said = (printed.stdout or printed.stderr).partition("\n")[0]
     major, minor, patch = map(int, [*re.findall(r"\d+", said), 0, 0, 0][:3])
     if (major, minor) not in RELEASES or patch < RELEASES[major, minor]:
@@ -63,7 +74,7 @@ def member_environment(config: MemberConfig, data: Path, peers: Mapping[str, str
     }
     # A peer is trusted for its certificate. The address that it calls from may be a NAT's or a second card's.
     settings["experimental-peer-skip-client-san-verification"] = "true"
-    operators = {name: os.environ[name] for name in os.environ.keys() - NEVER_INHERITED if name.startswith("ETCD_")}
+    operators = {name: os.environ[name] for name in INHERITED if name in os.environ}
     return operators | environment(settings | tls_settings(config.tls) | tls_settings(config.tls, "peer-"))
 
 
