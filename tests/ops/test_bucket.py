@@ -1,6 +1,8 @@
 """Backups in a real MinIO on loopback. Every test has its endpoint, region and keys, so boto3 looks nothing up."""
 
+import base64
 import contextlib
+import hashlib
 import os
 import re
 import secrets
@@ -260,6 +262,20 @@ def test_a_put_has_no_checksum_that_a_store_could_keep_as_data(store):
     store._client.meta.events.register("before-send.s3.PutObject", lambda request, **_: sent.extend(request.headers))
     store.put("a", b"data")
     assert sent and not [name for name in sent if "checksum" in name.lower() or "trailer" in name.lower()]
+
+
+@pytest.mark.parametrize("size", [0, 100, 11 * MIB])
+def test_every_object_and_part_has_the_md5_that_a_locked_bucket_demands(store, monkeypatch, size):
+    parts = TransferConfig(multipart_threshold=5 * MIB, multipart_chunksize=5 * MIB, use_threads=False)
+    monkeypatch.setattr(bucket, "TRANSFER", parts)
+    data, sent = secrets.token_bytes(size), []
+    for operation in ("PutObject", "UploadPart"):
+        store._client.meta.events.register(
+            f"before-send.s3.{operation}", lambda request, **_: sent.append(request.headers.get("Content-MD5"))
+        )
+    store.put("a", data)
+    pieces = [data[at : at + 5 * MIB] for at in range(0, size or 1, 5 * MIB)]
+    assert sent == [base64.b64encode(hashlib.md5(piece).digest()) for piece in pieces] and store.get("a") == data
 
 
 def test_a_bad_record_of_tls_in_a_body_is_a_cut(store, monkeypatch):

@@ -1,8 +1,11 @@
 """A backup in S3, or in a store that speaks it. The endpoint, region and keys are those of boto3's usual settings."""
 
+import base64
 import contextlib
+import hashlib
 import io
 from collections.abc import Iterator
+from typing import Any
 
 import boto3
 from boto3.s3.transfer import TransferConfig
@@ -56,12 +59,23 @@ def bucket_errors(url: str, job: str) -> Iterator[None]:
         raise ExactMergeError(f"{job} cannot use {url}: {error}") from error
 
 
+def _add_md5(params: dict[str, Any], **_: object) -> None:
+    """A bucket under Object Lock takes no data without a checksum. This one is a header, and frames nothing."""
+    body, md5 = params["Body"], hashlib.md5(usedforsecurity=False)
+    while chunk := body.read(MIB):
+        md5.update(chunk)
+    body.seek(0)
+    params["ContentMD5"] = base64.b64encode(md5.digest()).decode()
+
+
 class Bucket:
     def __init__(self, url: str) -> None:
         self._url = url
         self._bucket, _, self._prefix = f"{url}/".removeprefix("s3://").partition("/")
         with _as_os_errors():
             self._client = boto3.Session().client("s3", config=CLIENT)
+        for operation in ("PutObject", "UploadPart"):
+            self._client.meta.events.register(f"before-parameter-build.s3.{operation}", _add_md5)
 
     def __str__(self) -> str:
         return self._url
