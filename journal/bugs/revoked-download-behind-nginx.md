@@ -1,5 +1,7 @@
 # A revoked site's download went on behind nginx
 
+Superseded by [revalidating each slice](cache-hop-halves-capacity.md).
+
 **Found by:** a model-run test of the admin's roles.
 
 **How it showed:** Behind the supplied cache, a revoked site got all 123 MB of a file, the last 60 s after its revocation.

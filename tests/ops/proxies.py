@@ -47,20 +47,19 @@ def haproxy(cluster, folder, urls=None):
     return running("haproxy", ["-db", "-f", folder / "haproxy.cfg"], port, cluster)
 
 
-def nginx(cluster, upstream, folder, defaults=""):
+def nginx(cluster, upstream, folder, defaults="", connections=512):
     """`defaults` are settings that hold wherever the example has none of its own."""
-    (port, inner), tls = take_ports(2), Path(cluster.ca).parent
+    (port,), tls = take_ports(1), Path(cluster.ca).parent
     changes = {
         "merge.example.org:443": upstream.removeprefix("https://"),
         "merge.example.org": "localhost",
         "listen 443": f"listen 127.0.0.1:{port}",
-        "127.0.0.1:8442": f"127.0.0.1:{inner}",
         "/var/cache/nginx/exactmerge": folder / "cache",
         "/etc/exactmerge/ca.pem": cluster.ca,
         "/etc/exactmerge/region.pem": tls / TLS_FILES["certificate"],
         "/etc/exactmerge/region-key.pem": tls / TLS_FILES["key"],
     }
-    return _run_nginx(cluster, folder, port, defaults + example("nginx-cache.conf", changes))
+    return _run_nginx(cluster, folder, port, defaults + example("nginx-cache.conf", changes), connections)
 
 
 def plain_nginx_cache(cluster, folder):
@@ -77,12 +76,12 @@ def plain_nginx_cache(cluster, folder):
     return _run_nginx(cluster, folder, port, settings)
 
 
-def _run_nginx(cluster, folder, port, settings):
+def _run_nginx(cluster, folder, port, settings, connections=512):
     scratch = "".join(
         f"{kind}_temp_path {folder / kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
     (folder / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {folder}/nginx.pid; events {{}}\n"
+        f"daemon off; master_process off; pid {folder}/nginx.pid; events {{ worker_connections {connections}; }}\n"
         f"http {{ access_log off; {scratch}\n{settings} }}"
     )
     return running("nginx", ["-e", "stderr", "-c", folder / "nginx.conf"], port, cluster)

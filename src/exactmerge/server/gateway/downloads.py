@@ -30,6 +30,7 @@ from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFil
 from exactmerge.wire.transport import PAUSE_BYTES
 
 # `private`, so that no cache hands weights to a caller whose token it has not had checked.
+CACHE_HEADER = "Exactmerge-Cache"  # of a request; see deploy-examples/nginx-cache.conf
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
 SMALL_PIECE_BYTES = 128 << 10
@@ -204,6 +205,8 @@ async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: 
     size = len(file) if isinstance(file, memoryview) else file.offsets[-1]
     lasting = call.number("version") in call.model.versions and not may_change  # A held one may be merged again.
     fixed = {"ETag": etag, "Cache-Control": IMMUTABLE if lasting else "no-store", "Accept-Ranges": "bytes"}
+    if lasting and headers.get(CACHE_HEADER) == "revalidates":
+        fixed["X-Accel-Expires"] = "@1"  # nginx keeps it as expired since 1970, and so asks again before each use.
     if not {etag, "*"} & _tags(headers.get("If-Match", "*")):
         raise Refused("the file has another ETag than If-Match names", "changed")
     if {etag, f"W/{etag}", "*"} & _tags(headers.get("If-None-Match", "")):

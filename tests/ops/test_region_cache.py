@@ -1,0 +1,100 @@
+"""The shipped nginx cache with the certificates, ingresses and crowds that the manual allows."""
+
+import ssl
+import subprocess
+from contextlib import ExitStack, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from threading import Thread
+
+import numpy as np
+from safetensors.numpy import save_file
+
+from exactmerge import Admin
+from tests.ops.proxies import nginx
+from tests.ops.tools import connect, head, request
+
+SIZE = 16 << 20
+AUTHORITY = ("basicConstraints=critical,CA:true", "keyUsage=critical,keyCertSign")
+
+
+def issue(folder, name, by, *extensions):
+    words = f"openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN={name}".split()
+    words += ["-keyout", f"{name}.key", "-out", f"{name}.pem"]
+    words += ["-CA", f"{by}.pem", "-CAkey", f"{by}.key"] if by else []
+    words += [word for each in extensions for word in ("-addext", each)]
+    subprocess.run(words, cwd=folder, check=True, capture_output=True)
+    return (folder / f"{name}.pem").read_text()
+
+
+@contextmanager
+def ingress(chain, key, names):
+    """It answers every GET, and notes the server name of each handshake."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(chain, key)
+    context.sni_callback = lambda _, name, __: names.append(name)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"https://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_it_names_the_server_and_takes_a_certificate_with_two_intermediates(start_cluster, tmp_path):
+    cluster, names = start_cluster(nodes=1, tls=True), []
+    root = issue(tmp_path, "root", None, *AUTHORITY)
+    chain = [issue(tmp_path, "policy", "root", *AUTHORITY), issue(tmp_path, "issuing", "policy", *AUTHORITY)]
+    chain.append(issue(tmp_path, "merge", "issuing", "basicConstraints=CA:false", "subjectAltName=DNS:localhost"))
+    (tmp_path / "chain.pem").write_text("".join(reversed(chain)))
+    Path(cluster.ca).write_text(Path(cluster.ca).read_text() + root)
+    serving = ingress(tmp_path / "chain.pem", tmp_path / "merge.key", names)
+    with serving as upstream, nginx(cluster, upstream, tmp_path) as url:
+        assert request(url, "GET", "/v1/models/m/versions/0/fixed?model=00", ca=cluster.ca).status == 200
+    assert set(names) == {"localhost"}
+
+
+def slow_readers_served(cluster, url, path, token, most):
+    """Each reads the start of its answer, and then no more."""
+    with ExitStack() as held:
+        for count in range(most):
+            with suppress(OSError):
+                link = held.enter_context(connect(url, cluster.ca))
+                link.sendall(head("GET", path, token))
+                if link.recv(4096).startswith(b"HTTP/1.1 200"):
+                    continue
+            return count
+    return most
+
+
+def large_file(cluster, base):
+    """Its path, and a site's token."""
+    base.mkdir()
+    shapes = {"model.layers.0.self_attn.q_proj.weight": (16, 16), "model.embed_tokens.weight": (SIZE >> 12, 1024)}
+    save_file({key: np.ones(shape, np.float32) for key, shape in shapes.items()}, base / "model.safetensors")
+    with Admin(cluster.url, cluster.admin_token, ca=cluster.ca) as admin:
+        model_id = admin.create_model("m", base, ["q_proj"], max_rank=2).id
+        return f"/v1/models/m/versions/0/fixed?model={model_id}", admin.add_site("m", "a")
+
+
+def test_a_slow_reader_takes_only_one_of_its_connections(start_cluster, tmp_path):
+    path, token = large_file(cluster := start_cluster(nodes=1, tls=True), tmp_path / "base")
+    with nginx(cluster, cluster.url, tmp_path, connections=64) as url:
+        assert len(request(url, "GET", path, token, ca=cluster.ca).body) >= SIZE
+        assert slow_readers_served(cluster, url, path, token, 48) == 48
+
+
+def test_lax_defaults_of_the_host_let_nobody_read_the_cache_without_the_cluster(start_cluster, tmp_path):
+    path, token = large_file(cluster := start_cluster(nodes=1, tls=True), tmp_path / "base")
+    lax = "proxy_cache_valid any 1h; proxy_cache_use_stale updating error http_403; proxy_cache_background_update on;"
+    with nginx(cluster, cluster.url, tmp_path, defaults=lax) as url:
+        answers = [request(url, "GET", path, caller, ca=cluster.ca) for caller in (token, None, token, None, token)]
+    assert [answer.status for answer in answers] == [200, 401, 200, 401, 200]
+    assert [answer.headers["X-Cache"] for answer in answers[::2]] == ["MISS", "HIT", "HIT"]
