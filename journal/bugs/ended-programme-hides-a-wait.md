@@ -1,5 +1,7 @@
 # The status of an ended programme hid the wait for an erased site
 
+Superseded by [Every round that comes back is held](../rounds-that-come-back.md).
+
 - **Found by** a model-run test of going back.
 - **How it showed.** After a restore, `site erase` was refused until the admin decided "as `exactmerge status` asks", and the status asked nothing.
 - **Cause.** The status of an ended programme did not look for erased sites.

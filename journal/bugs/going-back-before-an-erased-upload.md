@@ -1,5 +1,7 @@
 # Going back to before an erased site's upload gave its update away
 
+Superseded by [Every round that comes back is held](../rounds-that-come-back.md).
+
 **Found by:** a model-run test of going back.
 
 **How it showed:** A snapshot was taken while round 1 had three uploads. A fourth site uploaded, version 1 was published, and that site was erased.

@@ -1,5 +1,7 @@
 # Going back gave away the update of a site that was erased later
 
+Superseded by [Every round that comes back is held](../rounds-that-come-back.md).
+
 **Found by:** a model-run test of restores.
 
 **How it showed:** Version 1 was published with four sites, and one was erased. After a recovery from a copy from before the close, version 1 was made again

@@ -1,5 +1,7 @@
 # The exclusion of an erased site cannot be repeated once it has a new token
 
+Superseded by [Every round that comes back is held](../rounds-that-come-back.md).
+
 **Found by:** a model-run test of the wait for an erased site.
 
 **How it showed:** A restored round waited for an erased site, which the admin then gave a new token. `round exclude --accept-exposure` ended the wait, but its repeat exited with 3.

@@ -1,5 +1,7 @@
 # The exclusion of an erased site was refused when it was repeated
 
+Superseded by [Every round that comes back is held](../rounds-that-come-back.md).
+
 - **Found by** a model-run test of going back.
 - **How it showed.** A restored round waited for an erased site whose upload it lacked. `round exclude --round 1 --accept-exposure` ended the wait, but a repeat was refused as `conflict`, before and after the publish.
 - **Cause.** A repeat was known by the upload that had been set aside, and there was none.

@@ -110,7 +110,7 @@ def test_a_restored_model_goes_on_with_the_same_turns(cluster, tmp_path):
     back_up(auditor(admin), tmp_path / "backup")
     before = list(next_draws())
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, tmp_path / "backup", [federation.model])
+    restore(admin, tmp_path / "backup", [federation.model], accept_exposure=True)
     federation.folder = tmp_path / "anew"
     sites = list(map(federation.site, federation.tokens))
     assert list(next_draws()) == before and list(map(len, before)) == [3, 3]

@@ -221,7 +221,7 @@ def test_a_backup_is_restored_and_goes_on(cluster, start_cluster, tmp_path):
     assert model.admin.status().blobs < 40  # for 200 fixed tensors too
     back_up(auditor(model.admin), tmp_path / "backup")
     model.cluster, model.admin = cluster, Admin(cluster.url, cluster.admin_token)
-    restore(model.admin, tmp_path / "backup")
+    restore(model.admin, tmp_path / "backup", accept_exposure=True)
     model.admin.confirm_sites(model.name)
     model.round(model.noise(), model.noise())
     assert "Traceback" not in logs_of(other)

@@ -3,6 +3,7 @@
 import json
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -155,7 +156,7 @@ class Archivist:
         saved = next(
             backup.models[self.id] for backup in reversed(self.load.record.backups) if self.id in backup.models
         )
-        self.insist("restore", restore, self.admin, self.folder / "backup", [self.id])
+        self.insist("restore", partial(restore, accept_exposure=True), self.admin, self.folder / "backup", [self.id])
         found = None
         if latest := self.insist("look", self.admin.latest, self.model):
             sites = self.insist("status", self.admin.sites, self.model)

@@ -55,7 +55,7 @@ class Story(Script):
         self.cluster.revive()
         self.cluster.found()
         self.cluster.wait_until_ready()
-        for model in restore(admin := self.load.admin(DEADLINE_S), backup).locked:
+        for model in restore(admin := self.load.admin(DEADLINE_S), backup, accept_exposure=True).locked:
             admin.confirm_sites(model)
 
     def copy_of_backup(self) -> Path:
@@ -211,7 +211,7 @@ class Story(Script):
             member.start()
         for node in self.cluster.nodes:
             node.start()
-        self.cluster.recover()
+        self.cluster.recover("--accept-exposure")
         self.cluster.wait_until_ready()
         self.admin.confirm_sites(self.model)
         call, latest = self.load.call("admin", "latest", self.steward.admin.latest, self.model)

@@ -67,7 +67,7 @@ def restore_backups(load):
                 source = ["--from", load.folder / backup["copy"], "--model", load.model]
                 facts = {"version": backup["version"], "saved": (backup["began"], backup["ended"])}
                 with load.call("restore", "admin", **facts) as event:
-                    run(*EXACTMERGE, "restore", *source, "--url", url, "--token", token)
+                    run(*EXACTMERGE, "restore", *source, "--accept-exposure", "--url", url, "--token", token)
                     _go_on(load, admin, Line(url, token, None), event)
                     admin.delete_model(load.model, admin.model_status(load.model).id)
     finally:

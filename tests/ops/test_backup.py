@@ -32,7 +32,7 @@ def push(federation, *names):
 
 def replace_with_backup(federation, folder, snapshot=None):
     federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
-    restore(federation.admin, folder, snapshot=snapshot)
+    restore(federation.admin, folder, snapshot=snapshot, accept_exposure=True)
     shutil.rmtree(federation.folder / "other", ignore_errors=True)
     federation.admin = admin_of(federation.cluster)
 
@@ -51,8 +51,10 @@ def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(fede
 
     cluster = start_cluster(nodes=3, ledger="etcd", tls=True)
     admin = admin_of(cluster)
-    assert command(cluster, "restore", "--from", folder, "--json")["manifests"] == taken["manifests"]
-    assert command(cluster, "restore", "--from", folder, "--json")["moved_bytes"] == 0
+    assert (
+        command(cluster, "restore", "--accept-exposure", "--from", folder, "--json")["manifests"] == taken["manifests"]
+    )
+    assert command(cluster, "restore", "--accept-exposure", "--from", folder, "--json")["moved_bytes"] == 0
 
     def versions(of):
         return [(item.version, item.manifest, item.pinned) for item in of.model_status(model).versions]
@@ -180,7 +182,7 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
 
     with monkeypatch.context() as patch, pytest.raises(Unavailable, match="run the restore again"):
         patch.setattr(restoring, "_send", half)
-        restore(Admin(cluster.url, cluster.admin_token, patience_s=0.1), folder)
+        restore(Admin(cluster.url, cluster.admin_token, patience_s=0.1), folder, accept_exposure=True)
     with pytest.raises(Refused):
         admin.latest(model)
 
@@ -191,7 +193,7 @@ def test_after_a_restore_that_was_cut(federation, start_cluster, monkeypatch, th
         if then == "a newer backup":
             push(federation, "b")
             back_up(auditor(federation.admin), folder)
-        restored = restore(admin, folder)
+        restored = restore(admin, folder, accept_exposure=True)
         assert (restored.moved_bytes < restored.bytes) == (then == "the same backup")
         assert admin.close_round(model, wait=True, timeout=120) == federation.close()
         assert admin.latest(model).manifest == federation.admin.latest(model).manifest

@@ -152,7 +152,7 @@ def test_a_backup_undoes_a_deletion_until_it_is_told_to_forget(start_cluster, tm
     back_up(auditor(federation.admin), folder)
     federation.advance()
     delete(federation)
-    restore(federation.admin, folder)
+    restore(federation.admin, folder, accept_exposure=True)
     site = federation.site("other", folder="new")
     site.push(federation.train(site.pull(rank=4)), examples=1)
     assert federation.close().round == 2

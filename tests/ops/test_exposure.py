@@ -20,7 +20,7 @@ def test_a_restore_says_what_it_may_give_away(start_cluster, tmp_path, command):
     assert "give away" not in command(cluster, "restore", "--from", tmp_path / "backup")
     admin.delete_model(model, admin.model_status(model).id)
     said = command(cluster, "restore", "--from", tmp_path / "backup")
-    assert "pulled a version 1" in said and "give away" in said and "Discarding round 1 is no cure" in said
+    assert f"round 1 of {model} is held" in said and "give away" in said and "--accept-exposure" in said
 
 
 def test_a_rollback_says_what_it_may_give_away_and_a_discard_has_nothing_to_say(cluster, tmp_path, command):

@@ -80,10 +80,8 @@ def test_status_gives_the_way_out_when_no_disk_has_the_newest_version(federation
 
 def sites_after_the_decision(admin, model):
     """Such an erasure does not show whether the round was published before it."""
-    with pytest.raises(Refused, match="the erased 'leaver'"):
-        admin.close_round(model)
-    admin.exclude(model, ["leaver"], accept_exposure=True)
-    return admin.close_round(model, wait=True).sites
+    assert "leaver" in admin.model_status(model).missing and admin.close_round(model, wait=True).held
+    return admin.approve(model, accept_exposure=True).sites
 
 
 def test_a_site_that_is_erased_while_its_model_is_deleted_stays_out_after_a_restore(start_cluster, tmp_path, command):
@@ -211,10 +209,7 @@ def test_a_snapshot_that_has_a_model_from_an_earlier_one_revives_no_token(federa
     restore(other, folder)
     other.confirm_sites(model)
     assert [status_of(cluster, federation.tokens[site]) for site in ("stayer", "revoked", "erased")] == [200, 401, 401]
-    assert [each.sites for each in other.round_report(model).obstacles if each.code == "exposed_update"] == [
-        ("erased",)
-    ]
-    other.exclude(model, ["erased"], accept_exposure=True)
+    assert "erased" in other.round_report(model).missing
     assert [(row.site, row.excluded) for row in other.round_report(model).sites] == [("erased", True)]
     assert other.model_status(model).policy.seal_uploads or "0.7.0" in earlier
 

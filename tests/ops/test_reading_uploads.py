@@ -30,7 +30,7 @@ def test_an_owners_backup_says_that_it_lacks_the_upload_and_the_restored_round_w
     assert not list(folder.glob(f"blobs/*{receipt.upload}"))
     federation.admin.delete_model(model, federation.admin.model_status(model).id)
     until(lambda: not list(Path(federation.cluster.dir).glob("node*/data/blobs/*")), "the node to delete its copy")
-    restore(federation.admin, folder)
+    restore(federation.admin, folder, accept_exposure=True)
     assert "lacks the accepted uploads of 'a'" in caplog.text
     assert not federation.admin.close_round(model).published and federation.admin.model_status(model).lost == ["a"]
     assert federation.site("a").wait(after=0, timeout=120) == 1

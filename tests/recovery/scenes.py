@@ -15,6 +15,7 @@ from exactmerge.deploy.local import down
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.formats.people import NO_CHANGES
+from exactmerge.rounds.returning import ACCEPTED
 from exactmerge.server.files import Files
 from exactmerge.server.node.config import load_config
 from exactmerge.server.store.folder import CURRENT, Folder
@@ -92,12 +93,15 @@ class Scene(Federation):
 
     def unlock(self):
         self.admin.confirm_sites(self.model)
+        if (status := self.admin.model_status(self.model)).returned and status.open:
+            self.admin.approve(self.model, accept_exposure=True)
         shutil.rmtree(self.folder / "other", ignore_errors=True)  # `advance` then begins in a new folder.
 
     def state(self):
         """All that a lossless recovery must keep. The export reads every file of the newest version."""
         latest, status = self.admin.latest(self.model), self.admin.model_status(self.model)
         log = [line for line in self.admin.log() if line.action not in ("recover", "confirm_sites", *NO_CHANGES)]
+        log = [line for line in log if not line.detail.endswith(ACCEPTED)]
         return (
             latest.manifest,
             latest.kept,

@@ -318,7 +318,7 @@ def test_a_prune_names_left_versions_however_far_the_ledger_has_gone_and_its_id_
         go_on(toy, site)
         left.append(toy.view())
     roll_back(toy, copy)
-    toy.put("model/m", lineage.forked(toy.model().round, 0))
+    toy.put("model/m", lineage.forked(toy.model().round, 0, accepts_exposure=True))
 
     def pruning(*views):
         return survey_of(*views).pruning(toy.view())

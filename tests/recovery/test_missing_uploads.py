@@ -1,13 +1,14 @@
 """A round that comes back without an upload which its published version had."""
 
-import numpy as np
+import subprocess
+
 import pytest
 
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
-from tests.client.federation import weights, with_adapter
 from tests.client.roles import auditor
 from tests.ops.tools import until
+from tests.recovery.scenes import EXACTMERGE
 
 WAYS = ["copy", "snapshot", "deletion", "new cluster", "new cluster, after a deletion"]
 
@@ -44,20 +45,18 @@ def scene(one_machine):
     return scene
 
 
-def decide_and_publish(scene):
+def decide_and_publish(scene, missing=("leaver",)):
     admin, model = scene.admin, scene.model
-    assert "the erased 'leaver'" in admin.model_status(model).waiting_for
-    for step in (
-        admin.close_round,
-        lambda _: admin.exclude(model, ["leaver"]),
-        lambda _: admin.erase_site(model, "leaver"),
-    ):
-        with pytest.raises(Refused, match="--accept-exposure"):
-            step(model)
-    admin.exclude(model, ["leaver"], accept_exposure=True)
-    assert any("from before an erasure" in line.detail for line in admin.log())
-    admin.erase_site(model, "leaver")
-    return scene.close()
+    assert admin.round_report(model).missing == tuple(missing)
+    assert "cannot be listed" in admin.model_status(model).waiting_for
+    closed = scene.close()
+    assert closed.held and not closed.published
+    with pytest.raises(Refused, match="--accept-exposure"):
+        admin.approve(model)
+    assert admin.latest(model).version == closed.round - 1
+    closed = admin.approve(model, accept_exposure=True)
+    assert closed.published and "exposure is accepted" in admin.log()[-1].detail
+    return closed
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -67,7 +66,7 @@ def test_it_waits_for_the_admin_if_that_site_was_erased(scene, start_cluster, wa
     scene.push("leaver"), scene.close()
     scene.admin.erase_site(scene.model, "leaver")
     past.go_back(way)
-    assert way == "copy" or "once you have decided on round 1" in caplog.text
+    assert way == "copy" or ("round 1 of" in caplog.text and "brought back 'leaver'" in caplog.text)
     assert decide_and_publish(scene).sites == 3
 
 
@@ -102,24 +101,7 @@ def test_so_it_does_after_the_second_erasure_of_a_name(scene, start_cluster, way
     assert decide_and_publish(scene).sites == 3
 
 
-@pytest.mark.parametrize("way", ["copy", "deletion", "new cluster"])
-def test_but_not_for_sites_that_no_version_since_can_have_had(scene, start_cluster, way):
-    leavers = ["idle", "earlier", "set aside"]
-    scene.push("earlier"), scene.close(), scene.site("idle"), scene.site("set aside")
-    for site in "abc":
-        scene.push(site)
-    past = Past(scene, start_cluster)
-    scene.push("set aside")
-    for site in leavers:
-        scene.admin.erase_site(scene.model, site)
-    scene.close()
-    past.go_back(way)
-    for site in leavers:
-        scene.admin.erase_site(scene.model, site)
-    assert scene.close().sites == 3
-
-
-def test_unless_one_was_let_back_in_and_erased_again(scene, start_cluster):
+def test_and_if_it_was_let_back_in_and_erased_again(scene, start_cluster):
     scene.site("leaver")
     past = Past(scene, start_cluster)
     scene.admin.erase_site(scene.model, "leaver")
@@ -138,7 +120,7 @@ def test_nor_is_an_erased_sites_namesake_called_erased(scene, start_cluster, cap
     scene.admin.rotate_token(scene.model, "north")
     past.go_back("deletion")
     assert "tokens of 'north' were revoked or rotated" in caplog.text and "site erase" not in caplog.text
-    assert scene.close().sites == 3
+    assert decide_and_publish(scene, ["north"]).sites == 3
 
 
 def test_a_discard_ends_the_wait_too(scene, start_cluster):
@@ -150,30 +132,24 @@ def test_a_discard_ends_the_wait_too(scene, start_cluster):
     scene.admin.discard_round(scene.model)
     scene.admin.erase_site(scene.model, "leaver")
     until(lambda: scene.admin.latest(scene.model).version, "the version")
-    assert "erased" not in scene.admin.model_status(scene.model).waiting_for
+    for site in "abc":
+        scene.push(site)
+    assert scene.close().published
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/going-back-before-an-erased-upload.md")
+@pytest.mark.parametrize("way", ["copy", "deletion", "new cluster"])
 @pytest.mark.parametrize("leaver", ["stays silent", "was enrolled after the snapshot, and erased"])
-def test_no_other_site_that_does_not_send_again_is_given_away_without_a_flag(scene, start_cluster, leaver):
+def test_no_other_site_that_does_not_send_again_is_given_away_unasked(scene, start_cluster, leaver, way):
     if "silent" in leaver:
         scene.site("leaver")
     past = Past(scene, start_cluster)
-    start = (site := scene.site("leaver")).pull(rank=4)
-    site.push(trained := scene.train(start), examples=1)
-    scene.close()
-    first = weights(scene.export(dtype="float64"))
+    scene.push("leaver"), scene.close()
     if "erased" in leaver:
         scene.admin.erase_site(scene.model, "leaver")
-    past.go_back("deletion")
-    scene.close()
-    second, own, base = weights(scene.export(dtype="float64")), with_adapter(start.base, trained), weights(scene.base)
-    key = "model.layers.0.self_attn.q_proj.weight"
-    error = np.linalg.norm(4 * first[key] - 3 * second[key] - own[key]) / np.linalg.norm(own[key] - base[key])
-    assert error > 0.01 or any(row.flags for row in scene.admin.round_report(scene.model, 1).sites), error
+    past.go_back(way)
+    assert decide_and_publish(scene, ["leaver"] * ("silent" in leaver)).sites == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-upload-ends-the-wait-for-good.md")
 def test_nor_is_an_erased_site_that_is_let_back_in_sends_again_and_is_erased_again(scene, start_cluster):
     scene.site("leaver")
     past = Past(scene, start_cluster)
@@ -182,10 +158,33 @@ def test_nor_is_an_erased_site_that_is_let_back_in_sends_again_and_is_erased_aga
     past.go_back("deletion")
     scene.tokens["leaver"] = scene.admin.rotate_token(scene.model, "leaver")
     scene.push("leaver")
-    try:
-        scene.admin.erase_site(scene.model, "leaver")
-        version = scene.close()
-    except Refused as refusal:
-        assert refusal.code == "exposed_update"
+    scene.admin.erase_site(scene.model, "leaver")
+    [alias] = scene.admin.model_status(scene.model).excluded
+    assert decide_and_publish(scene, [alias]).sites == 3
+
+
+@pytest.mark.parametrize("way", ["restore", "recover", "round approve"])
+def test_a_command_that_accepts_the_exposure_lets_the_round_go_on_unattended(scene, way):
+    def command(*words):
+        access = "--url", scene.urls[0], "--token", scene.cluster.admin_token
+        done = subprocess.run([*EXACTMERGE, *words, *access], capture_output=True, text=True, check=True)
+        return done.stdout + done.stderr
+
+    scene.site("leaver")
+    past, option = Past(scene, None), "--accept-exposure"
+    scene.push("leaver"), scene.close()
+    if way == "recover":
+        scene.recover("--copy", past.copy, "--from", f"copy:{past.copy.name}", option)
     else:
-        assert version.sites == 4 or any(row.flags for row in scene.admin.round_report(scene.model, 1).sites)
+        scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
+        scene.admin = Admin(scene.urls, scene.cluster.admin_token)
+        said = command("restore", "--from", past.folder, *[option] * (way == "restore"))
+        assert ("is held" in said) == (way != "restore")
+    scene.admin.confirm_sites(scene.model)
+    if way == "round approve":
+        assert "It lacks 'leaver'" in command("status")
+        assert "Missing (1): leaver" in command("round", "report", scene.model)
+        assert "goes on as usual" in command("round", "approve", scene.model, option)
+    scene.admin.set_policy(scene.model, close_at=3)
+    until(lambda: scene.admin.model_status(scene.model).version, "the version")
+    assert sum("exposure is accepted" in line.detail for line in scene.admin.log()) == 1

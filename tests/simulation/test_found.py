@@ -37,7 +37,7 @@ def restore_without_an_upload(cluster):
     time.sleep(6)
     lost = back_up(auditor(admin), cluster.folder / "backup").lost
     admin.delete_model("notes", admin.model_status("notes").id)
-    restore(admin, cluster.folder / "backup")
+    restore(admin, cluster.folder / "backup", accept_exposure=True)
     admin.close_round("notes", 1)
     return lost, site.client.wait(after=0, timeout=30), cluster.world.errors
 
@@ -73,7 +73,7 @@ def third_copy_beside_a_lost_upload(cluster, is_restored):
     if is_restored:
         back_up(auditor(admin), cluster.folder / "backup")
         admin.delete_model("notes", admin.model_status("notes").id)
-        restore(admin, cluster.folder / "backup")
+        restore(admin, cluster.folder / "backup", accept_exposure=True)
     admin.close_round("notes", 1, wait=False)
     time.sleep(600)
     lose(other, nodes[:1])

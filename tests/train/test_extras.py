@@ -160,7 +160,7 @@ def test_a_restored_model_goes_on_with_its_head(cluster, start_cluster, tmp_path
     site.push(train(tmp_path / "a", tmp_path / "trained"), examples=1)
     back_up(auditor(federation.admin), tmp_path / "backup")
     other = start_cluster(nodes=1)
-    restore(restored := Admin(other.url, other.admin_token), tmp_path / "backup")
+    restore(restored := Admin(other.url, other.admin_token), tmp_path / "backup", accept_exposure=True)
     heads = []
     for number, admin in enumerate((federation.admin, restored)):
         admin.close_round(federation.model, wait=True)

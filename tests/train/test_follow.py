@@ -47,7 +47,7 @@ def publish_and_end(federation, versions):
 def put_back(federation, backup):
     admin, model = federation.admin, federation.model
     admin.delete_model(model, admin.model_status(model).id)
-    restore(admin, backup, [model])
+    restore(admin, backup, [model], accept_exposure=True)
     admin.confirm_sites(model)
 
 

@@ -104,7 +104,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
 
     upgraded, restored = start_cluster(dir=tmp_path / "cluster"), start_cluster()
     admin, folder = Admin(restored.url, restored.admin_token), tmp_path / "backup"
-    assert sorted(restore(admin, folder).locked) == sorted(models)
+    assert sorted(restore(admin, folder, accept_exposure=True).locked) == sorted(models)
     for model in models:
         admin.confirm_sites(model)
         go_on(upgraded, model, tmp_path / model)
@@ -114,7 +114,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     for cluster, out in ((restored, shutil.copytree(folder, tmp_path / "second")), (upgraded, folder)):
         added = back_up(admin := Admin(cluster.url, cluster.admin_token), out)
         assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
-        assert restore(admin, out).snapshot == added.snapshot
+        assert restore(admin, out, accept_exposure=True).snapshot == added.snapshot
         assert verify(out, first).versions == dict.fromkeys(models, 3)
         has_recorded_descent = cluster is restored or commit in (SHARDED, LAST)
         assert (first in prune(out, keep=1).kept) != has_recorded_descent

@@ -38,6 +38,14 @@ def add_key_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_exposure_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--accept-exposure",
+        action="store_true",
+        help="do not hold a round that comes back, though publishing it again can give a site's update away",
+    )
+
+
 def register(commands: Commands) -> None:
     backup = add_command(commands, "backup", "add a snapshot of a running cluster to a backup", _backup, connects=True)
     backup.add_argument(
@@ -65,6 +73,7 @@ def register(commands: Commands) -> None:
         metavar="NAME",
         help="only this model, by name or id; even a deleted one",
     )
+    add_exposure_option(restore)
     restore.add_argument("--check", action="store_true", help="the same as `snapshot verify`")
     verify.add_argument("--snapshot", metavar="ID", help="only this one")
     prune.add_argument("--keep", type=int, metavar="N", help="keep the newest N of each history")
@@ -108,7 +117,8 @@ def _restore(args: argparse.Namespace) -> int:
     from exactmerge.client.admin.backup import restore
     from exactmerge.rounds.tokens import how_to_unlock
 
-    summary = restore(open_admin(args), args.folder, args.model, args.snapshot, key_file=args.key_file)
+    admin, accepts = open_admin(args), args.accept_exposure
+    summary = restore(admin, args.folder, args.model, args.snapshot, key_file=args.key_file, accept_exposure=accepts)
     notes = [
         f"Model {name} is there already, and was left as it is. To put the backup in its place, delete it first."
         for name in summary.versions

@@ -8,7 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from exactmerge.cli.backup import add_key_option
+from exactmerge.cli.backup import add_exposure_option, add_key_option
 from exactmerge.cli.common import Commands, add_command, show
 from exactmerge.errors import Refused
 from exactmerge.formats.text import printable
@@ -32,6 +32,7 @@ def register(commands: Commands) -> None:
     parser.add_argument("--id", help="confirms --prune, which names it after listing what only those histories have")
     parser.add_argument("--backup", metavar="PLACE", help="a backup, whose snapshots are candidates too")
     add_key_option(parser)
+    add_exposure_option(parser)
     parser.add_argument(
         "--copy", type=Path, action="append", default=[], metavar="FILE", help="a copy of a SQLite ledger, likewise"
     )
@@ -59,7 +60,17 @@ def _recover(args: argparse.Namespace) -> None:
         return "\n".join(_next_steps(args, founded))
 
     settings = Settings.of_folder(args.dir) if args.dir else Settings.of_files(args.config, args.member_config)
-    request = Request(args.source, args.lost, args.copy, args.backup, args.list, args.prune, args.id, args.key_file)
+    request = Request(
+        args.source,
+        args.lost,
+        args.copy,
+        args.backup,
+        args.list,
+        args.prune,
+        args.id,
+        args.key_file,
+        args.accept_exposure,
+    )
     if founded := recover(settings, request, show_survey, describe):
         result |= {"founded_from": founded.chosen.name, "is_lossless": bool(founded.view.founding.continues)}
         result |= {"gave_up": founded.losses, "nodes_behind": founded.behind}
@@ -124,7 +135,11 @@ def _left_to_do(args: argparse.Namespace, view: "View") -> Iterator[str]:
     if kind == "snapshot" and args.backup and not view.models:
         command = ["exactmerge", "restore", "--from", str(args.backup), "--snapshot", snapshot]
         command += ["--key-file", args.key_file] if args.key_file else []
+        command += ["--accept-exposure"] if args.accept_exposure else []
         yield f"It has no models yet. Put them back with: {shlex.join(command)}"
+    if held := sorted(name for name, model in view.models.items() if model.round.has_returned):
+        yield "Rounds have come back, and are held, since a second version of one can give a site's update away. See:"
+        yield from (f"  exactmerge status {name}" for name in held)
     if locked := sorted(name for name, model in view.models.items() if model.round.model_id in view.locked):
         yield "A revocation may have been lost, so the sites are locked out. Check each model's sites, and then run:"
         yield from (f"  exactmerge site confirm {name}" for name in locked)

@@ -33,6 +33,9 @@ def register(commands: Commands) -> None:
         )
     approve = add_model_command(rounds, "approve", "publish the version that is held", _approve)
     approve.add_argument("--manifest", help="only if it is this merge, as `export` and `round report` name it")
+    approve.add_argument(
+        "--accept-exposure", action="store_true", help="even though sites may have another version of this round"
+    )
     discard = add_model_command(rounds, "discard", "set all of a round's uploads aside, and open the next", _discard)
     rollback = add_model_command(rounds, "rollback", "publish an earlier version's weights as the next", _rollback)
     rollback.add_argument("--to", type=int, required=True, metavar="VERSION", help="whose weights to restore")
@@ -64,6 +67,13 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     if unverified := sum(bool(row.unverified) for row in report.sites):
         lines.append(f"Uploads without proof of their start: {unverified:,}.")
     lines += [f"It restores version {report.restores}."] if report.restores is not None else []
+    if report.returned:
+        from exactmerge.rounds.returning import UNLISTED
+
+        lines.append("It has come back with a restore or a recovery, and takes `round approve --accept-exposure`.")
+        more = ", ..." if most and len(report.missing) > most else ""
+        lines.append(f"Missing ({len(report.missing):,}): {', '.join(report.missing[:most]) or 'none'}{more}")
+        lines.append(UNLISTED)
     lines += [f"Manifest: {report.manifest}"] if report.manifest else []
     lines += [f"In the way: {obstacle.message}." for obstacle in report.obstacles]
     lines += [f"Other sites can work out much of the update of {site}: {why}." for site, why in report.exposed.items()]
@@ -102,7 +112,9 @@ def _close(args: argparse.Namespace) -> None:
 
 
 def _approve(args: argparse.Namespace) -> None:
-    _show_closed(args, open_admin(args).approve(args.model, args.round, args.manifest), "Approved.")
+    closed = open_admin(args).approve(args.model, args.round, args.manifest, accept_exposure=args.accept_exposure)
+    state = f"Version {closed.round} is published" if closed.published else f"Round {closed.round} goes on as usual"
+    show(args, closed, f"Approved. {state}.")
 
 
 def _discard(args: argparse.Namespace) -> None:

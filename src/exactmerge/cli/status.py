@@ -73,8 +73,6 @@ def model_text(model: "ModelStatus") -> str:
     lines += [f"  Round {model.round} {state}.", f"  It is waiting for {model.waiting_for}."]
     if model.ended:
         lines[1:] = [f"  Its programme has ended. `exactmerge model reopen {model.name}` lets it go on."]
-        if erased := [site for each in model.obstacles if each.code == "exposed_update" for site in each.sites]:
-            lines.append(f"  To erase {_some(erased)} again, first use `round exclude --accept-exposure`.")
     elif model.drawn:
         named = f" Yet to upload: {_some(model.drawn_awaited)}" if model.drawn_awaited else ""
         lines.append(f"  It drew {model.drawn:,} of the sites.{named}")

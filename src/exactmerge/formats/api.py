@@ -273,6 +273,7 @@ MANIFEST_START = r"^[0-9a-f]{12,64}\Z"
 
 class Approval(Request, frozen=True):
     manifest: Annotated[str, Meta(pattern=MANIFEST_START)] | None = None  # or its start, as the dashboard shows it
+    accept_exposure: bool = False  # of an update, to sites that have another version of a round that has come back
 
 
 class Rollback(Request, frozen=True):
@@ -326,6 +327,8 @@ class ModelStatus(Struct, frozen=True):
     unimproved: int = 0  # scored versions since then, which count towards the policy's `plateau`
     uncompared: tuple[int, ...] = ()  # kept versions since then that too few of its sites have scored
     unranked: bool = False  # The scores could not be read in time, so `best` names no version.
+    returned: bool = False  # The round has come back with a restore or a recovery, and only an admin can publish it.
+    missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it
 
 
 class Usage(Struct, frozen=True):

@@ -95,6 +95,8 @@ class RoundReport(Struct, frozen=True):
     exposed: dict[str, str] = {}  # by site, why the version gives its update away; the site need not be in the round
     senders: dict[str, int] = {}  # as in RoundMetrics
     restores: int | None = None  # the version whose weights it publishes again, after a discard or a rollback
+    returned: bool = False  # It has come back with a restore or a recovery, and only an admin can publish it.
+    missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it
 
 
 class Refusal(Struct, frozen=True):

@@ -45,6 +45,7 @@ class Request:
     prune: bool = False
     prune_id: str | None = None  # confirms what a refused prune has listed
     key_file: str | Path | None = None  # the backup's
+    accepts_exposure: bool = False  # Rounds that come back are then not held.
 
 
 @dataclass(frozen=True)
@@ -104,7 +105,7 @@ class _Recovery:
                 raise Unavailable("another recovery has founded a ledger meanwhile; run this again", "conflict")
             chosen = survey.choose_again(chosen, was_furthest) if request.source else survey.choose(None)
             new = Cluster(secrets.token_hex(8), self.settings.nodes[0].copies, format=Cluster.NEWEST)
-            view = founding.first_view(survey, chosen, new, time.time())
+            view = founding.first_view(survey, chosen, new, time.time(), request.accepts_exposure)
             await self.home.found(view)
         failpoints.reach("after_opening")
         return Founded(chosen, view, survey.given_up(chosen), await self._wait_for_nodes(survey.witnesses, view))

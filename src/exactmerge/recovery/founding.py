@@ -22,6 +22,7 @@ from exactmerge.rounds import (
     lineage,
     people,
     retention,
+    returning,
     safeguards,
     tokens,
     trail,
@@ -44,7 +45,7 @@ class NewLedger(Protocol):
     async def commit(self, transaction: Transaction) -> int | None: ...
 
 
-def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> View:
+def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, accepts_exposure: bool = False) -> View:
     """`new` has the ledger's id, and stands in for the cluster if the candidate names none."""
     old, is_lossless = chosen.view, survey.is_lossless(chosen)
     view = View.of(Snapshot(old.revision, [] if chosen.is_snapshot else list(_inherited(old))))
@@ -78,7 +79,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
         if without:
             _delete(view, admin.redirect(view, model, model.round).writes)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
-        put(Put(f"model/{model.name}", encode(current if is_lossless else lineage.forked(current, now))))
+        current = current if is_lossless else lineage.forked(current, now, accepts_exposure)
+        put(Put(f"model/{model.name}", encode(current)))
     if not is_lossless:  # A revocation may be among the losses.
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):
@@ -91,7 +93,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float) -> V
             apply(people.set_token(view, name, None, trail.RECOVERY, now))
         if expiry.SEALING in view.raw:  # The history that is given up may have sealed renewals with another key.
             apply(expiry.heed_other_seals(view, now))
-    apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}"))
+    despite = returning.ACCEPTED if accepts_exposure and not (is_lossless or chosen.is_snapshot) else ""
+    apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}{despite}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     founding = Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.word or chosen.source)
     rivals = (other.view for other in survey.candidates if other.is_whole and not other.is_settled_by(old))

@@ -21,6 +21,7 @@ from exactmerge.rounds import (
     participation,
     placement,
     retention,
+    returning,
     room,
     rules,
     safeguards,
@@ -39,7 +40,6 @@ from exactmerge.rounds.facts import (
     Round,
     blob_prefix,
     tag,
-    unseen_upload,
 )
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import Model, View
@@ -327,20 +327,15 @@ def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Tra
 
 
 def _without(model: Model, sites: Sequence[str]) -> Round:
-    """An erased site may have no upload here; see `obstacles.erased_sites`."""
-    unseen = {unseen_upload(site, model.round.number) for site in sites}
-    erased = tuple(each for each in model.round.erased if each not in unseen)
-    dropped = frozenset(map(tag, (*filter(model.has_upload_of, sites), *(each.site for each in model.excluded))))
+    dropped = frozenset(map(tag, (*sites, *(each.site for each in model.excluded))))
     if len(dropped) + len(model.round.dropped_earlier) > MOST_TAGS:
         raise Refused(f"at most {MOST_TAGS:,} sites' uploads can be set aside by name; discard the round", "too_large")
-    return replace(model.round, dropped=dropped, erased=erased)
+    return replace(model.round, dropped=dropped)
 
 
 def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool, *relied_on: Guard) -> Transaction:
     """Two merges that differ by a site give its update to whoever has both."""
     changed = _without(model, sites)
-    if not accepts and (erased := sorted({*obstacles.erased_sites(model)} & {*sites})):
-        raise Refused(obstacles.of_erased(model, erased).message, "exposed_update")
     if model.asked.shown == changed.number:
         if not accepts:
             raise Refused(
@@ -356,8 +351,6 @@ def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool
 
 def _goes_on_without(model: Model, sites: Sequence[str]) -> str:
     despite = ", though a site has fetched its held version" if model.asked.shown == model.round.number else ""
-    if not {*obstacles.erased_sites(model)}.isdisjoint(sites):
-        despite = ", though sites may have a version from before an erasure"
     return f"{model.name}: round {model.round.number} goes on without {_names(sites)}{despite}"
 
 
@@ -388,14 +381,6 @@ def _check_left_out(model: Model, number: int, sites: Sequence[str], receipts: R
         raise Refused(f"round {number} is published, so it is too late to exclude from it; roll back", "conflict")
 
 
-def _is_erased_without_upload(view: View, model: Model, site: str, number: int) -> bool:
-    """In a model that has come back. The exclusion of such a site only ends a wait, and sets nothing aside."""
-    enrolment, entry = model.sites.get(site), model.entries.get(site)
-    if enrolment is None or enrolment.token_hash or (entry and entry.round >= number):
-        return False
-    return tokens.ended(model.round.model_id, tokens.brought_back(site, enrolment.number)).key in view.raw
-
-
 def exclude(
     view: View,
     name: str,
@@ -408,14 +393,12 @@ def exclude(
     """It takes effect even if what is left may not be published: a bad upload must not win for want of others."""
     model = view.model(name)
     rules.check_round(model, number)
-    erased = set(obstacles.erased_sites(model) if number == model.round.number else ())
-    sites = [site for site in sites if site in erased or not _is_erased_without_upload(view, model, site, number)]
     if number < model.round.number:
         _check_left_out(model, number, sites, receipts)
         return None
-    if absent := [site for site in sites if not (model.has_upload_of(site) or site in erased)]:
+    if absent := [site for site in sites if not model.has_upload_of(site)]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
-    fresh = [site for site in dict.fromkeys(sites) if site in erased or not model.is_set_aside(site)]
+    fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site)]
     if not fresh:
         return None
     transaction = _merge_without(view, model, fresh, accepts_exposure)
@@ -423,10 +406,17 @@ def exclude(
 
 
 def approve(
-    view: View, name: str, number: int, manifest: str | None, now: float, answering: Collection[str] | None = None
+    view: View,
+    name: str,
+    number: int,
+    manifest: str | None,
+    now: float,
+    answering: Collection[str] | None = None,
+    accepts_exposure: bool = False,
 ) -> Transaction | None:
     """Publish the held version, whose manifest must begin like this one, if one is given.
 
+    A round that has come back takes `accepts_exposure`. While it is open, that lets it go on by its policy.
     `answering` are the nodes that were just heard from: one that has died keeps its lease for some seconds.
     """
     model = view.model(name)
@@ -435,9 +425,14 @@ def approve(
     check_not_set_aside(model, number, "approve")
     if published and number not in model.versions:
         raise _forgotten(model, number, "it was approved")
+    despite = returning.ACCEPTED if not published and model.round.has_returned else ""
     if not published:
+        if model.round.open and accepts_exposure and manifest is None:
+            return logged(returning.release(view, model), now, "approve", f"{name}: round {number}{despite}")
         if model.round.open:
             raise Refused(f"no version is held: round {number} is still open", "conflict")
+        if despite and not accepts_exposure:
+            raise Refused(returning.decision(model), "exposed_update")
         obstacles.check(model)
         durable = model.held and rules.is_durable(view, model.blob(model.held.blob))
         if not durable or rules.complete_results(view, model, len(model.results)) is None:
@@ -450,7 +445,7 @@ def approve(
     quorum = rules.with_quorum(view, view.live if answering is None else answering)
     moving = rules.move_on(view, model, replace(version, published_at=now))
     transaction = Transaction((*moving.guards, *quorum), moving.writes)
-    return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}")
+    return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}{despite}")
 
 
 def drop(

@@ -31,6 +31,7 @@ from exactmerge.rounds import (
     history,
     participation,
     people,
+    returning,
     rules,
     safeguards,
     tokens,
@@ -489,10 +490,12 @@ class Finishing:
         _check_same(view, self._saved.name, self._saved.round.model_id, self._begun)
         return put_new(view, facts, self._begun.key)
 
-    def end(self, view: View, now: float) -> Transaction | None:
+    def end(self, view: View, now: float, accepts_exposure: bool = False) -> Transaction | None:
         saved = self._saved
         # An open round gets its whole time again, or the outage would have used it up.
-        current = forked(replace(saved.round, opened_at=now) if saved.round.open else saved.round, now)
+        current = forked(
+            replace(saved.round, opened_at=now) if saved.round.open else saved.round, now, accepts_exposure
+        )
         current, without = erasure.set_aside_again(view, view.model(saved.name, unfinished=True), current)
         if (transaction := self.add(view, [Put(self._begun.key, encode(current)), *_deletions(view, saved)])) is None:
             return None
@@ -503,7 +506,7 @@ class Finishing:
         if is_short or put_new(view, sites):  # A token may have ended meanwhile.
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
         detail = f"{saved.name}: version {saved.version}" + (f"; {without}" if without else "")
-        return admin.logged(transaction, now, "restore", detail)
+        return admin.logged(transaction, now, "restore", detail + returning.ACCEPTED * accepts_exposure)
 
 
 def marks_of(log: Iterable[Action]) -> set[object]:

@@ -4,7 +4,6 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 """
 
 import ast
-from collections.abc import Iterator
 from functools import reduce
 
 import msgspec
@@ -17,7 +16,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.rounds import admin, books, exposure, obstacles, participation, rules, safeguards, tokens, trail
 from exactmerge.rounds.cutting import cut, write_bytes
-from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag, unseen_upload
+from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
@@ -44,8 +43,6 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
             "that update. First approve or discard the round, or use `round exclude --accept-exposure`",
             "exposed_update",
         )
-    if site in obstacles.erased_sites(model):
-        raise Refused(obstacles.of_erased(model, [site]).message, "exposed_update")
     left = Enrolment(None, first_round=old.first_round, number=old.number, numbered_in=old.numbered_in, erased=True)
     revoking = admin.set_token(view, name, site, None, now) or Transaction((), ())
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
@@ -56,7 +53,6 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
         )
-        writes.append(_last_counted(model, site))
     current = replace(
         current,
         dropped_earlier={each: at for each, at in current.dropped_earlier.items() if each not in (site, tag(site))},
@@ -77,19 +73,6 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         writes.append(Put(f"model/{name}", encode(current)))
     guards = tuple(map(view.unchanged, (f"model/{name}", f"asked/{name}", key, *_own_keys(name, site))))
     return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
-
-
-def _last_counted(model: Model, site: str) -> Put:
-    """A model that was put back does not know what the site sent in the history that it gave up."""
-    last = min(model.entries[site].round, model.version) if site in model.entries else 0
-    mark = tokens.last_counted(site, model.sites[site].number, None if model.round.forks else last)
-    return tokens.ended(model.round.model_id, mark)
-
-
-def _left_before(site: str, enrolment: Enrolment, number: int, ended: frozenset[str]) -> bool:
-    """Whether its erasure shows that it counted neither in this round nor in a later one."""
-    unknown, *earlier = (tokens.last_counted(site, enrolment.number, last) for last in (None, *range(number)))
-    return tokens.any_in(ended, earlier) and not tokens.any_in(ended, [unknown])
 
 
 def name_mark(name: str, site: str) -> Put:
@@ -157,37 +140,21 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
     return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
 
 
-def _unseen_uploads(view: View, model: Model, current: Round, ended: frozenset[str]) -> Iterator[str]:
-    """Of the erased sites that may have counted in this round, though it comes back without an upload of theirs."""
-    for site, enrolment in model.sites.items() if current.open else ():
-        has_upload = site in model.entries and model.entries[site].round == current.number
-        if has_upload or tokens.in_force(view, model, site):
-            continue
-        upload = unseen_upload(site, current.number)
-        is_erased = tokens.any_in(ended, [tokens.erased_later(upload)])
-        if is_erased and not _left_before(site, enrolment, current.number, ended):
-            yield upload
-
-
 def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, str]:
-    """A round that comes back from before some erasures, and words for the log if that sets uploads aside.
+    """A round that comes back, less the uploads of sites that were erased since, and words for the log if it had any.
 
     An erasure ends the token. So a site that still has one was let in after it, and has sent that upload anew.
-    An upload that the erasure did not itself set aside may be in a published version. It stops the round instead,
-    and so does one that the site may have sent after the round was saved.
     """
     ended = tokens.all_ended(view, current.model_id)
-    uploads = {
-        site: entry.upload
+    sites = [
+        site
         for site, entry in model.entries.items()
         if entry.round == current.number and not current.sets_aside(site, entry.round)
         if not tokens.in_force(view, model, site)
-    }
-    sites = [site for site, upload in uploads.items() if tokens.any_in(ended, [tokens.erased(upload)])]
-    later = (upload for upload in uploads.values() if tokens.any_in(ended, [tokens.erased_later(upload)]))
-    erased = tuple(dict.fromkeys((*current.erased, *later, *_unseen_uploads(view, model, current, ended))))
+        if entry.upload in current.erased or tokens.any_in(ended, [tokens.erased(entry.upload)])
+    ]
     words = f"round {current.number} goes on without the erased {obstacles.listed(sites, 100)}" if sites else ""
-    return replace(current, dropped=current.dropped.union(map(tag, sites)), erased=erased), words
+    return replace(current, dropped=current.dropped.union(map(tag, sites))), words
 
 
 def receipt_in(receipts: Receipts, site: str) -> Receipt | None:

@@ -25,8 +25,8 @@ class Expected(NamedTuple):
 def _difference(model: Model, number: int, expected: Expected, leaving: Collection[str]) -> str | None:
     if number != model.round.number:  # Nothing can be changed in it, and each rule says so in its own way.
         return "has been published" if expected.hold and 0 < number <= model.version else None
-    if expected.hold not in (None, model.policy.hold):
-        return "would now be held for approval" if model.policy.hold else "would now be published without approval"
+    if expected.hold not in (None, is_held := model.policy.hold or model.round.has_returned):
+        return "would now be held for approval" if is_held else "would now be published without approval"
     if expected.uploads not in (None, len(model.counted)):
         return f"now has {obstacles.counted(len(model.counted), 'upload')}, not {expected.uploads:,}"
     left, least = len({receipt.site for receipt in model.counted}.difference(leaving)), obstacles.min_sites(model)

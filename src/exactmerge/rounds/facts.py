@@ -78,11 +78,6 @@ def tag(site: str) -> str:
     return site if len(name) <= TAG_BYTES + len('""') else f"/{digest(name)}"[:TAG_BYTES]
 
 
-def unseen_upload(site: str, number: int) -> str:
-    """Stands for the hash of an upload that the site may have sent to this round in a history that was given up."""
-    return digest(encode(["unseen upload", site, number]))
-
-
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
@@ -207,8 +202,14 @@ class Round(Struct, frozen=True):
     forks: tuple[tuple[int, float], ...] = ()
     draw: Draw | None = None
     sealed_until: int = 0  # the round in which the policy seal_uploads was last lifted, whose uploads stay sealed
-    # Hashes of its blobs that went with a site, and that no write may name again. Any `unseen_upload` is among them.
-    erased: tuple[str, ...] = ()
+    erased: tuple[str, ...] = ()  # hashes of its blobs that went with a site, and that no write may name again
+    returned: int | None = None  # the round that is held since the model was put back, or 0; see lineage.forked
+
+    @property
+    def has_returned(self) -> bool:
+        """Whether sites may have another version of this round, so that only an admin may publish it."""
+        last_fork = self.forks[-1][0] + 1 if self.forks else None  # Releases before 0.8.0 recorded only that.
+        return self.restores is None and 0 < self.number == (last_fork if self.returned is None else self.returned)
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import lineage, retention, tokens
+from exactmerge.rounds import admin, erasure, lineage, retention, tokens
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
@@ -131,6 +131,9 @@ class OldNote(Struct, frozen=True):
 def next_write(view: View) -> Transaction | None:
     """Records one of the facts that those releases left only in the admin log."""
     for model in view.models.values():
+        # Before 0.8.0, an erased site's upload that came back stayed in its round, and stopped it.
+        if model.round.erased and (current := erasure.set_aside_again(view, model, model.round)[0]) != model.round:
+            return admin.redirect(view, model, current)
         for fact in _unrecorded(view, model) if model.version >= 0 else ():
             return Transaction((view.unchanged(f"model/{model.name}"),), (fact,))
     return None

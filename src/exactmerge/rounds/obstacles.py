@@ -14,7 +14,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.charges import TIMES_MEDIAN, check_not_dominant
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.review import Obstacle
-from exactmerge.rounds.facts import Claims, Precedent, unseen_upload
+from exactmerge.rounds.facts import Claims, Precedent
 from exactmerge.rounds.totals import Tally
 from exactmerge.rounds.view import Model
 
@@ -145,26 +145,6 @@ def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
         )
 
 
-def erased_sites(model: Model) -> list[str]:
-    """For whom the round under way, which has come back, waits for the admin; see `erasure.set_aside_again`."""
-    if not (erased := set(model.round.erased)) or model.round.restores is not None:
-        return []
-    absent = (site for site in model.sites if not model.has_upload_of(site))
-    unseen = [site for site in absent if unseen_upload(site, model.round.number) in erased]
-    return [receipt.site for receipt in model.counted if receipt.upload in erased] + unseen
-
-
-def of_erased(model: Model, sites: Sequence[str]) -> Obstacle:
-    number = model.round.number
-    return Obstacle(
-        "exposed_update",
-        f"round {number} has come back from before the erased {listed(sites)} left. If a version {number} had "
-        "their uploads, a merge without them gives their updates away to whoever has that. Discard the round, "
-        "which leaves them only an estimate from the next, or accept that with `round exclude --accept-exposure`",
-        tuple(sites),
-    )
-
-
 def _overweight(model: Model) -> Iterator[Obstacle]:
     tally = _tally(model)
     if over := sorted(tally.over_cap):
@@ -186,8 +166,6 @@ def _overweight(model: Model) -> Iterator[Obstacle]:
 def _find(model: Model) -> Iterator[Obstacle]:
     if not model.round.number or model.round.restores is not None:
         return
-    if erased := erased_sites(model):
-        yield of_erased(model, erased)
     least = min_sites(model)
     if len(model.counted) < least:
         yield _too_few(model, least)

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from exactmerge.formats.manifest import Receipt, Receipts, Result
 from exactmerge.formats.review import BASE_BITS, Measures, RoundMetrics, RoundReport, SiteReport
-from exactmerge.rounds import exposure, obstacles, outliers
+from exactmerge.rounds import exposure, obstacles, outliers, returning
 from exactmerge.rounds.view import Model
 
 METRICS_A_ROUND = 32  # those that the most sites sent; sites choose the names, and the means are kept for ever
@@ -113,4 +113,6 @@ def under_way(model: Model) -> RoundReport:
         exposed=exposed,
         senders=metrics.senders,
         restores=model.round.restores,
+        returned=model.round.has_returned,
+        missing=returning.missing(model),
     )

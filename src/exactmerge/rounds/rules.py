@@ -23,6 +23,7 @@ from exactmerge.rounds import (
     placement,
     refusals,
     report,
+    returning,
     room,
     sampling,
     settings,
@@ -243,7 +244,8 @@ def is_time(model: Model, open_for_s: float) -> bool:
 
 
 def is_due(model: Model, open_for_s: float) -> bool:
-    return model.round.open and is_time(model, open_for_s) and not obstacles.of(model)
+    is_ready = model.round.open and is_time(model, open_for_s) and not returning.stays_open(model)
+    return is_ready and not obstacles.of(model)
 
 
 def _same_rules(view: View, name: str) -> tuple[Guard, ...]:
@@ -349,7 +351,8 @@ def complete_results(view: View, model: Model, count: int) -> list[Recorded] | N
 
 def _is_to_hold(model: Model) -> bool:
     """A rollback needs no approval: its weights were published before, and the admin has just asked for them."""
-    return model.policy.hold and model.round.number > 0 and model.round.restores is None
+    is_by_policy = model.policy.hold and model.round.number > 0 and model.round.restores is None
+    return is_by_policy or model.round.has_returned
 
 
 def results_to_publish(view: View, model: Model, count: int) -> list[Recorded] | None:
@@ -388,6 +391,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks,
+        returned=current.returned,
         sealed_until=current.sealed_until,
         draw=sampling.next_draw(model) if current.number else None,
     )
@@ -409,7 +413,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
 def publish(
     view: View, results: Sequence[Recorded], manifest: Manifest, digest: str, placed: Placed, now: float
 ) -> Transaction | None:
-    """Publishes the version or, if the policy says so, holds it for approval."""
+    """Publishes the version or holds it for approval."""
     model = view.model(manifest.model, unfinished=True)
     name, current = model.name, model.round
     if placed.blob != model.blob(placed.blob.hash):

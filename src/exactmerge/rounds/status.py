@@ -8,7 +8,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, Usage
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
-from exactmerge.rounds import dealing, obstacles, placement, retention, rules, sampling, tokens
+from exactmerge.rounds import dealing, obstacles, placement, retention, returning, rules, sampling, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.scores import ranking
@@ -119,7 +119,7 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         )
     if model.has_ended:
         return f"nothing, since the programme has ended. `exactmerge model reopen {model.name}` lets it go on"
-    if lost and not obstacles.erased_sites(model):
+    if lost:
         return (
             f"{counted(len(lost), 'accepted upload')} with no reachable copy: the nodes that hold them must return, "
             "or the sites must send them again, or an admin must drop them from the closed round"
@@ -127,6 +127,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
     if model.policy.paused and model.round.open and not model.has_ended:
         return f"an admin to end its pause: `exactmerge model resume {model.name}`"
     found, least = obstacles.of(model), obstacles.min_sites(model)
+    if model.round.has_returned and (model.round.open or model.held or found):
+        return "a decision: " + ". Also, ".join([returning.decision(model), *(each.message for each in found)])
     if model.round.open and [obstacle.code for obstacle in found] == ["too_few_sites"]:
         return f"{counted(least - len(model.counted), 'more upload')}, to reach the minimum of {least}"
     if found:
@@ -216,11 +218,11 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
     if found := obstacles.of(model):
         if model.round.open and found[0].code == "too_few_sites":
             return f"more uploads, since it needs at least {obstacles.min_sites(model)}", True
-        if obstacles.erased_sites(model):
-            return "the admin's decision on an erased site's upload", True
         few = found[0].code in ("too_few_sites", "exposed_update")
         cause = "too few sites stand behind its changes" if few else "a site claims too much weight"
         return f"the admin's decision, since {cause}", True
+    if returning.stays_open(model):
+        return "its other sites or the admin's decision, since it has come back with a restore or a recovery", True
     return ("the admin's approval: its version is merged, and held", True) if model.held else ("the merge", False)
 
 
@@ -280,6 +282,8 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         best=model.best,
         uncompared=ranking.uncompared(model),
         unranked=model.policy.best not in (None, model.ranking.by) and model.version >= 0,
+        returned=model.round.has_returned,
+        missing=returning.missing(model),
         unimproved=0 if model.best is None else len(model.ranking.stale),
     )
 

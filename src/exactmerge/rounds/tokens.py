@@ -17,7 +17,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.rounds.facts import Enrolment, Entry, Round, unseen_upload
+from exactmerge.rounds.facts import Enrolment, Entry
 from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import Model, View
 
@@ -27,9 +27,6 @@ TAKEN_OVER, DELETION = "to-", "deletion-"
 
 class Roster(Protocol):
     """A model, in a ledger or in a snapshot."""
-
-    @property
-    def round(self) -> Round: ...
 
     @property
     def sites(self) -> Mapping[str, Enrolment]: ...
@@ -107,31 +104,15 @@ def was_erased_since(site: str, seen: Collection[str], later: Collection[str]) -
     return any_in(later, [next_erasure(site, seen)])
 
 
-def erased_later(upload: str) -> str:
-    """Stands in the set for an upload whose site was erased at some other time than during its round.
-
-    So a version with it may be out, and a merge without it would then give its update away.
-    """
-    return digest(encode(["erased later", upload]))
-
-
-def last_counted(site: str, number: int, round: int | None) -> str:
-    """Stands in the set for the last round that an erased site may have counted in. None if its erasure cannot tell."""
-    return digest(encode(["last counted", site, number, round]))
-
-
 def brought_back(site: str, number: int) -> str:
     """Stands in the set for an erased site that a saved model still has. A namesake has another number."""
     return digest(encode(["brought back", site, number]))
 
 
 def of_erased(model: Roster, site: str) -> list[str]:
-    """Marks for that site, for the last upload that the model has of it, and for one that it may have sent since."""
-    uploads = [
-        unseen_upload(site, model.round.number),
-        *([model.entries[site].upload] if site in model.entries else []),
-    ]
-    return [brought_back(site, model.sites[site].number), *map(erased_later, uploads)]
+    """Marks for that site, and for the last upload that the model has of it."""
+    uploads = [erased(model.entries[site].upload)] if site in model.entries else []
+    return [brought_back(site, model.sites[site].number), *uploads]
 
 
 def of_erased_since(model: Roster, seen: Collection[str], later: Collection[str]) -> set[str]:

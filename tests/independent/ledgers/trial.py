@@ -100,7 +100,7 @@ class Trial:
 
     def recover(self, *options):
         """As the manual says. Whatever it answers, the judge allows no loss."""
-        answer = self.ask_recovery(*options)
+        answer = self.ask_recovery(*options, "--accept-exposure")
         self.say(f"recovered from {answer['founded_from']}; said to be lossless: {answer.get('is_lossless')}")
         self.counts["recovery"] += bool(answer["founded_from"])
         if not answer.get("is_lossless", True):

@@ -415,16 +415,22 @@ class Admin(Erasing, Scores):
             )
             self._warn_of(model, "exposed_update", "dominant_site")
 
-    def approve(self, model: str, round: int | None = None, manifest: str | None = None) -> api.Closed:
-        """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again."""
+    def approve(
+        self, model: str, round: int | None = None, manifest: str | None = None, *, accept_exposure: bool = False
+    ) -> api.Closed:
+        """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again.
+
+        A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
+        """
         if manifest is not None and not re.match(api.MANIFEST_START, str(manifest)):
             raise Refused(f"{manifest!r} is no manifest: give at least the first 12 characters that `export` printed")
-        request = _request(api.Approval, {"manifest": manifest})
+        request = _request(api.Approval, {"manifest": manifest, "accept_exposure": accept_exposure})
         if manifest and round is None and (latest := self.latest(model)).open and latest.manifest.startswith(manifest):
             round = latest.version or None  # A repeat
         with self._round(request, model, round) as number:
             closed = self._change("POST", _model(model, "rounds", number, "approve"), api.Closed, request)
-        self._saw(model, closed.model_id, number)
+        if closed.published:
+            self._saw(model, closed.model_id, number)
         return closed
 
     def discard_round(self, model: str, round: int | None = None, wait: bool = True) -> api.Closed:
@@ -436,7 +442,7 @@ class Admin(Erasing, Scores):
         """Of the round under way or a kept version's: by default the former if it has uploads, or else the newest."""
         if round is None:
             status = self.model_status(model)
-            round = status.round if status.accepted else max(1, status.round - 1)
+            round = status.round if status.accepted or status.returned else max(1, status.round - 1)
         return self._get(_model(model, "rounds", whole_number(round, "the round", 1), "report"), RoundReport)
 
     def metrics(self, model: str) -> list[RoundMetrics]:
@@ -501,7 +507,7 @@ class Admin(Erasing, Scores):
                 return number, status.held.manifest
             if status.obstacles:
                 raise Refused(f"version {number} waits for {status.waiting_for}", status.obstacles[0].code)
-            if status.policy.hold:
+            if status.policy.hold or status.returned:
                 self._follow(model, api.Closed(number, None, False), True, math.inf)
                 return self._to_export(model, version, held)
         kept, which = ", ".join(map(str, latest.kept)), "held version" if held else "version"

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import BEST, HELD, OPEN_REQUESTS, ScoreRequest, Which
-from exactmerge.rounds import obstacles
+from exactmerge.rounds import obstacles, returning
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Ask, Asked
 from exactmerge.rounds.ledger import Put, Transaction
@@ -25,7 +25,7 @@ def _write(view: View, model: Model, asked: Asked) -> Transaction:
 
 def _open(model: Model) -> dict[str, Ask]:
     def is_stored(manifest: str, number: int) -> bool:
-        stored = model.versions.get(number) or model.held
+        stored = model.versions.get(number) or (None if model.round.has_returned else model.held)
         return stored is not None and stored.manifest == manifest
 
     return {manifest: ask for manifest, ask in model.asked.requests.items() if is_stored(manifest, ask.version)}
@@ -47,6 +47,8 @@ def _number(model: Model, which: Which) -> int:
                 f"model {model.name} has no best version: it takes the policy --best, and scores", "not_found"
             )
         return model.best
+    if which in (HELD, model.round.number) and model.round.has_returned:
+        raise Refused(f"no site may fetch the held version, since {returning.decision(model)}", "exposed_update")
     if which in (HELD, model.round.number) and model.policy.hold and not (model.round.open or model.held):
         obstacles.check(model)
         raise Unavailable(f"version {model.round.number} is being merged, and cannot be scored yet", "merging")

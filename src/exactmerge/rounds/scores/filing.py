@@ -48,7 +48,7 @@ def why_private(model: Model, site: str) -> str:
 
 def shown_to(model: Model, site: str, number: int) -> Version:
     """A version that is kept, or the held one if the admin has asked this site to score that very merge."""
-    if model.held and number == model.round.number and site in model.sites:
+    if model.held and number == model.round.number and site in model.sites and not model.round.has_returned:
         asked = model.asked.requests.get(model.held.manifest)
         if asked and model.sites[site].number in (asked.sites or ()):
             return model.held

@@ -129,10 +129,15 @@ async def restore_blob(call: Call) -> None:
     await store.mirror.transact(lambda view: backup.add_blob(view, name, begun, placed, kind))
 
 
-@routes.add("POST", RESTORE + "/finish", Access.OWNER, body=SavedModel)
+class FinishQuery(Struct):
+    accept_exposure: bool = False  # The round that comes back is then not held.
+
+
+@routes.add("POST", RESTORE + "/finish", Access.OWNER, query=FinishQuery, body=SavedModel)
 async def finish_restore(call: Call) -> None:
     """Write the model's facts. Only then can sites use it."""
     saved, mirror = await _facts(call, SavedModel), call.services.mirror
+    accepts = call.query(FinishQuery).accept_exposure
     saved.check()
     if backup.is_restored(mirror.view, saved):
         return
@@ -142,7 +147,7 @@ async def finish_restore(call: Call) -> None:
             await mirror.transact(partial(finishing.add, facts=facts))
     if saved.policy.token_lifetime_s:
         await renewing.heed_other_seals(call.services)
-    await mirror.transact(lambda view: finishing.end(view, host.wall()))
+    await mirror.transact(lambda view: finishing.end(view, host.wall(), accepts))
 
 
 class LinesQuery(Struct):

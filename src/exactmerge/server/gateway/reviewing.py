@@ -148,9 +148,12 @@ async def _answering(store: Store) -> set[str]:
 
 @routes.add("POST", A_ROUND + "/approve", Access.DECIDERS, query=ChangeQuery, body=api.Approval, answer=api.Closed)
 async def approve_version(call: Call) -> api.Closed:
-    """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged."""
-    name, number, manifest = call.model.name, call.number("round"), (await call.json(api.Approval)).manifest
-    store = call.services.store
+    """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged.
+
+    A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
+    """
+    name, number, asked = call.model.name, call.number("round"), await call.json(api.Approval)
+    store, manifest = call.services.store, asked.manifest
 
     def is_settled() -> bool:
         return call.model.round.number != number or call.model.round.open or bool(call.model.held)
@@ -161,10 +164,10 @@ async def approve_version(call: Call) -> api.Closed:
         answering = await _answering(store)
 
     def decide(view: View) -> Transaction | None:
-        return admin.approve(view, name, number, manifest, host.wall(), answering)
+        return admin.approve(view, name, number, manifest, host.wall(), answering, asked.accept_exposure)
 
     try:
-        await change(call, ROUND, decide, manifest, "approve")
+        await change(call, ROUND, decide, asked, "approve")
     except Refused as refusal:
         if refusal.code == "stale":  # Waiting for silent peers loses every race, so the caller must go elsewhere.
             rules.with_quorum(store.mirror.view, answering)

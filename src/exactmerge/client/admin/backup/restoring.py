@@ -24,7 +24,6 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
-from exactmerge.rounds.facts import unseen_upload
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.safeguards import Limits
 from exactmerge.rounds.snapshots import Snapshot
@@ -66,15 +65,6 @@ def _is_there(cluster: Backup, saved: SavedModel) -> bool:
 
 
 def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
-    """The cluster may not know what came after the snapshot, so only the admin can judge these."""
-    log.warning(
-        "if sites have already pulled a version %d of %s, making it anew with one site more or less will give away "
-        "that site's update to them; have the same sites push again. Discarding round %d is no cure, since the next "
-        "trains from the same weights, and so still gives them an estimate",
-        model.round.number,
-        model.name,
-        model.round.number,
-    )
     if model.lost:
         log.warning(
             "the snapshot lacks the accepted uploads of %s. Round %d waits until those sites send them again, or "
@@ -99,18 +89,26 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
         )
 
 
+def _warn_of_hold(restored: SavedModel) -> None:
+    if number := restored.round.returned:
+        log.warning(
+            "round %d of %s is held. If sites have already pulled its version, making it anew with one site more or "
+            "less will give away that site's update to them. `exactmerge status` lists who is missing. Wait for the "
+            "same sites to push again, discard the round, or run `exactmerge round approve %s --accept-exposure`",
+            number,
+            restored.name,
+            restored.name,
+        )
+
+
 def _warn_of_erased(saved: SavedModel, restored: SavedModel) -> None:
     revoked = (site for site, each in restored.sites.items() if site in saved.sites and not each.token_hash)
     marks = {site: tokens.brought_back(site, saved.sites[site].number) for site in revoked}
     if erased := [site for site, mark in marks.items() if tokens.any_in(restored.ended, [mark])]:
-        counted = (entry.upload for site, entry in restored.uploads.items() if not restored.sets_aside(site))
-        unseen = (unseen_upload(site, restored.round.number) for site in erased)
-        waits = not set(restored.round.erased).isdisjoint([*counted, *unseen])
         log.warning(
-            "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`%s",
+            "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`",
             listed(erased, 100),
             restored.name,
-            f" once you have decided on round {restored.round.number}, as `exactmerge status` asks" if waits else "",
         )
 
 
@@ -189,6 +187,7 @@ def _put_back(
     taken: Backup,
     every: Sequence[Snapshot],
     cluster: Backup,
+    accepts_exposure: bool,
 ) -> tuple[int, list[str]]:
     """Returns the bytes that were sent, and the log's unread blobs."""
     transport, moved_bytes = admin.transport, 0
@@ -212,7 +211,8 @@ def _put_back(
             except Refused as refusal:  # A node that was frozen may have ended an earlier attempt meanwhile.
                 if refusal.code != "conflict" or not _is_there(facts_of(admin, look=True), model):
                     raise
-            admin.run(transport.ask("POST", route("restore", "models", "finish"), object, model, WORK_S))
+            finish = route("restore", "models", "finish", accept_exposure="true" if accepts_exposure else None)
+            admin.run(transport.ask("POST", finish, object, model, WORK_S))
             moved_bytes += sum(blob.size for blob in wanted)
             restored.append(model.name)
             _warn_of_restore(admin, model)
@@ -226,11 +226,13 @@ def restore(
     snapshot: str | None = None,
     *,
     key_file: str | Path | None = None,
+    accept_exposure: bool = False,
 ) -> Summary:
     """Put those of a snapshot's models on the cluster that it lacks. A restore that was cut goes on where it was.
 
     Without `snapshot` it takes the newest, and refuses to choose among rival histories.
     `models` chooses some by name or id, each from the newest snapshot that has it. So a deleted one can come back.
+    Each model's round is held for an admin's decision, unless `accept_exposure` is given.
     """
     place = place_of(source)
     with archive_in(place, "the restore", key_file) as archive:
@@ -257,12 +259,15 @@ def restore(
         homes = {model.id: salvage.home_of(model, sources.get(model.id, taken), found.snapshots) for model in lacking}
         lacking = [model.with_outlived(homes[model.id].backup) for model in lacking]
         lacking = lacking and _as_later_logs_say(admin, blobs, lacking, homes, found.snapshots)
-        moved_bytes, unread = _put_back(admin, archive, lacking, taken.backup, found.snapshots, cluster)
+        moved_bytes, unread = _put_back(
+            admin, archive, lacking, taken.backup, found.snapshots, cluster, accept_exposure
+        )
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
     present = [model for model in facts_of(admin, look=True).models if model.id in ids]
     for model in present:
         if model.name in restored:
             saved = next(each for each in picked if each.id == model.id)
+            _warn_of_hold(model)
             _warn_of_erased(saved, model)
             _warn_of_safeguards(saved, model)
             _warn_of_lifetime(model, found.snapshots)

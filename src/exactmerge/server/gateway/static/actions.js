@@ -23,7 +23,14 @@ function stillFlagged({ current: { flags } }) {
   ];
 }
 
-const ending = ({ policy }) => (policy.hold ? "held for your approval" : "published to all sites");
+function stillExposed({ model: { returned, round, missing } }) {
+  const lacks = missing.length ? ["It lacks ", ...listed(missing), "."] : ["It lacks no enrolled site."];
+  const danger = `The round has come back. If sites already have a version ${round}, one with a site more or less gives that site's update away. `;
+  return returned ? [[danger, ...lacks, " Sites that are erased, or were enrolled in the history that was given up, cannot be listed."]] : [];
+}
+
+const isToHold = ({ policy, returned }) => policy.hold || returned;
+const ending = (model) => (isToHold(model) ? "held for your approval" : "published to all sites");
 
 function restoring(state, version) {
   const uploads = state.current.counted, moreMayCome = state.model.open && uploads >= MANY_UPLOADS;
@@ -38,22 +45,23 @@ const PLANS = {
   close(state) {
     const { model } = state, uploads = counted(state.current.counted, "upload");
     const text = [[`It has ${uploads} so far. All that come before the close are merged and ${ending(model)}.`]];
-    const shown = { if_hold: model.policy.hold };
+    const shown = { if_hold: isToHold(model) };
     return { title: `Close round ${model.round} of ${model.name}?`, text, verb: "Close", route: "close", body: {}, shown, warnings: stillFlagged };
   },
   exclude(state, data) {
     const sites = JSON.parse(data.sites), { model } = state, left = state.current.counted - sites.length;
     const text = [["The round is merged without ", ...listed(sites), ". This cannot be undone, and each such site is told."]];
-    const shown = { if_enough: left >= model.min_sites, if_hold: model.policy.hold };
+    const shown = { if_enough: left >= model.min_sites, if_hold: isToHold(model) };
     if (!shown.if_enough) text.push([`That leaves ${counted(left, "upload")}, and a version needs ${model.min_sites}.`]);
     text.push([`If what is left needs a decision, as when one site then has most of the weight, the round waits for you. Otherwise its version is ${ending(model)} once it is merged.`]);
     const title = `Exclude ${counted(sites.length, "site")} from round ${model.round} of ${model.name}?`;
     return { title, text, verb: "Exclude", route: "exclude", body: { sites }, shown, grave: true };
   },
   approve(state) {
-    const { name, held: { version, manifest, sites } } = state.model;
-    const text = [[`All sites get this merge of ${counted(sites, "upload")}, with the manifest ${manifest.slice(0, 12)}.`], ...stillFlagged(state)];
-    return { title: `Publish version ${version} of ${name}?`, text, verb: "Approve", route: "approve", body: { manifest } };
+    const { name, returned, held: { version, manifest, sites } } = state.model;
+    const text = [[`All sites get this merge of ${counted(sites, "upload")}, with the manifest ${manifest.slice(0, 12)}.`], ...stillExposed(state), ...stillFlagged(state)];
+    const plan = { title: `Publish version ${version} of ${name}?`, text, verb: "Approve", route: "approve", body: { manifest } };
+    return returned ? { ...plan, verb: "Accept the exposure", body: { manifest, accept_exposure: true }, grave: true } : plan;
   },
   discard(state) {
     const { name, round, version } = state.model;

@@ -31,7 +31,7 @@ export function showRound({ model, overview, current }) {
   // An open round that is merely short of uploads needs no decision.
   const obstacles = model.obstacles.filter(({ code }) => !(model.open && code === "too_few_sites"));
   const [step] = model.waiting_for.split(overview.hindrances.length ? `. ${overview.hindrances[0]}` : undefined);
-  $("waiting").hidden = /^(a decision|an admin's approval)/.test(step); // The obstacles or the heading say that.
+  $("waiting").hidden = !model.returned && /^(a decision|an admin's approval)/.test(step); // The obstacles or the heading say that.
   const closer = actions.areShown ? "you" : "an approver or an owner";
   fill("waiting", `It waits for ${step.startsWith("an admin to run") ? `${closer} to close it` : step}.`);
   fill("round-notes", ...roundNotes(model, overview.late), ...bestNotes(model).map((note) => element("p", {}, note)));

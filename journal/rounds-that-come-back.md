@@ -1,0 +1,42 @@
+# Every round that comes back is held
+
+## The problem
+
+A restore, or a recovery with a loss, puts a model back into a round whose version may be out. Three uploads came back, a fourth site had counted after the snapshot, and the round was published again.
+Four times the first version less three times the second was the fourth site's update, to a relative error of 1e-7. It took one restore and a site that did not send again.
+
+The code tried to work out when that mattered, and did so only for erased sites. It had four kinds of mark for that, and an invented hash for an upload that nobody had seen.
+Each fix left a case: [a site that stays silent or was enrolled later](bugs/going-back-before-an-erased-upload.md), [one that is let back in and erased again](bugs/new-upload-ends-the-wait-for-good.md), and [a repeated decision](bugs/repeated-exclusion-after-a-rotation.md).
+The fact that it needed, who counted in the version that was given up, is the very thing that a disaster destroys.
+
+## The decision
+
+`lineage.forked` records the round in `Round.returned`, for both ways of going back. That round's version is held as under `--hold`, no site may fetch it, and approving it takes `--accept-exposure`.
+An earlier note rejected this because rounds must go on without an operator. But an operator runs the restore, and can give the option there.
+
+- Its policy does not close it while a site that it asks can still upload. Otherwise `--close-at 3` would close it in the first second, and "wait for the missing site" would be no choice.
+- Approving it while it is open ends the hold. An admin who knows that nothing was published need not come back at the close.
+- A rollback that comes back merges nothing and gives the same manifest again, so the hold passes to the round after it.
+- Any upload of a site that was erased since is now set aside. Before, one that might have been published stayed, and stopped the round.
+- A ledger of 0.7.0 lacks the field, and its last fork names the round.
+
+## Exceptions that were weighed
+
+These were judged by reading, and none was built.
+
+| Publish without a word if | Why not |
+|---|---|
+| It lacks no enrolled site | The first version may have closed without one of them. The difference then shows the site that was *added*. |
+| It lacks none, and `min_sites` is all of them | The history that was given up may have enrolled a site or lowered the minimum. |
+| The same cluster recorded the first version's sites, and they are the same | A site may have sent other work. If not, the version is identical, and the old uploads to the next round are valid again. |
+| The same cluster recorded at the deletion that it had published nothing since | This is sound unless a standby cluster went on from the snapshot. It needs a fact that outlives the model and that each recovery must clear, and it does not help on empty disks, where most restores happen. |
+
+## What it does not cover
+
+Only one round is held. If its version comes out identical to the first, the next round starts from weights that the sites have trained from before, as after a rollback. The manual says so.
+
+## Tests
+
+`tests/rounds/test_returning.py` has the rules, and `tests/recovery/test_missing_uploads.py` goes back in five ways on real clusters.
+Tests and fault harnesses that only pass through a restore now give the option. Tests of the old wait now check that the round is held, that the site is listed, and that a plain approval is refused.
+Two tests went with the inference: that some erased sites cause no wait, and that excluding an erased site without an upload can be repeated. The approval's repeat is tested in its place.

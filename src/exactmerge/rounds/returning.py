@@ -1,0 +1,44 @@
+"""What an admin is told of a round that has come back, and how it is let go. See `lineage.forked`."""
+
+from msgspec.structs import replace
+
+from exactmerge.formats.documents import encode
+from exactmerge.rounds import obstacles, sampling
+from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.view import Model, View
+
+UNLISTED = "Sites that are erased, or were enrolled in the history that was given up, cannot be listed."
+ACCEPTED = "; the exposure is accepted"  # ends a line of the log
+
+
+def missing(model: Model) -> tuple[str, ...]:
+    """The enrolled sites that do not count in a round that has come back. Any may be in a version that was given up."""
+    if not model.round.has_returned:
+        return ()
+    enrolled = {site for site, enrolment in model.sites.items() if not enrolment.erased or model.has_upload_of(site)}
+    return tuple(sorted(enrolled - {receipt.site for receipt in model.counted}))
+
+
+def stays_open(model: Model) -> bool:
+    """Whether the round has come back, and a site that it asks can still upload. Then only an admin closes it."""
+    return model.round.has_returned and bool(model.awaited if model.drawn is None else sampling.awaited(model))
+
+
+def decision(model: Model) -> str:
+    """The danger, who is missing, and the ways out."""
+    number, absent = model.round.number, missing(model)
+    lacks = f"It lacks {obstacles.listed(absent)}" if absent else "It lacks no enrolled site"
+    wait = "Wait for the same sites to push again, discard the round," if model.awaited else "Discard the round,"
+    return (
+        f"round {number} has come back with a restore or a recovery. If sites already have a version {number}, a new "
+        f"one with a site more or less gives that site's update away. {lacks}. {UNLISTED} {wait} or run "
+        f"`exactmerge round approve {model.name} --accept-exposure`"
+    )
+
+
+def release(view: View, model: Model) -> Transaction | None:
+    """Ends the hold on an open round."""
+    if not model.round.has_returned:
+        return None
+    key = f"model/{model.name}"
+    return Transaction((view.unchanged(key),), (Put(key, encode(replace(model.round, returned=0))),))

@@ -1,0 +1,128 @@
+"""A round that a restore or a recovery brings back is published only on an admin's word."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.rounds import admin, lineage, migration, report, rules, status
+from exactmerge.rounds.expecting import Expected, as_expected
+from exactmerge.rounds.scores import asking, filing
+from tests.rounds.toy import LAYOUT, Toy
+
+
+def returned(*uploaded, **policy):
+    toy = Toy(**policy)
+    for site in uploaded:
+        assert toy.commit(toy.accepting(site, f"upload{site}"))
+    put_back(toy)
+    return toy
+
+
+def put_back(toy):
+    toy.put("model/m", lineage.forked(toy.model().round, 0))
+
+
+def merge(toy):
+    assert toy.commit(toy.closing())
+    toy.finish()
+
+
+def approve(toy, accepts=True, manifest=None):
+    return admin.approve(toy.view(), "m", toy.model().round.number, manifest, 0, accepts_exposure=accepts)
+
+
+def discard(toy):
+    assert toy.commit(admin.rollback(toy.view(), "m", toy.model().round.number, toy.model().version, True, 0))
+
+
+@pytest.mark.parametrize(("uploaded", "missing"), [("xy", ("z",)), ("xyz", ())])
+def test_it_is_held_even_if_it_lacks_nobody_and_the_next_is_not(uploaded, missing):
+    """The version that was given up may have lacked a site, or had one that was enrolled later."""
+    merge(toy := returned(*uploaded))
+    shown = status.model_status(toy.view(), toy.model(), LAYOUT, 0)
+    assert (shown.version, shown.returned, shown.missing) == (0, True, missing) and shown.held
+    assert report.under_way(toy.model()).missing == missing
+    with pytest.raises(Refused, match="--accept-exposure"):
+        approve(toy, accepts=False)
+    assert toy.commit(approve(toy))
+    toy.round()
+    assert toy.model().version == 2
+
+
+def test_an_excluded_or_revoked_site_is_missing_too():
+    toy = returned("x", "y")
+    assert toy.commit(admin.exclude(toy.view(), "m", 1, ["y"], 0))
+    assert toy.commit(admin.set_token(toy.view(), "m", "z", None, 0))
+    assert report.under_way(toy.model()).missing == ("y", "z")
+
+
+def test_its_policy_does_not_close_it_on_a_site_that_may_yet_push_again():
+    toy = returned("x", "y", close_at=2, round_every_s=1)
+    assert not rules.is_due(toy.model(), 100) and status.told_to_sites(toy.model(), 100)[1]
+    assert toy.commit(toy.accepting("z", "again"))
+    assert rules.is_due(toy.model(), 0)
+
+
+def test_lifting_the_policy_of_holding_does_not_publish_it():
+    merge(toy := returned("x", hold=True))
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"hold": False}, 0))
+    assert toy.publishing() is None and toy.model().version == 0
+
+
+@pytest.mark.parametrize("hold", [False, True])
+def test_accepting_it_while_it_is_open_leaves_it_to_its_policy(hold):
+    toy = returned("x", close_at=1, hold=hold)
+    with pytest.raises(Refused, match="still open"):
+        approve(toy, manifest="digest")
+    assert toy.commit(approve(toy)) and approve(toy) is None and rules.is_due(toy.model(), 0)
+    merge(toy)
+    assert toy.model().version == (not hold)
+
+
+def test_an_acceptance_does_not_cover_the_next_return():
+    toy = returned("x")
+    assert toy.commit(approve(toy))
+    put_back(toy), merge(toy)
+    assert toy.model().version == 0
+
+
+def test_no_site_can_fetch_its_version_though_it_was_asked_to_score_that_merge_before():
+    toy = Toy(hold=True)
+    toy.round()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["y"], 0))
+    assert filing.shown_to(toy.model(), "y", 1)
+    put_back(toy)
+    assert not asking.open_requests(toy.model(), "y")
+    with pytest.raises(Refused, match="no version 1"):
+        filing.shown_to(toy.model(), "y", 1)
+    with pytest.raises(Refused, match="no site may fetch"):
+        asking.request(toy.view(), "m", ["held"], ["y"], 0)
+
+
+def test_a_discard_ends_the_hold():
+    discard(toy := returned("x"))
+    toy.finish(), toy.round()
+    assert toy.model().version == 2
+
+
+def test_a_rollback_that_comes_back_is_published_and_the_round_after_it_is_held():
+    discard(toy := Toy())
+    put_back(toy), toy.finish(), toy.round()
+    assert toy.model().version == 1 and toy.model().held
+
+
+def test_a_close_that_was_shown_as_publishing_is_refused():
+    toy = returned("x")
+    with pytest.raises(Refused, match="would now be held"):
+        as_expected("m", 1, Expected(hold=False), lambda _: toy.closing())(toy.view())
+
+
+def test_one_that_an_earlier_release_put_back_is_held_and_loses_the_erased_upload_that_stopped_it():
+    toy = returned("x", "y")
+    assert toy.commit(admin.set_token(toy.view(), "m", "y", None, 0))
+    toy.put("model/m", replace(toy.model().round, returned=None, erased=("uploady",)))
+    assert toy.commit(migration.next_write(toy.view())) and migration.next_write(toy.view()) is None
+    merge(toy)
+    assert [each.site for each in toy.model().counted] == ["x"] and toy.commit(approve(toy))
+    toy.round()
+    assert toy.model().version == 2
