@@ -27,6 +27,7 @@ from exactmerge.rounds import (
     safeguards,
     sampling,
     settings,
+    tables,
     tokens,
 )
 from exactmerge.rounds.facts import (
@@ -96,17 +97,8 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
-    tables = ("result", "version", "pin", "site", "entry", "refusal", "means", "expiry", "scored", "row", "volume")
-    prefixes = [f"blob/{model.round.model_id}.", *(f"{table}/{model.name}/" for table in tables)]
-    return [
-        Delete(f"history/{model.name}"),
-        Delete(f"held/{model.name}"),
-        Delete(f"restored/{model.name}"),
-        Delete(f"enrolled/{model.name}"),
-        Delete(f"asked/{model.name}"),
-        Delete(f"ranking/{model.name}"),
-        *(Delete(prefix, prefix=True) for prefix in prefixes),
-    ]
+    owned = (table for table in tables.owned_by(tables.MODEL) if table.name not in ("model", "policy"))
+    return [table.deletion(MODEL=model.name, MODELID=model.round.model_id) for table in owned]
 
 
 def create_model(
@@ -539,7 +531,7 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
             "disk is gone for good, forget it with --disk-lost (disk_lost)",
             "conflict",
         )
-    writes = tuple(Delete(f"{table}/{node}") for table in ("node", "alive", "drain", "beat", "saved", "left"))
+    writes = tuple(table.deletion(NODE=node) for table in tables.owned_by(tables.NODE))
     # The other holders were counted. One that is forgotten meanwhile leaves no key to guard, but a line in the log.
     guards = (view.unchanged(f"node/{node}"), view.unchanged(f"left/{node}"), NotWritten("log/", view.revision))
     detail = f"{node}, with the only copy of: {lost}" if lost else node
