@@ -227,7 +227,7 @@ def test_a_backup_is_restored_and_goes_on(cluster, start_cluster, tmp_path):
     assert "Traceback" not in logs_of(other)
 
 
-@pytest.mark.parametrize("size", [-1, 1.5, "large", 1 << 40])
+@pytest.mark.parametrize("size", [-1, 0, 1.5, "large", 1 << 40])
 def test_a_size_that_makes_no_sense_is_refused(cluster, tmp_path, size):
     with pytest.raises(Refused, match="tile_weights"):
         Admin(cluster.url, cluster.admin_token).create_model("refused", tmp_path, tile_weights=size)

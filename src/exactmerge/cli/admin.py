@@ -108,12 +108,7 @@ def _register_models(commands: Commands) -> None:
         metavar="DTYPE",
         help="of what sites pull (by default the checkpoint's); bfloat16 is the cheapest",
     )
-    create.add_argument(
-        "--tile-weights",
-        type=int,
-        metavar="N",
-        help="the most weights in a shard (default 2**24); 0 makes a model that sites before 0.7.0 can pull",
-    )
+    create.add_argument("--tile-weights", type=int, metavar="N", help="the most weights in a shard (default 2**24)")
     for parser in (
         create,
         add_model_command(commands, "policy", "show or change the rules of a model's rounds", _policy),

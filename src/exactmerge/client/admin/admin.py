@@ -186,8 +186,7 @@ class Admin(Erasing, Scores):
         `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
         for these `labels`, names or a number, and makes it an extra.
         `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
-        Matrices over `tile_weights` are cut, and neighbours share a shard up to `group_weights`. With a `tile_weights`
-        of 0 neither happens, and sites of releases before 0.7.0 can take part.
+        Matrices over `tile_weights` are cut, and neighbours share a shard up to `group_weights`.
         `policy` takes the fields of `Policy`, and `round_every` in seconds or as text such as "20m".
         `allow_unverified` is by default whether the environment has EXACTMERGE_ALLOW_UNVERIFIED=1.
         """
@@ -196,7 +195,6 @@ class Admin(Erasing, Scores):
         from exactmerge.client.admin.creating import (
             base_folder,
             create_model,
-            in_shards,
             policy_like,
             served_in,
             with_source,
@@ -214,13 +212,13 @@ class Admin(Erasing, Scores):
             rules, usual_rank = policy_like(self.model_status(like), given), self._layout(like).max_rank
         max_rank = whole_number(usual_rank if max_rank is None else max_rank, "max_rank", 1, limits.RANK)
         sizes = [
-            None if value is None else whole_number(value, option, 0, limits.MATRIX_ENTRIES)
-            for option, value in (("tile_weights", tile_weights), ("group_weights", group_weights))
+            None if value is None else whole_number(value, option, least, limits.MATRIX_ENTRIES)
+            for option, value, least in (("tile_weights", tile_weights, 1), ("group_weights", group_weights, 0))
         ]
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
-        layout = self.run(in_shards(self.transport, layout, *sizes))
+        (layout := layout.sharded(*sizes)).check()
         for sentence in checkpoint.skipped(target_list(targets)):
             log.warning("%s", sentence)
         with self.progress_bar("upload", sum(chunk.size for chunk in layout.chunks())) as bar:

@@ -21,8 +21,8 @@ from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import Body
 from exactmerge.errors import ExactMergeError, Refused, quote
-from exactmerge.formats.api import Draft, Identity, ModelStatus, NewModel, NewPolicy
-from exactmerge.formats.layout import SHARDED_FORMAT, Chunk, Layout, runs_within
+from exactmerge.formats.api import Draft, ModelStatus, NewModel, NewPolicy
+from exactmerge.formats.layout import Chunk, Layout, runs_within
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 from exactmerge.rounds import settings
@@ -80,7 +80,6 @@ def base_folder(base: str | Path) -> Path:
 def policy_like(model: ModelStatus, given: Mapping[str, Any]) -> NewPolicy:
     """That model's policy with the given changes. Given settings are added to its own, but an empty set stays empty."""
     fields: dict[str, Any] = asdict(model.policy) | {"paused": False, "ended": False}
-    fields["allow_unverified"] = bool(model.policy.allow_unverified) and not model.unverified_ends
     fields |= given
     if given.get("settings"):
         fields["settings"] = settings.changed(model.policy.settings, given["settings"])
@@ -102,19 +101,6 @@ def with_source(layout: Layout, folder: Path) -> Layout:
     return replace(layout, source=os.fsencode(Path(os.path.abspath(folder)).name).decode(errors="replace"))
 
 
-async def in_shards(
-    transport: Transport, layout: Layout, tile_weights: int | None, group_weights: int | None
-) -> Layout:
-    """A cluster of an earlier release keeps one whole matrix in each shard."""
-    reads = (await transport.get(route("me"), Identity)).layout_format
-    if reads < layout.least_format:
-        raise Refused("the cluster runs an earlier release, which cannot hold a model with these targets; upgrade it")
-    if tile_weights == 0 or reads < SHARDED_FORMAT:
-        return layout
-    (layout := layout.sharded(tile_weights, group_weights)).check()
-    return layout
-
-
 def batches(chunks: Sequence[Chunk], most: int) -> Iterator[range]:
     """The numbers of the chunks that share each request. A request costs a node more than a few megabytes do."""
     return runs_within([chunk.size for chunk in chunks], BATCH_BYTES, most)
@@ -134,8 +120,6 @@ async def create_model(
         log.warning("%s", untrained)
     if experts := checkpoint.experts_left_out(layout):
         log.warning("%s", experts_cost(layout, experts, bool(policy.upload_tolerance)))
-    if not (await transport.get(route("me"), Identity)).asks_for_proof:
-        policy = replace(policy, allow_unverified=None)
     request = NewModel(name=name, layout=layout, policy=policy, id=secrets.token_hex(8))
     draft = await change(transport, "POST", route("models"), Draft, request)
     if draft.chunks != layout.chunks():
