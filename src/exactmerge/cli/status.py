@@ -101,11 +101,6 @@ def model_text(model: "ModelStatus") -> str:
         lines.append(
             f"  The sites' rounding comes to {newest.rounding_error:.2%} of version {newest.version}'s update."
         )
-    if model.unverified_ends:
-        lines.append(
-            f"  From round {model.round + 1} on, a push needs proof of its start. Until the sites have upgraded, run "
-            f"`exactmerge model policy {model.name} --allow-unverified`."
-        )
     if model.excluded:
         lines.append(f"  Excluded: {_some(model.excluded)}")
     if model.metrics:

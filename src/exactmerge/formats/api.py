@@ -44,7 +44,6 @@ class Identity(Struct, frozen=True):
     site: str | None
     time: float
     revision: int = 0  # of the ledger; an admin's change names it, and so cannot take effect after a later one
-    asks_for_proof: bool = False  # of a push's start, unless a policy says otherwise; no cluster before 0.7.0 does
     layout_format: int = 1  # the newest that the cluster reads
     admin: str | None = None  # its name
     admin_role: Role | None = None
@@ -52,7 +51,7 @@ class Identity(Struct, frozen=True):
 
 
 class Policy(Struct, frozen=True):
-    """As it is stored and answered. A client passes over the fields of later releases, which go last."""
+    """As it is stored and answered. A client passes over the fields of later releases."""
 
     min_sites: Positive | None = None  # behind each matrix that a round changes; by default 3, or all if fewer
     close_at: Positive | None = None  # close once this many sites have uploaded
@@ -73,16 +72,15 @@ class Policy(Struct, frozen=True):
     # the turnaround. See journal/upload-coding.md.
     upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     # Takes pushes that have no proof of their start, so that synthetic adapters and trainers such as MLX need no
-    # --assume-start. Off, since an adapter from a wrong start is then merged. Turn it on for such fleets, and while the
-    # sites upgrade from before 0.7.0. None, as earlier releases stored it, is on only in a round that one of them
-    # opened. See journal/one-rule-for-starts.md.
-    allow_unverified: bool | None = None
+    # --assume-start. Off, since an adapter from a wrong start is then merged. Turn it on for such fleets.
+    # See journal/one-rule-for-starts.md.
+    allow_unverified: bool | None = False  # Releases before 0.8.0 could store None, which is off.
     # Each round asks only so many sites to train, in turns, so that none has to race for the close. Off, since a round
     # then learns from fewer records. Turn it on where a round cannot take every site. See journal/sampling.md.
     sample: Annotated[int, Meta(ge=1, le=limits.SAMPLE)] | None = None
     # A site's token expires this long after it was given out or last renewed, so a forgotten copy stops working. Off,
-    # since a site that is away that long needs a new token, and sites before 0.7.0 do not renew. Turn it on where
-    # credentials must expire. See journal/expiring-tokens.md.
+    # since a site that is away that long needs a new token. Turn it on where credentials must expire.
+    # See journal/expiring-tokens.md.
     token_lifetime_s: Annotated[float, Meta(ge=3600, le=1e9)] | None = None
     best: GoalText | None = None  # the metric by whose scores the best version is chosen and kept, such as f1:max
     # With `best`: the programme ends once so many scored versions in a row are no better than the best.
@@ -194,7 +192,7 @@ class Latest(Struct, frozen=True):
     poll_s: float = 0.0  # the least `wait` that the node would like, for the number of sites that wait there
     # Each version that a restore put the model back to, and when. If those below a version change, it was made anew.
     forks: tuple[tuple[int, float], ...] = ()
-    allow_unverified: bool = True  # in force; a cluster before 0.7.0 does not say, and asks for no proof
+    allow_unverified: bool = False
     factors: str = ""  # the digest of the adapter that `receipt` is for, however it was coded
     restored_to: int | None = None  # the version that the last restore put the model back to, even if it is the newest
     restored_at: float | None = None  # which tells that restore from another to the same version
@@ -317,7 +315,6 @@ class ModelStatus(Struct, frozen=True):
     metrics: tuple[RoundMetrics, ...] = ()  # of every published round that had any
     rollbacks: dict[int, int] = {}  # by version, the earlier one whose weights it went back to
     awaited: int = 0  # sites with a valid token that can still upload to the round under way
-    unverified_ends: bool = False  # `allow_unverified` is on only until the round under way is published
     locked: bool = False  # after a restore or a recovery: no site's token works until the admin confirms the list
     drawn: int | None = None  # how many sites the round asks to train, unless it asks them all
     drawn_awaited: tuple[str, ...] = ()  # those of them that can still upload

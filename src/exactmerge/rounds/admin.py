@@ -110,7 +110,6 @@ def create_model(
     check_not_deleted(view, name, model_id)
     guards, copies = rules.register(view, placed, "version")
     first = Round(model_id, placed.blob.hash, room.version_bytes(layout), 0, False, now, now)
-    policy = replace(policy, allow_unverified=bool(policy.allow_unverified))
     writes: list[Write] = [Put(f"model/{name}", encode(first)), Put(f"policy/{name}", encode(policy)), copies]
     if unfinished := view.models.get(name):
         writes += leftovers(unfinished)

@@ -139,7 +139,6 @@ class Round(Struct, frozen=True):
     dropped: frozenset[str] = frozenset()  # tags of the sites whose accepted uploads an admin set aside one by one
     restores: int | None = None  # the version whose weights it publishes again, which sets every upload aside
     min_sites: int | None = None  # that was in force at the close
-    asks_for_proof: bool = False  # False if a release before 0.7.0 opened it
     precedent: Precedent | None = None
     # By a site's tag, the earlier round in which its latest upload was set aside.
     dropped_earlier: dict[str, int] = {}

@@ -198,8 +198,8 @@ def _training_key(training: str) -> str:
 
 
 def check_proof(model: Model, offer: Offer) -> None:
-    if not (offer.cover.verified or offer.cover.vouched or model.allows_unverified):
-        raise lack_of_proof(model.name, offer.why_unverified or "it came with none, as from a release before 0.7.0")
+    if not (offer.cover.verified or offer.cover.vouched or model.policy.allow_unverified):
+        raise lack_of_proof(model.name, offer.why_unverified or "it came with none")
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:
@@ -385,7 +385,6 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     version_bytes = room.next_version_bytes(view, model)
     following = replace(
         Round(current.model_id, current.layout, version_bytes, current.number + 1, True, version.published_at),
-        asks_for_proof=True,
         precedent=precedent,
         weights=view.weights,
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},

@@ -73,7 +73,7 @@ def _policy(was: Policy, later: Policy) -> Policy:
         max_examples=limits.max_examples or was.max_examples,
         settings=_asking(was.settings, limits.epsilon),
         max_update=min(was.max_update, later.max_update),
-        allow_unverified=was.allow_unverified and later.allow_unverified is not False,
+        allow_unverified=was.allow_unverified and later.allow_unverified,
         hold=was.hold or later.hold,
         refuse_outliers=was.refuse_outliers or later.refuse_outliers,
         seal_uploads=was.seal_uploads or later.seal_uploads,

@@ -51,9 +51,8 @@ def hindrances(view: View, model: Model) -> list[str]:
         causes.append(in_vain)
     if unproven := _refused_for_want_of_proof(model):
         causes.append(
-            f"Pushes of {obstacles.listed(unproven)} were refused for want of proof of their start, which a release "
-            "before 0.7.0 cannot give. To take them while the sites upgrade, run "
-            f"`exactmerge model policy {model.name} --allow-unverified`"
+            f"Pushes of {obstacles.listed(unproven)} were refused for want of proof of their start. "
+            "Those sites can get it by training under `exactmerge run`"
         )
     return causes
 
@@ -65,7 +64,7 @@ def _refused_for_want_of_proof(model: Model) -> list[str]:
         accepted = model.entries[site].round if site in model.entries else 0
         return refusal.code == UNVERIFIED and (refusal.round or 0) > max(accepted, model.version - 1)
 
-    known = {} if model.allows_unverified else model.refusals
+    known = {} if model.policy.allow_unverified else model.refusals
     return sorted(site for site in known if any(is_shut_out(site, refusal) for refusal in known[site].recent))
 
 
@@ -257,7 +256,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         round=model.round.number,
         open=model.round.open,
         deadline=model.deadline,
-        policy=model.policy_in_force,
+        policy=model.policy,
         sites=model.valid_tokens,
         accepted=len(model.accepted),
         matrices=len(layout.matrices) if layout else 0,
@@ -273,7 +272,6 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         metrics=tuple(model.metrics),
         rollbacks=model.rollbacks,
         awaited=model.awaited,
-        unverified_ends=model.allows_unverified and not model.policy.allow_unverified,
         locked=model.round.model_id in view.locked,
         drawn=len(model.drawn) if model.drawn else None,
         drawn_awaited=tuple(sorted(sampling.awaited(model))),

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-import msgspec
 from msgspec.json import Decoder
 
 from exactmerge.errors import Refused, quote
@@ -152,16 +151,6 @@ class Model:
     def drawn(self) -> frozenset[int] | None:
         """The marks of the sites that the round under way asks to train. None if it asks them all."""
         return self.round.draw.sites if self.round.draw and self.policy.sample else None
-
-    @property
-    def allows_unverified(self) -> bool:
-        """Unless an admin has decided, what sites are training as their cluster is upgraded still counts."""
-        decided = self.policy.allow_unverified
-        return not self.round.asks_for_proof if decided is None else decided
-
-    @property
-    def policy_in_force(self) -> Policy:
-        return msgspec.structs.replace(self.policy, allow_unverified=self.allows_unverified)
 
     @property
     def round_s(self) -> float | None:

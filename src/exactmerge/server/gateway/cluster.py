@@ -48,7 +48,7 @@ async def ready(call: Call) -> str:
 async def me(call: Call) -> Identity:
     """Whom the token stands for."""
     if call.site and (name := call.caller):
-        return Identity("site", *name, host.wall(), asks_for_proof=True, expires_at=renew(call))
+        return Identity("site", *name, host.wall(), expires_at=renew(call))
     revision = shown_revision(call.services.view, call.revision)
     return Identity(
         "admin",
@@ -56,7 +56,6 @@ async def me(call: Call) -> Identity:
         None,
         host.wall(),
         revision,
-        asks_for_proof=True,
         layout_format=Layout.NEWEST,
         admin=call.admin,
         admin_role=call.role,

@@ -123,7 +123,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         settings=settings.of(model, call.site),
         upload_tolerance=model.policy.upload_tolerance,
         max_update=model.policy.max_update,
-        allow_unverified=model.allows_unverified,
+        allow_unverified=bool(model.policy.allow_unverified),
         poll_s=call.request.app[CROWD].poll_s,
         metrics=model.entries[call.site].measures.metrics if call.site in model.entries else {},
         exposed=exposure.told_to(model, call.site or ""),

@@ -101,7 +101,7 @@ async def set_policy(call: Call) -> api.Policy:
     if changes.keys() & {"keep_versions", "keep_uploads"}:
         await rank_now(call.services, call.path("model"))
     await change(call, POLICY, lambda view: admin.set_policy(view, call.path("model"), changes, now), changes)
-    return call.model.policy_in_force
+    return call.model.policy
 
 
 def _token(call: Call, site: str, given_hash: str | None) -> tuple[str | None, str]:

@@ -6,12 +6,11 @@ import { excluding } from "./sites.js";
 
 const STATES = { open: "is open", merging: "is being merged", blocked: "cannot be published as it stands", held: "is merged, and held for your approval" };
 
-function roundNotes({ policy, round, ended, late, unverified_ends: needsProofSoon }, lateCount) {
+function roundNotes({ policy, ended, late }, lateCount) {
   const names = late.flatMap((site, index) => [index ? ", " : "", named(site)]);
   const notes = [
     policy.paused && ["The model is paused."],
     policy.ended && ["The programme ends with this round."],
-    needsProofSoon && [`From round ${round + 1} on, a push needs proof of its start.`],
     lateCount && [`Sites that keep missing the close (${count(lateCount)}): `, ...names, lateCount > late.length ? ", ..." : "."],
   ];
   return ended ? [] : notes.filter(Boolean).map((note) => element("p", {}, ...note));
