@@ -95,7 +95,7 @@ def test_a_bare_gpt2_file_is_still_known_to_be_transposed(tmp_path):
 def test_only_the_config_and_tokenizer_travel_even_as_links_into_a_cache(llama, tmp_path):
     travelling = ["chat_template.jinja", "config.json", "merges.txt", "tokenizer.json"]
     for name in {*travelling, ".env", "pytorch_model.bin", "notes.txt", "train.json", "modeling.py"} - {"config.json"}:
-        (llama / name).write_text("x")
+        (llama / name).write_text("{}")
     (snapshot := tmp_path / "snapshot").mkdir()
     for path in llama.iterdir():
         (snapshot / path.name).symlink_to(path)

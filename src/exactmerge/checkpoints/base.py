@@ -75,14 +75,15 @@ class Checkpoint:
         self._inspection: Inspection | None = None
         if labels is not None and task is None:
             raise Refused("labels are for a new head; give its task with --task")
+        # An embedder's pooling would take the place of a task's head.
+        self._files = companions.travelling(self.folder, embedder=not task)
+        companions.check_whole(self.folder, self._files)
         if config.model_type:
             self._inspection = self._inspect(config.model_type, task, labels, entries)
         elif self._scheme:
             raise Refused(f"the model is quantized, and to unpack it transformers needs a {CONFIG} with a model_type")
         elif task:
             raise Refused(f"a task's head comes from transformers, which needs a {CONFIG} with a model_type")
-        # An embedder's pooling would take the place of a task's head.
-        self._files = companions.travelling(self.folder, embedder=not task)
         tensors = list(self._tensors.values())
         self._model = self._inspection.architecture if self._inspection else from_keys(tensors, config, self._code())
         for part, rows in rows_of_parts(self._model.tensors):
@@ -250,6 +251,7 @@ class Checkpoint:
         try:
             from exactmerge.checkpoints.inspection import Inspection
             from exactmerge.checkpoints.padding import TOKENIZER_CONFIG, settle_padding
+            from exactmerge.checkpoints.stops import GENERATION_CONFIG, settle_stops
             from exactmerge.checkpoints.tasks import for_task
         except ImportError as error:
             raise Refused(
@@ -272,7 +274,12 @@ class Checkpoint:
         unnamed = {"transformers_weights": None} if _named_weights(self.folder) else {}
         self._change(CONFIG, changes | padding.config | unnamed)
         self._change(TOKENIZER_CONFIG, padding.tokenizer)
-        return Inspection(self.folder, model_type, list(self._tensors.values()), changes)
+        inspection = Inspection(self.folder, model_type, list(self._tensors.values()), changes)
+        if inspection.architecture.task_type == "CAUSAL_LM":
+            generation, stops = settle_stops(self.folder, model_type)
+            self._change(GENERATION_CONFIG, generation)
+            self._remarks += [f"sites end records with {quote(each)}, so the model also stops there" for each in stops]
+        return inspection
 
     def _unpack(self, scheme: Scheme, entries: "dict[str, Stored]") -> None:
         from exactmerge.checkpoints.quantized.tensors import unpacked

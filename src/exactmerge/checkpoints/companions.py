@@ -5,6 +5,7 @@ name that the libraries look for, or because one of the model's configs names it
 """
 
 import glob
+import json
 import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path, PurePosixPath
@@ -31,6 +32,7 @@ STEP_WEIGHTS, STEP_PICKLE = "model.safetensors", "pytorch_model.bin"
 NAMING = ("config.json", "tokenizer_config.json", "preprocessor_config.json", "processor_config.json")
 # Not any key that ends in "file": trainers also leave their `train_file` in a config.
 FILE_KEY = re.compile(r".*(vocab|merges|bpe|spm|sp_model|tokenizer|normalizer|configuration|class_info)_files?")
+POINTERS = (b"version https://git-lfs.", b"/annex/objects/")
 IMPORT = re.compile(r"^\s*from\s+\.(?:(\w+)|\s+import\s+(\w+))", re.MULTILINE)
 
 
@@ -54,6 +56,20 @@ def travelling(folder: Path, embedder: bool = True) -> list[str]:
                 "Convert them with SentenceTransformer(source).save(folder)"
             )
     return sorted(names - pickles)
+
+
+def check_whole(folder: Path, names: Iterable[str]) -> None:
+    """Refuses a file that was not fetched, or only in part. A model's files can never be changed."""
+    for name in names:
+        with open_file(folder / name) as file:
+            data = file.read(-1 if name.endswith(".json") else 64)
+        if data.startswith(POINTERS):
+            raise Refused(f"{name} is only a pointer to the real file; fetch that, as with `git lfs pull`")
+        try:
+            if name.endswith(".json"):
+                json.loads(data)
+        except (ValueError, RecursionError) as error:
+            raise Refused(f"{name} is cut short or damaged ({error}); fetch it again") from None
 
 
 def code_among(names: Iterable[str]) -> list[str]:

@@ -36,7 +36,7 @@ def settle_padding(folder: Path, model_type: str, changes: dict[str, Any]) -> Pa
         classes = changes.get("architectures") or config.architectures or [""]
         if not reads_padding(getattr(transformers, classes[0], None)):
             return Padding({}, {})
-        text, tokenizer = config.get_text_config(), _tokenizer(folder)
+        text, tokenizer = config.get_text_config(), tokenizer_in(folder)
     own, ends = getattr(text, PADDING, None), getattr(text, "eos_token_id", None)
     padding, end = (getattr(tokenizer, name, None) for name in (PADDING, "eos_token_id"))
     choices = (padding, own, end, *(ends if isinstance(ends, list) else [ends]))
@@ -51,7 +51,7 @@ def settle_padding(folder: Path, model_type: str, changes: dict[str, Any]) -> Pa
     return Padding(in_config, {"pad_token": token} if token else {})
 
 
-def _tokenizer(folder: Path) -> Any:
+def tokenizer_in(folder: Path) -> Any:
     if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in folder.iterdir()):
         return None
     try:

@@ -36,7 +36,13 @@ def without_code(kind: Any, folder: Path, **options: Any) -> Any:
 def load_tokenizer(folder: Path) -> Any:
     if not any(path.name.startswith(("tokenizer", "vocab", "spiece")) for path in folder.iterdir()):
         raise Refused("the model was created from a folder with no tokenizer; create it from one that has it")
-    return without_code(transformers.AutoTokenizer, folder)
+    try:
+        return without_code(transformers.AutoTokenizer, folder)
+    except (Refused, ImportError, OSError):
+        raise
+    except Exception as error:  # The tokenizers library raises no narrower kind.
+        cause = str(error).strip().partition("\n")[0]
+        raise Refused(f"the model's tokenizer does not load ({cause}); the admin must check its files") from error
 
 
 @dataclass(frozen=True)

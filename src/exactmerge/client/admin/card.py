@@ -53,15 +53,18 @@ def _loading(layout: Layout) -> str:
     # The adapter brings the head, in place of any that the base has for other labels.
     resized = ", ignore_mismatched_sizes=True" if layout.extras else ""
     block = layout.quantization and uneven_block(layout.quantization, (tensor.shape for tensor in layout.tensors))
+    # The base's own may lack the token that ends a turn.
+    has_stops = layout.task_type == "CAUSAL_LM" and any(file.name == "generation_config.json" for file in layout.files)
+    stops = f'model.generation_config = GenerationConfig.from_pretrained(f"{{ADAPTER}}/{CONFIGS}")\n' * has_stops
     return f"""
 With `BASE` the original base and `ADAPTER` this folder, whose `{CONFIGS}/` has the config and the tokenizer:
 
 ```python
 from peft import PeftModel
-from transformers import AutoConfig, {layout.model_class}
+from transformers import AutoConfig, {"GenerationConfig, " * has_stops}{layout.model_class}
 {WHOLE_BLOCKS.format(*block) if block else ""}
 config = AutoConfig.from_pretrained(f"{{ADAPTER}}/{CONFIGS}")
 model = {layout.model_class}.from_pretrained(BASE, config=config{resized})
-model = PeftModel.from_pretrained(model, ADAPTER)
+{stops}model = PeftModel.from_pretrained(model, ADAPTER)
 ```
 """
