@@ -1,5 +1,7 @@
 # A table without its suffix was trained with all its columns
 
+Superseded in part by [piped-text.md](../piped-text.md).
+
 **Found by:** a model-run audit of the open bugs.
 
 **How it showed:** A CSV file that was piped, or named `.txt` as a spreadsheet's export with tabs is, became one record for each line. The patients' names were in each.

@@ -17,9 +17,9 @@ LINES = [json.dumps({"id": 1, "text": note}, ensure_ascii=False) for note in NOT
 CHAT = [{"role": "user", "content": "Dose?"}, {"role": "assistant", "content": "5 mg"}]
 
 
-def read(tmp_path, name, content, field=None):
+def read(tmp_path, name, content, field=None, lines=False):
     (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-    return read_records(tmp_path / name, field)
+    return read_records(tmp_path / name, field, lines=lines)
 
 
 @pytest.mark.parametrize(

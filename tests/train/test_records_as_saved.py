@@ -54,7 +54,38 @@ def test_json_from_a_pipe_that_was_cut_is_refused(tmp_path, content):
     ],
 )
 def test_text_with_quotes_and_brackets_stays_text(tmp_path, name, lines):
-    assert read(tmp_path, name, "\n".join(lines)) == lines
+    assert read(tmp_path, name, "\n".join(lines), lines=name == "stdin") == lines
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Rest.\nNo pain.\n",
+        "61 years old\n",
+        "patient   text\nPrivate   Fever.\nPrivate   Rash.\n",
+        "1001,61 years old\n1002,7 years old\n",
+        '"Private"\t"Fever."\n"Private"\t"Rash."\n',
+        '"Private" "Fever."\n"Private" "Rash."\n',
+    ],
+)
+@pytest.mark.parametrize("name", ["stdin", "63", "notes.dat"])
+def test_what_is_neither_json_nor_named_as_text_needs_the_option(tmp_path, name, content):
+    with pytest.raises(Refused, match="add --lines") as refusal:
+        read(tmp_path, name, content)
+    assert "Private" not in str(refusal.value)
+
+
+@pytest.mark.parametrize("name", ["stdin", "notes.jsonl"])
+def test_json_records_stay_records_under_that_option(tmp_path, name):
+    assert read(tmp_path, name, '{"id": 7, "text": "Rest."}', lines=True) == ["Rest."]
+
+
+@pytest.mark.parametrize("indent", [None, 1])
+def test_a_slip_in_an_array_is_put_where_it_is(tmp_path, indent):
+    text = json.dumps([{"text": note} for note in ("Rest.", "Rest.", "a 2 inch wound")], indent=indent)
+    before = text.partition(" inch")[0].split("\n")
+    with pytest.raises(Refused, match=f"the array .* line {len(before)}, column {len(before[-1]) + 4}"):
+        read(tmp_path, "notes.json", text.replace(" inch", '" '))
 
 
 @pytest.mark.parametrize("name", ["stdin", "notes.txt"])
@@ -66,7 +97,7 @@ def test_a_table_without_its_suffix_is_refused(tmp_path, name, separator, quotin
     rows = [[number, "Private, Jo", note] for number, note in enumerate(notes)]
     csv.writer(table := io.StringIO(), delimiter=separator, quoting=quoting).writerows(header + rows)
     with pytest.raises(Refused, match="looks like a table") as refusal:
-        read(tmp_path, name, table.getvalue())
+        read(tmp_path, name, table.getvalue(), lines=name == "stdin")
     assert "Private" not in str(refusal.value)
 
 
@@ -120,7 +151,7 @@ def test_and_one_whose_notes_come_first_or_whose_names_have_signs(tmp_path, sepa
 @AS_SENTENCES
 def test_and_one_with_spaces_between_its_columns(tmp_path):
     with pytest.raises(Refused, match="looks like a table"):
-        read(tmp_path, "stdin", "patient   text\nPrivate   Fever.\nPrivate   Rash.\n")
+        read(tmp_path, "notes.txt", "patient   text\nPrivate   Fever.\nPrivate   Rash.\n")
 
 
 @pytest.mark.parametrize(

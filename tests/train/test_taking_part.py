@@ -35,7 +35,8 @@ def test_a_setting_that_would_stop_training_is_passed_over(federation, slip, cap
 
 def test_several_processes_train_on_all_of_a_pipe(federation, tmp_path):
     launcher = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node", "2"]
-    words = ["-m", "exactmerge", "train", "/dev/stdin", "--json", "--rounds", "1", "--steps", "1", "--rank", "2"]
+    words = ["-m", "exactmerge", "train", "/dev/stdin", "--lines", "--json", "--rounds", "1", "--steps", "1"]
+    words += ["--rank", "2"]
     words += ["--dir", str(tmp_path / "work"), "--url", federation.url, "--token", federation.token("site")]
     notes = "Triage: arrived by ambulance\n" * 3000
     done = subprocess.run([*launcher, *words], input=notes, capture_output=True, text=True, timeout=600, check=False)

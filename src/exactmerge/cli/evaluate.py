@@ -7,7 +7,7 @@ from typing import Any
 
 from exactmerge.cli.common import Commands, add_command, names, open_site, which_version
 from exactmerge.cli.site import BASE_HELP, PUBLIC_HELP
-from exactmerge.cli.train import above
+from exactmerge.cli.train import above, add_reading
 from exactmerge.cli.with_torch import METRIC_HELP, needing_torch, telling_progress
 
 
@@ -22,8 +22,7 @@ def register(commands: Commands) -> None:
     which(
         "--follow", action="store_true", help="score each new version, and any that the admin asks for, until the end"
     )
-    add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
-    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is to be left out")
+    add_reading(add)
     add("--dir", type=Path, default=Path("work"), help="this site's folder, which `train` may be using (default: work)")
     add("--base", metavar="FOLDER", help=BASE_HELP)
     add("--device", help="such as cpu or cuda:1 (default: cuda, if there is a GPU)")
@@ -45,7 +44,7 @@ def run(args: argparse.Namespace) -> None:
         text = f"version {result['version']}: {figures} on {result['examples']:,} records, {outcome}"
         print(json.dumps(result) if args.json else text, flush=True)
 
-    source = Source(args.file, args.field, args.ignore)
+    source = Source(args.file, args.field, args.ignore, args.lines)
     source.take(source.changed())  # A mistake in the file is told before the slow imports.
     own = {name: getattr(args, name) for name in ("batch_size", "length", "completions_only")}
     with open_site(args, args.dir) as site, telling_progress(), needing_torch():

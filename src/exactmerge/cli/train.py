@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 def register(commands: Commands) -> None:
     parser = add_command(commands, "train", "train on a local file and push, round after round", run, connects=True)
     add, count, amount = parser.add_argument, above(0, int), above(0, float)
-    add("file", type=Path, help="UTF-8 text with a record on each line, or JSON Lines; it never leaves this machine")
+    add("file", type=Path, help="JSON Lines, or a .txt file with a record on each line; it never leaves this machine")
     add_reading(add)
     add("--held-out", type=Path, metavar="FILE", help="records on which each version is scored")
     add("--metric", dest="metrics", action="extend", type=names, metavar="NAME", help=METRIC_HELP)
@@ -52,7 +52,8 @@ def register(commands: Commands) -> None:
 
 def add_reading(add: Callable[..., object]) -> None:
     add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
-    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is not to be trained on")
+    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is to be left out")
+    add("--lines", action="store_true", help="each line is a text; needed for a pipe, or a file not named .txt")
 
 
 def add_holding(add: Callable[..., object]) -> None:
@@ -90,8 +91,8 @@ def run(args: argparse.Namespace) -> int | None:
     options = Options(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Options)})
     if args.metrics and not args.held_out:
         raise Refused("--metric needs the records to score: give --held-out FILE")
-    source = Source(args.file, args.field, args.ignore)
-    held_out = Source(args.held_out, args.field, args.ignore) if args.held_out else None
+    source = Source(args.file, args.field, args.ignore, args.lines)
+    held_out = Source(args.held_out, args.field, args.ignore, args.lines) if args.held_out else None
 
     def report(result: dict[str, Any]) -> None:
         figures = (name for name in ("loss", "eval_loss", "epsilon") if result.get(name) is not None)

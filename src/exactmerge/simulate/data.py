@@ -31,10 +31,10 @@ Data = str | Path | Iterable[Any]  # a file, or the values that its lines would 
 
 
 def read(
-    data: Data, field: str | None, ignore: Collection[str], split: Split, draw: np.random.Generator
+    data: Data, field: str | None, ignore: Collection[str], split: Split, draw: np.random.Generator, lines: bool = False
 ) -> tuple[list[Record], list[Hashable]]:
     if isinstance(data, str | Path):
-        values = list(read_values(Path(data).expanduser(), field))
+        values = list(read_values(Path(data).expanduser(), field, lines))
     elif hasattr(data, "keys"):  # The names of its columns or parts would pass for records.
         raise Refused(f"a {type(data).__name__} is no list of records; give its rows, or one of its splits")
     else:

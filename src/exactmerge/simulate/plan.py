@@ -29,6 +29,7 @@ class Plan(Settings, frozen=True):
     alone_sites: Count = 8  # Each one's model is scored on the held-out records of all sites.
     field: str | None = None
     ignore: tuple[str, ...] = ()
+    lines: bool = False
     seed: Annotated[int, Meta(ge=0)] = 0
     upload_tolerance: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     max_update: Annotated[float, Meta(gt=0, le=1e9)] = 1.0

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from exactmerge.errors import Refused, quote
+from exactmerge.train.calls import parsed, schema_without_padding, with_calls_read
 from exactmerge.train.tables import separator_of
 
 Message = dict[str, Any]
@@ -32,6 +33,10 @@ Record = str | Conversation
 FILE_BYTES = 1 << 30
 JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 TABLE_SUFFIXES = (".csv", ".tsv", ".xlsx", ".xls", ".parquet")
+NOT_JSON = (
+    ". If each line is a text to train on, add --lines or name the file .txt. If it is a table, save only its column "
+    'of text as JSON Lines, with one {"text": ...} for each record'
+)
 CHAT_FIELDS = ("messages", "conversations")
 TEXT_FIELDS = ("text", "content", *CHAT_FIELDS)
 TURN_FIELDS = ("role", "from", "content", "value")
@@ -68,12 +73,11 @@ BY_CHANCE = 30  # A text of up to so many characters may occur in another by cha
 AFTER_ANSWER = r"(?:[\s.\u3002\"'}]|<[^<>]*>|\[/?[A-Z_]+\]|#+ ?End)*\Z"
 # Files that were joined with `cat` keep a byte order mark at each seam.
 BETWEEN_RECORDS = re.compile(r"[\s\ufeff]*")
-_OPEN_STRING = r'"(?:[^"\\\n]|\\.)*+'
-_SIMPLE = rf'(?:{_OPEN_STRING}"|null|{{}})'
+_SIMPLE = r'(?:"(?:[^"\\\n]|\\.)*+"|null|{})'
 _OBJECT = r'[\s\[]*\{\s*"'
+# Editors add `.txt` to any name. As text, such records would be trained on with all their fields.
 JSON_START = re.compile(rf"(?:\s*(?:null|{{}})\s)*+{_OBJECT}|\s*\[\s*{_SIMPLE}\s*(?:,|\]\s*\Z)")
-# Lines of strings up to the end, an object or a cut. In a file that is named as text, they are quotations.
-JSON_STRINGS = re.compile(rf"(?:[\s\ufeff]*{_SIMPLE}[ \t]*(?:\n|\Z))++\s*(?:\Z|{_OBJECT}|{_OPEN_STRING}\\?\Z)")
+END_OF_LINE = re.compile(r"[ \t]*(?:\n|\Z)")
 
 
 class _Number(float):
@@ -84,25 +88,30 @@ class _Number(float):
 
 
 def read_records(
-    path: Path, field: str | None = None, ignore: Collection[str] = (), ended_lines: bool = False
+    path: Path, field: str | None = None, ignore: Collection[str] = (), lines: bool = False, ended_lines: bool = False
 ) -> list[Record]:
     """`field` names the one JSON field to train on. `ignore` names fields of records or messages to leave out.
 
-    `ended_lines` leaves out whatever follows the last line break.
+    `lines` reads the file as if it were named `.txt`. `ended_lines` leaves out whatever follows the last line break.
     """
-    records = [record_of(value, field, ignore, where) for where, value in read_values(path, field, ended_lines)]
+    values = read_values(path, field, lines, ended_lines)
+    records = [record_of(value, field, ignore, where) for where, value in values]
     if not any(records):
         raise Refused(f"{path.name} has no text to train on")
     return [record for record in records if record]
 
 
-def read_values(path: Path, field: str | None = None, ended_lines: bool = False) -> Iterator[tuple[str, Any]]:
+def read_values(
+    path: Path, field: str | None = None, lines: bool = False, ended_lines: bool = False
+) -> Iterator[tuple[str, Any]]:
     """Each JSON value or line of text, after its place in the file."""
     if (suffix := path.suffix.lower()) in TABLE_SUFFIXES:
         raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
     text, name = _read_text(path, ended_lines), path.name
-    if field or suffix in JSON_SUFFIXES or JSON_START.match(text) or (suffix != ".txt" and JSON_STRINGS.match(text)):
-        return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field))
+    is_json = field or suffix in JSON_SUFFIXES or JSON_START.match(text)
+    if is_json or not (lines or suffix == ".txt"):
+        advice = "" if is_json else NOT_JSON
+        return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field, advice))
     if separator := separator_of(text):
         raise Refused(
             f"{name} looks like a table, with {separator} between its columns, and all of them would be trained on. "
@@ -128,7 +137,7 @@ def _read_text(path: Path, ended_lines: bool) -> str:
     return text
 
 
-def _json_values(text: str, name: str, field: str | None) -> Iterator[tuple[str, Any]]:
+def _json_values(text: str, name: str, field: str | None, advice: str) -> Iterator[tuple[str, Any]]:
     """Values one after another, however they are spread over lines. An array that is the whole file is unpacked."""
     decoder = json.JSONDecoder(strict=False, parse_float=_Number, parse_constant=_constant)
     line, counted, end = 1, 0, 0
@@ -136,9 +145,17 @@ def _json_values(text: str, name: str, field: str | None) -> Iterator[tuple[str,
         line, counted, first = line + text.count("\n", counted, start), start, not end
         try:
             value, end = decoder.raw_decode(text, start)
-        except (ValueError, RecursionError) as error:
-            cause = error.msg if isinstance(error, json.JSONDecodeError) else "it is too deep or too long"
-            raise Refused(f"{name}: the record that starts on line {line} is not valid JSON ({cause})") from None
+            if not (isinstance(value, dict | list) or END_OF_LINE.match(text, end)):  # as in a table's quoted cells
+                raise json.JSONDecodeError("Extra data", text, end)
+        except json.JSONDecodeError as error:
+            is_array = first and text[start] == "["
+            what = "the array" if is_array else f"the record that starts on line {line}"
+            cause = f"{error.msg.removesuffix(' at')} at line {error.lineno}, column {error.colno}"
+            raise Refused(f"{name}: {what} is not valid JSON ({cause}){advice}") from None
+        except (ValueError, RecursionError):
+            raise Refused(
+                f"{name}: what starts on line {line} is not valid JSON (it is too deep or too long)"
+            ) from None
         is_the_file = first and isinstance(value, list) and _skip_space(text, end) == len(text)
         if is_the_file and (field or not _is_one_conversation(value)):
             yield from ((f"record {number}", item) for number, item in enumerate(value, 1))
@@ -275,7 +292,7 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     if isinstance(body, list):
         body = turns("user", take("history")) + body
         body = [turn for turn in turns("system", take(*SYSTEM_FIELDS)) if turn not in body] + body
-        tools = _parsed(left.pop(keys.get("tools", ""), None)) or None
+        tools = parsed(left.pop(keys.get("tools", ""), None)) or None
         if tools and not isinstance(tools, list):
             raise Refused(f"{where}: the field 'tools' must be a list")
     _check_marks(left, ignore, where)
@@ -291,7 +308,7 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
     if isinstance(body, str) and any(left.get(keys.get(name, "")) for name in (*ANSWER_FIELDS, *CHAT_FIELDS)):
         body = Flattened(body)
         body.where, body.field = where, keys[bodies[0]]
-    return _as_record(body, tools, where)
+    return _as_record(body, tools, where, may_be_padded=isinstance(fields.get(keys.get("tools", "")), list))
 
 
 def is_figure(key: str, value: Any) -> bool:
@@ -319,7 +336,7 @@ def _check_marks(left: dict[str, Any], ignore: Collection[str], where: str) -> N
                 f"{where}: the record's {quote(key)} would not be followed, since only a message can be marked as not "
                 f"to be trained on. Remove the record, mark its messages, or add --ignore {quote(key)}"
             )
-        if name in TURNS_FIELDS and _holds_mark(_parsed(item), ignore, where):
+        if name in TURNS_FIELDS and _holds_mark(parsed(item), ignore, where):
             raise Refused(
                 f"{where}: a message in the field {quote(key)} is marked as not to be trained on, and that would not "
                 f"be followed, since the record is trained on from another field. Choose it with --field {quote(key)}"
@@ -371,12 +388,16 @@ def _has_words(text: str, words: str, ending: str) -> bool:
     return False
 
 
-def _as_record(body: str | list[Message], tools: list[Any] | None, where: str) -> Record:
+def _as_record(body: str | list[Message], tools: list[Any] | None, where: str, may_be_padded: bool = False) -> Record:
     if isinstance(body, str) or not body:
         return body if isinstance(body, str) else ""
     untrained = tuple(number for number, message in enumerate(body) if _is_untrained(message, where))
     messages = [{key: value for key, value in message.items() if _plain(key) not in MARKS} for message in body]
-    return Conversation(messages, tools, where, untrained)
+    try:
+        tools = schema_without_padding(tools) if may_be_padded else tools
+        return Conversation([with_calls_read(message, tools) for message in messages], tools, where, untrained)
+    except RecursionError:
+        raise Refused(f"{where}: its tools or their arguments are nested too deeply") from None
 
 
 def _is_untrained(message: Message, where: str) -> bool:
@@ -392,7 +413,7 @@ def _is_untrained(message: Message, where: str) -> bool:
 
 def _mark(value: Any) -> Any:
     """A spreadsheet writes FALSE, and as text."""
-    return _parsed(value.lower()) if isinstance(value, str) else value
+    return parsed(value.lower()) if isinstance(value, str) else value
 
 
 def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
@@ -409,19 +430,11 @@ def _history(value: Any) -> Any:
     return value
 
 
-def _parsed(value: Any) -> Any:
-    """Tools and their arguments are often JSON within a string, and chat templates take them as values."""
-    try:
-        return json.loads(value) if isinstance(value, str) else value
-    except (ValueError, RecursionError):
-        return value
-
-
 def _field(key: str, value: Any, ignore: Collection[str], where: str) -> str | list[Message]:
     name = _plain(key)
     # A table's cell holds a list as text.
     if name in (*CHAT_FIELDS, "history") and isinstance(value, str) and re.match(r"\s*\[\s*[\[\]{]", value):
-        value = _parsed(value)
+        value = parsed(value)
         if isinstance(value, str):
             raise Refused(f"{where}: the field {quote(key)} holds a list as text that is not JSON; save it as JSON")
     return _content(
@@ -458,7 +471,7 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
     role = rest.pop("role" if "role" in rest else "from", None)
     content = _as_written(rest.pop("content" if "content" in rest else "value", ""))
     if "tool_calls" in rest:
-        calls = _parsed(rest["tool_calls"])
+        calls = parsed(rest["tool_calls"])
         rest["tool_calls"] = [calls] if calls and isinstance(calls, dict) else calls
     marked_within = _holds_mark(content, ignore, where) or _holds_mark(rest.get("tool_calls"), ignore, where)
     if marked_within and not _is_untrained(rest, where):
@@ -470,7 +483,4 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
         content = "".join(_part_text(part, ignore, where) for part in content)
     if not isinstance(role, str) or not isinstance(content, str):
         raise Refused(f"{where}: each message needs a role, and its 'content' must be text")
-    for call in calls if isinstance(calls := rest.get("tool_calls"), list) else ():
-        if isinstance(call, dict) and isinstance(function := call.get("function"), dict) and "arguments" in function:
-            function["arguments"] = _parsed(function["arguments"])
     return {"role": ROLES.get(_plain(role), role), "content": content.strip(), **rest}

@@ -17,8 +17,8 @@ HASH_BYTES = 8
 
 
 class Source:
-    def __init__(self, path: Path, field: str | None = None, ignore: Collection[str] = ()) -> None:
-        self.path, self._field, self._ignore = path.expanduser(), field, ignore
+    def __init__(self, path: Path, field: str | None = None, ignore: Collection[str] = (), lines: bool = False) -> None:
+        self.path, self._reading = path.expanduser(), (field, ignore, lines)
         self._is_pipe = self.path.exists() and not self.path.is_file()  # It can be read only once.
         self._digest: bytes | None = None
         self._size = 0  # once it had been read
@@ -94,11 +94,11 @@ class Source:
     def _read(self, known: bytes) -> tuple[list[Record], bool]:
         """True if an unreadable last line is left out. That takes the `known` records before it, or the file is cut."""
         try:
-            return read_records(self.path, self._field, self._ignore), False
+            return read_records(self.path, *self._reading), False
         except Refused:
             if known and not self._is_pipe:
                 with suppress(Refused):
-                    records = read_records(self.path, self._field, self._ignore, ended_lines=True)
+                    records = read_records(self.path, *self._reading, ended_lines=True)
                     if _has_all(_hashes(records), known if self._was_ended else known[:-HASH_BYTES]):
                         return records, True
             raise

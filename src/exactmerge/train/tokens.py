@@ -15,6 +15,8 @@ from jinja2 import TemplateError
 
 from exactmerge.errors import Refused, quote
 from exactmerge.train.answers import TAG, Answers, Span
+from exactmerge.train.calls import written
+from exactmerge.train.formatted import unformatted
 from exactmerge.train.records import (
     ROLES,
     Conversation,
@@ -56,6 +58,7 @@ def question_of(record: Record, tokenizer: Any, ending: tuple[str, str] = ("", "
     """The second text of `ending` takes the place of the first, at the end of the prompt."""
     if isinstance(record, str):
         raise Refused("plain text has no answer to compare with; give conversations, or prompts and completions")
+    record = _unformatted(record, tokenizer)
     *asked, last = record.messages
     if not (asked and last["role"] == "assistant" and last["content"]):
         raise Refused(f"{record.where}: it does not end with an answer in text, so there is none to compare with")
@@ -111,6 +114,7 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
     if isinstance(record, str):
         tokens, _ = _tokens(record, tokenizer, templated=False, located=False)
         return tokens, tokens
+    record = _unformatted(record, tokenizer)
     _check_figures(record, tokenizer)
     numbers = [number for number in _picked(record, completions_only) if not _is_empty(record.messages[number])]
     if tokenizer.chat_template:
@@ -129,6 +133,10 @@ def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: 
         spans = [spans[number] for number in numbers]
         picked = {at for at, (start, end) in enumerate(offsets) if any(start < b and a < end for a, b in spans)}
     return tokens, [token if (at in picked) == completions_only else IGNORED for at, token in enumerate(tokens)]
+
+
+def _unformatted(chat: Conversation, tokenizer: Any) -> Conversation:
+    return unformatted(chat, tokenizer, functools.partial(_by_template, tokenizer)) if tokenizer.chat_template else chat
 
 
 def _stop_after(chat: Conversation, tokenizer: Any, answers: Answers) -> int:
@@ -161,14 +169,27 @@ def _picked(chat: Conversation, completions_only: bool) -> list[int]:
 def _tokens(text: str, tokenizer: Any, templated: bool, located: bool) -> tuple[list[int], list[Span]]:
     # JSON can spell half of a surrogate pair, which tokenizers reject.
     text = text.encode(errors="replace").decode()
-    encoded = tokenizer(text, add_special_tokens=not templated, return_offsets_mapping=located, verbose=False)
+    options = {"return_offsets_mapping": located, "return_special_tokens_mask": not templated, "verbose": False}
+    encoded = tokenizer(text, add_special_tokens=not templated, **options)
     tokens, offsets = encoded.input_ids, encoded.get("offset_mapping", [])
     if located and len(offsets) != len(tokens):
         raise Refused("the model's tokenizer cannot say where an answer starts, so the loss must cover every token")
+    if not templated:
+        once = _marked_once(tokens, encoded.special_tokens_mask)
+        tokens, offsets = tokens[once], offsets[once]
     if not templated and tokenizer.eos_token_id is not None and tokens[-1:] != [tokenizer.eos_token_id]:
         tokens.append(tokenizer.eos_token_id)
         offsets.append((len(text) - 1, len(text)))
     return tokens, offsets
+
+
+def _marked_once(tokens: list[int], is_added: list[int]) -> slice:
+    """Leaves out the tokens that the tokenizer adds at either end, if the text has them there already."""
+    if all(is_added):
+        return slice(None)
+    start, end = is_added.index(0), len(tokens) - is_added[::-1].index(0)
+    lead, own, tail = tokens[:start], tokens[start:end], tokens[end:]
+    return slice(start if own[:start] == lead else 0, end if own[len(own) - len(tail) :] == tail else None)
 
 
 def _chat_tokens(chat: Conversation, text: str, tokenizer: Any, located: bool) -> tuple[list[int], list[Span]]:
@@ -220,11 +241,15 @@ def _prompt_of(tokenizer: Any, chat: Conversation) -> str | None:
 
 
 def _by_template(tokenizer: Any, chat: Conversation, prompt: bool) -> str:
-    try:
-        options = {"tools": chat.tools, "add_generation_prompt": prompt}
-        return str(tokenizer.apply_chat_template(chat.messages, tokenize=False, **options))
-    except (TemplateError, TypeError, ValueError) as error:
-        raise Refused(f"{chat.where}: the model's chat template does not take this conversation: {error}") from error
+    def render(messages: list[Message]) -> str:
+        try:
+            options = {"tools": chat.tools, "add_generation_prompt": prompt}
+            return str(tokenizer.apply_chat_template(messages, tokenize=False, **options))
+        except (TemplateError, TypeError, ValueError) as error:
+            cause = f"the model's chat template does not take this conversation: {error}"
+            raise Refused(f"{chat.where}: {cause}") from error
+
+    return written(chat.messages, render)
 
 
 def _check_figures(chat: Conversation, tokenizer: Any) -> None:
