@@ -74,7 +74,7 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     else:
         federation.admin = admin = admin_of(cluster := start_cluster(nodes=1))
         federation.cluster = cluster
-    restore(admin, federation.folder / "early")
+    restore(admin, federation.folder / "early", accept_exposure=True)
     assert admin.model_status(model).policy.hold == (where == "in place")
     admin.set_policy(model, hold=False)
     admin.close_round(model, wait=True, timeout=120)
@@ -82,12 +82,12 @@ def test_a_cluster_that_went_back_takes_nothing_from_a_newer_snapshot(federation
     later = back_up(auditor(admin), folder).snapshot
     assert prune(folder, keep=1).kept == [nightly, later]
     with pytest.raises(Refused, match="does not descend from the snapshot"):
-        restore(admin, folder, snapshot=nightly)
-    assert restore(admin, federation.folder / "early").restored == ()
+        restore(admin, folder, snapshot=nightly, accept_exposure=True)
+    assert restore(admin, federation.folder / "early", accept_exposure=True).restored == ()
     if where != "in place":
         for names in ([], [model]):
             with pytest.raises(Refused, match=f"rival histories.*{nightly}.*{later}"):
-                restore(admin, folder, names)
+                restore(admin, folder, names, accept_exposure=True)
 
     replace_with_backup(federation, folder, nightly)
     if where != "in place":
@@ -269,7 +269,7 @@ def test_a_rounds_time_does_not_run_while_its_sites_are_locked(federation, folde
     model, other = federation.model, admin_of(start_cluster(nodes=1))
     push(federation, "a")
     back_up(auditor(federation.admin), folder)
-    restore(other, folder)
+    restore(other, folder, accept_exposure=True)
     other.set_policy(model, round_every=0.01)
     assert other.model_status(model).deadline is None and other.latest(model).open
     other.set_policy(model, round_every=2)

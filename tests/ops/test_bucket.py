@@ -127,7 +127,10 @@ def test_a_cluster_is_restored_from_an_encrypted_bucket_and_goes_on_with_its_rou
 
     cluster = start_cluster(nodes=3)
     assert "give its key" in command(cluster, "restore", "--from", url, code=3)
-    assert command(cluster, "restore", "--from", url, *key, "--json")["manifests"] == taken["manifests"]
+    assert (
+        command(cluster, "restore", "--accept-exposure", "--from", url, *key, "--json")["manifests"]
+        == taken["manifests"]
+    )
     (admin := admin_of(cluster)).confirm_sites(model)
     assert Site(cluster.url, federation.tokens["late"], federation.folder / "late").push(late, examples=1).round == 2
     admin.close_round(model, wait=True, timeout=120)

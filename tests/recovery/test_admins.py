@@ -39,9 +39,7 @@ def test_one_from_before_an_erasure_keeps_the_erased_upload_set_aside(one_machin
     scene.choose_copy(copy)
     scene.unlock()
     assert scene.admin.site_history(scene.model, "leaver").set_aside == [1]
-    scene.admin.set_policy(scene.model, hold=False)
-    until(lambda: scene.admin.latest(scene.model).version, "the version")
-    assert scene.admin.model_status(scene.model).versions[-1].sites == 1
+    assert scene.admin.approve(scene.model, accept_exposure=True).sites == 1
     assert any("without the erased 'leaver'" in line.detail for line in scene.admin.log())
     scene.admin.erase_site(scene.model, "leaver")
     assert not any("leaver" in line.detail for line in scene.admin.log())
@@ -144,21 +142,14 @@ def test_going_back_to_a_round_leaves_the_upload_of_a_site_that_was_erased_after
             scene.recover("--backup", folder, "--from", f"snapshot:{name}")
         restore(scene.admin, folder, snapshot=name)
     scene.admin.confirm_sites(scene.model)
-    if way_back != "namesake":
-        assert "the erased 'leaver'" in scene.admin.model_status(scene.model).waiting_for
-        for step in (
-            lambda: scene.admin.close_round(scene.model),
-            lambda: scene.admin.exclude(scene.model, ["leaver"]),
-            lambda: scene.admin.erase_site(scene.model, "leaver"),
-        ):
-            with pytest.raises(Refused, match="--accept-exposure"):
-                step()
-        scene.admin.exclude(scene.model, ["leaver"], accept_exposure=True)
-        scene.admin.erase_site(scene.model, "leaver")
-    assert scene.admin.close_round(scene.model, wait=True, timeout=60).sites == 1 + (way_back == "namesake")
+    assert scene.admin.model_status(scene.model).missing.count("leaver") == (way_back != "namesake")
+    assert not scene.close().published
+    with pytest.raises(Refused, match="--accept-exposure"):
+        scene.admin.approve(scene.model)
+    assert scene.admin.approve(scene.model, accept_exposure=True).sites == 1 + (way_back == "namesake")
 
 
-def test_a_held_version_that_comes_back_with_an_erased_sites_upload_can_only_be_given_up(one_machine):
+def test_a_held_version_that_comes_back_with_an_erased_sites_upload_is_given_up(one_machine):
     scene = one_machine(hold=True)
     scene.push("leaver"), scene.push("stayer"), scene.close()
     copy = scene.copy_ledger()
@@ -166,6 +157,7 @@ def test_a_held_version_that_comes_back_with_an_erased_sites_upload_can_only_be_
     scene.admin.erase_site(scene.model, "leaver")
     scene.choose_copy(copy)
     scene.unlock()
+    assert scene.admin.model_status(scene.model).excluded == ("leaver",)
     with pytest.raises(Refused, match="--accept-exposure"):
         scene.admin.approve(scene.model)
     scene.admin.discard_round(scene.model)
@@ -189,7 +181,6 @@ def test_one_from_before_a_restore_and_an_erasure_keeps_the_version_that_the_era
     assert scene.state()[:4] == before[:4]
     assert erased not in {blob.hash for blob in sqlite.read(scene.copy_ledger()).blobs}
     scene.unlock()
-    scene.admin.exclude(scene.model, ["leaver"], accept_exposure=True)  # A restored model cannot rule a version 2 out.
     scene.advance()
     assert not back_up(scene.admin, scene.folder / "later").gaps
 

@@ -6,7 +6,6 @@ from contextlib import closing
 import pytest
 
 from exactmerge import Refused, Site
-from exactmerge.cli.status import model_text
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.deploy.local import down, up
@@ -79,10 +78,9 @@ def test_the_second_erasure_of_a_name_stops_a_round_that_comes_back(one_machine,
     else:
         scene.admin.delete_model(model, scene.admin.model_status(model).id)
         restore(scene.admin, folder)
-        assert "SITE` once you have decided on round 1" in caplog.text
+        assert "brought back 'leaver'" in caplog.text
     scene.admin.confirm_sites(model)
-    with pytest.raises(Refused, match="erased 'leaver'"):
-        scene.admin.close_round(model)
+    assert scene.close().held and scene.admin.model_status(model).excluded == ("leaver",)
 
 
 @pytest.mark.parametrize("when", ["before", "after"])
@@ -156,28 +154,6 @@ def test_the_limits_of_enrolled_sites_are_recorded_at_the_deletion_and_not_at_a_
     assert recorded() == 250
 
 
-def test_the_exclusion_of_an_erased_site_without_an_upload_can_be_repeated(one_machine):
-    def exclude(site):
-        scene.admin.exclude(model, [site], round=1, accept_exposure=True)
-
-    scene = one_machine()
-    model, folder = scene.model, scene.folder / "backup"
-    scene.admin.add_sites(model, ["leaver", "idle"]), scene.admin.revoke_token(model, "idle"), scene.push("stayer")
-    back_up(auditor(scene.admin), folder)
-    scene.admin.delete_model(model, scene.admin.model_status(model).id)
-    scene.admin.erase_site(model, "leaver")
-    restore(scene.admin, folder)
-    with pytest.raises(Refused, match="erased 'leaver'"):
-        scene.admin.exclude(model, ["leaver"], round=1)
-    exclude("leaver"), exclude("leaver")
-    with pytest.raises(Refused, match="no upload from 'idle'"):
-        exclude("idle")
-    scene.close()
-    exclude("leaver")
-    with pytest.raises(Refused, match="too late"):
-        exclude("stayer")
-
-
 def restore_after_an_erasure(scene):
     back_up(auditor(scene.admin), scene.folder / "backup")
     scene.admin.delete_model(scene.model, scene.admin.model_status(scene.model).id)
@@ -190,18 +166,16 @@ def test_a_new_token_does_not_end_the_wait_for_an_erased_site(one_machine):
     scene.admin.add_site(scene.model, "leaver"), scene.push("stayer")
     restore_after_an_erasure(scene)
     scene.admin.rotate_token(scene.model, "leaver")
-    with pytest.raises(Refused, match="erased 'leaver'"):
-        scene.admin.close_round(scene.model)
-    scene.admin.exclude(scene.model, ["leaver"], round=1, accept_exposure=True)
-    scene.close()
+    assert scene.close().held and scene.admin.model_status(scene.model).missing == ("leaver",)
 
 
-def test_an_ended_programme_names_the_erased_site_that_it_waits_for(one_machine):
+def test_an_ended_programme_is_no_obstacle_to_erasing_a_site_again(one_machine):
     scene = one_machine()
     scene.admin.add_site(scene.model, "leaver"), scene.advance()
     scene.admin.set_policy(scene.model, ended=True)
     restore_after_an_erasure(scene)
-    assert "leaver" in model_text(scene.admin.model_status(scene.model))
+    scene.admin.erase_site(scene.model, "leaver")
+    assert "leaver" not in [site.name for site in scene.admin.sites(scene.model)]
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/restore-ends-a-token-at-the-heir.md")
@@ -232,15 +206,11 @@ def test_a_raised_cap_outlasts_the_restore_of_too_old_a_snapshot(one_machine):
     assert facts_of(scene.admin, look=True).models[0].sites["north"].max_examples == 1000
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="A repeat is known only by the site's having no token")
-def test_the_exclusion_of_an_erased_site_can_be_repeated_once_it_has_a_new_token(one_machine):
+def test_the_decision_on_an_erased_site_can_be_repeated_once_it_has_a_new_token(one_machine):
     scene = one_machine()
-    model, folder = scene.model, scene.folder / "backup"
-    scene.admin.add_sites(model, ["leaver"]), scene.push("stayer")
-    back_up(auditor(scene.admin), folder)
-    scene.admin.delete_model(model, scene.admin.model_status(model).id)
-    scene.admin.erase_site(model, "leaver")
-    restore(scene.admin, folder)
-    scene.admin.rotate_token(model, "leaver")
-    scene.admin.exclude(model, ["leaver"], round=1, accept_exposure=True)
-    scene.admin.exclude(model, ["leaver"], round=1, accept_exposure=True)  # The repeat
+    scene.admin.add_site(scene.model, "leaver"), scene.push("stayer")
+    restore_after_an_erasure(scene)
+    scene.admin.rotate_token(scene.model, "leaver")
+    for _ in range(2):
+        assert not scene.admin.approve(scene.model, round=1, accept_exposure=True).published
+    assert scene.close().published and scene.admin.approve(scene.model, round=1, accept_exposure=True).published
