@@ -48,7 +48,16 @@ and only damage in it is ever written.
 
 Checking the time only before the link was not enough. A write into `work/base` during a pull reached the new start too, which then recorded it as right.
 The pull now looks again just before the switch, and gives up if a shared file has changed. Mending damage keeps the file's time, so that it is not taken for the user's write.
-One case remains: a descriptor that was opened for writing before a pull writes into the new start afterwards. The next pull sets that file aside.
+A descriptor that was opened for writing before a pull could still write into the new start afterwards, so a pull now asks whether there is one:
+
+| Option | Outcome |
+|---|---|
+| Never link | Right, but without reflinks a site that trains only `q_proj` and `v_proj` would write eleven times as much. |
+| Make the files read-only | It does nothing to a descriptor that is open already, or to root. |
+| Search `/proc` for writers | It misses other users and other containers. |
+| **Take a read lease, and give it back** | Chosen. Linux grants one only if nobody has the file open or mapped for writing. It takes three system calls a file. |
+
+A file that gets no lease is cloned or written, as is every file on a system without leases. The pull asks again just before the switch, for a writer that came meanwhile.
 
 These trials found nothing:
 

@@ -1,6 +1,8 @@
 """A pull writes again only what can have changed."""
 
+import contextlib
 import json
+import mmap
 import os
 import shutil
 import subprocess
@@ -107,7 +109,6 @@ def test_with_reflinks_only_matrices_that_changed_are_written(cluster, tmp_path,
         assert os.pread(last.fileno(), len(before), 0) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A file that no round changes is linked, not copied")
 def test_a_file_that_was_opened_before_a_pull_writes_into_no_new_start(in_two_files):
     site = in_two_files.site()
     with (site.pull(rank=4).base / FIXED).open("r+b") as earlier:
@@ -116,3 +117,29 @@ def test_a_file_that_was_opened_before_a_pull_writes_into_no_new_start(in_two_fi
         earlier.seek(-9, os.SEEK_END)
         earlier.write(b"123456789")
     assert contents(base) == before
+
+
+@pytest.mark.parametrize("access", [mmap.ACCESS_WRITE, mmap.ACCESS_COPY], ids=["writer", "loader"])
+def test_a_map_of_a_file_keeps_it_from_being_linked_only_if_it_can_write(in_two_files, access):
+    site = in_two_files.site()
+    with (site.pull(rank=4).base / FIXED).open("r+b" if access == mmap.ACCESS_WRITE else "rb") as file:
+        mapped, first = mmap.mmap(file.fileno(), 0, access=access), os.fstat(file.fileno())
+    with mapped:
+        in_two_files.advance()
+        before = contents(base := site.pull(rank=4).base)
+        mapped[-9:] = b"123456789"
+    assert contents(base) == before
+    assert os.path.samestat(first, (base / FIXED).stat()) == (access == mmap.ACCESS_COPY)
+
+
+def test_a_file_that_is_opened_during_a_pull_writes_into_no_new_start(in_two_files, monkeypatch):
+    site, finish = in_two_files.site(), Folding.finish
+    path = site.pull(rank=4).base / FIXED
+    in_two_files.advance()
+    with contextlib.ExitStack() as stack:
+        with monkeypatch.context() as patched:
+            patched.setattr(Folding, "finish", lambda folding: (finish(folding), stack.enter_context(path.open("r+b"))))
+            with pytest.raises(Unavailable, match=f"{FIXED} was opened for writing"):
+                site.pull(rank=4)
+        held = path.stat()
+        assert site.pull(rank=4).version == 1 and not os.path.samestat(held, path.stat())

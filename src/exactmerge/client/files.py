@@ -7,6 +7,7 @@ import io
 import os
 import secrets
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -57,6 +58,20 @@ def listing(folder: Path) -> Listing:
 def strangers(folder: Path, ours: Listing) -> list[str]:
     """The files that were added or changed since `ours` was taken."""
     return sorted(name for name, state in listing(folder).items() if ours.get(name) != state)
+
+
+def may_be_written(path: Path) -> bool:
+    """Whether some process may have this file open, or mapped, for writing. Linux grants a lease only if none has."""
+    if sys.platform != "linux":
+        return True
+    try:
+        with open(path, "rb", buffering=0) as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # A writer that comes now would kill us by SIGIO.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)  # A child that was forked just now would keep it.
+    except OSError:
+        return True
+    return False
 
 
 def uncache(path: Path, offset: int, size: int) -> None:

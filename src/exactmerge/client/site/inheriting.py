@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from exactmerge.checkpoints.writer import PlannedFile
+from exactmerge.client.files import may_be_written
 from exactmerge.client.tiles import TileWriter
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.pack import Buffer, digest
@@ -61,7 +62,7 @@ class InheritingWriter(TileWriter):
         if old and file.tensors:
             with contextlib.suppress(OSError), open(old, "rb") as source:  # Not every file system can do either.
                 if os.fstat(source.fileno()).st_size == file.size and source.read(len(file.lead)) == file.lead:
-                    if self._changing.isdisjoint(tensor.key for tensor in file.tensors):
+                    if self._changing.isdisjoint(tensor.key for tensor in file.tensors) and not may_be_written(old):
                         os.link(old, new)  # Only damage can differ, so mending it harms no reader of the last start.
                         self._linked_ns[file.name] = os.fstat(source.fileno()).st_mtime_ns
                     else:

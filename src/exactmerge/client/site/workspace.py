@@ -189,9 +189,13 @@ class Workspace:
     def _check_shared(self, draft: Path) -> None:
         """A write into `base` also reaches the draft, in any file that they share through a hard link."""
         record = self._record()
-        for name in files.strangers(self._current, record.files) if record else ():
+        for name, state in record.files.items() if record else ():
             with contextlib.suppress(FileNotFoundError):
-                if (draft / name).samefile(self._current / name):
+                if not (path := draft / name).samefile(self._current / name):
+                    continue
+                if files.may_be_written(path):
+                    raise Unavailable(f"{self.folder / name} was opened for writing during this pull; pull again")
+                if (path.stat().st_size, path.stat().st_mtime_ns) != state:
                     raise Unavailable(f"{self.folder / name} was changed during this pull; pull again to set it aside")
 
     def _switch(self, start: Path, with_adapter: bool) -> None:
