@@ -52,12 +52,17 @@ def test_a_reference_has_the_biases_of_the_version(cluster, tmp_path, name, dtyp
         learner.rank = 4 if round.number == 1 else 2
 
 
-MIXED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It has pushed factors and older biases")
+def logits_of_reference(model):
+    model.set_adapter("ref")
+    try:
+        return logits(model).detach()
+    finally:
+        model.set_adapter("default")
 
 
 @pytest.mark.usefixtures("always_short_of_time")
-@pytest.mark.parametrize("extra", ["ln_f", pytest.param("bias", marks=MIXED)])
-def test_a_reference_that_is_made_ahead_is_the_version_before_or_the_policys_start(cluster, tmp_path, extra):
+@pytest.mark.parametrize("extra", ["ln_f", "bias"])
+def test_a_reference_that_is_made_ahead_is_the_policys_start_and_then_the_rounds_version(cluster, tmp_path, extra):
     tiny("GPT2LMHeadModel", vocab_size=64, max_position_embeddings=64).save_pretrained(tmp_path / "base")
     federation = Federation(cluster, tmp_path, tmp_path / "base", max_rank=4, extras=[extra], close_at=1)
     learner = federation.learner("site", rank=4)
@@ -70,11 +75,20 @@ def test_a_reference_that_is_made_ahead_is_the_version_before_or_the_policys_sta
         assert second.is_ahead
         model, policy = second.model, logits(second.model).detach()
         model.add_adapter("ref", copy.copy(model.peft_config["default"]))
-        learner.live.renew_reference()
-        model.set_adapter("ref")
-        reference = logits(model).detach()
+        for name, parameter in model.named_parameters():  # as TRL's trainers do
+            if ".default." in name:
+                model.get_parameter(name.replace(".default.", ".ref.")).data.copy_(parameter.data)
+        step(second, 1)
+        assert torch.equal(logits_of_reference(model), policy) and not torch.equal(logits(model), policy)
+        with model.disable_adapter():
+            assert torch.allclose(logits(model), version, atol=1e-5)
+        released.set()
+        learner.trip.brought()
+        assert not second.time_is_up() and not second.is_ahead
+        with model.disable_adapter():
+            version = logits(model).detach()
+        assert torch.allclose(logits_of_reference(model), version, atol=1e-5)
+        assert not torch.allclose(logits(model), version, atol=1e-5)
     finally:
         released.set()
         turns.close()
-    if min((reference - each).norm() for each in (version, policy)) > 1e-3 * (policy - version).norm():
-        pytest.fail("the reference is neither")

@@ -264,6 +264,7 @@ class LiveModel:
                 if OTHER_ADAPTER.search(name) and REFERENCE_NAME in (parts := name.split(".")):
                     own = ".".join(ADAPTER_NAME if part == REFERENCE_NAME else part for part in parts)
                     parameter.data.copy_(self._body.get_parameter(own))
+            tail.copy_biases(self.model.base_model, REFERENCE_NAME)
 
     def name_start(self, stamp: Stamp) -> None:
         """So a folder that the user saves from this model can be pushed like any other."""

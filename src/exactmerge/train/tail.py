@@ -11,12 +11,13 @@ from peft.tuners.tuners_utils import BaseTunerLayer
 
 from exactmerge.errors import Refused
 from exactmerge.train import experts, extras
-from exactmerge.train.weights import Kept, as_tensor, quantized_bits
+from exactmerge.train.weights import Kept, as_array, as_tensor, quantized_bits
 
 ADAPTER_NAME = "default"
 UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
 LEADS = "_leads"  # on the model: by matrix, its layer (None for packed experts) and its adapter's part of the version
 BIASES = "_biases"  # on the model: by matrix, a parameter that PEFT trains in place, and its values in the version
+COPIED_BIASES = "_copied_biases"  # on the model: by a further adapter's name, the same with the values that it copied
 NO_VERSION = (
     "with the adapter off, packed experts would lack a part of the version, so this is no reference model. "
     "Make a new trainer in each round, or give the Learner fresh=True"
@@ -64,8 +65,13 @@ class TailedLoraModel(LoraModel):
         super().set_adapter(*arguments, **options)
         _choose_biases(self)
 
+    def inject_adapter(self, model: Any, adapter_name: str, *arguments: Any, **options: Any) -> None:
+        """A trainer fills a further adapter with the factors as they are now, and the biases belong with those."""
+        super().inject_adapter(model, adapter_name, *arguments, **options)
+        copy_biases(self, adapter_name)
+
     def _check_new_adapter_config(self, config: Any) -> None:
-        """PEFT refuses a second adapter with biases, since the two would share them. Here it has the version's."""
+        """PEFT refuses a second adapter with biases, since the two would share them. Here it has a copy."""
         bias, config.bias = config.bias, "none"
         try:
             super()._check_new_adapter_config(config)
@@ -100,15 +106,23 @@ class TailedLoraModel(LoraModel):
         return super().unload()
 
 
+def copy_biases(model: Any, adapter: str) -> None:
+    """Give a further adapter the trained biases as they are now."""
+    copies = [(bias, as_array(bias)) for bias, _ in vars(model)[BIASES].values()]
+    vars(model).setdefault(COPIED_BIASES, {})[adapter] = copies
+
+
 def _choose_biases(model: Any) -> None:
-    """Trained biases belong to the site's adapter, so a reference computes with those of the version."""
+    """Trained biases belong to the site's adapter. A further adapter has its copy, and without any the version's act."""
     if not (biases := vars(model)[BIASES].values()):
         return
-    layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer))
-    if any(ADAPTER_NAME in each.active_adapters and not each.disable_adapters for each in layers):
+    layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer) and not each.disable_adapters)
+    active = {name for layer in layers for name in layer.active_adapters}
+    if ADAPTER_NAME in active:
         extras.uncover(model)
     else:
-        extras.cover(model, {id(bias): as_tensor(values) for bias, values in biases})
+        copies = vars(model).get(COPIED_BIASES, {}).get(min(active, default=None), biases)
+        extras.cover(model, {id(bias): as_tensor(values) for bias, values in copies})
 
 
 def _fold(model: Any) -> None:
