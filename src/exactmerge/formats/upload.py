@@ -83,6 +83,7 @@ class Cover(Document, frozen=True):
     training: TrainingId = ""  # of that proof
     own_code: Annotated[tuple[Name, ...], Meta(max_length=COVER_NAME_BYTES)] = ()  # that the site allows
     unreached: Mask = b""  # as in that proof
+    cut_short: bool = False  # A pause, a signal or a late start left the site under half of a round's work.
 
     def with_verdict(self, verdict: Verdict, is_private: bool = False) -> "Cover":
         """A private upload must not show which matrices its records have reached."""
