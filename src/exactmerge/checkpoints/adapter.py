@@ -120,7 +120,9 @@ def read_adapter(
         # PEFT also saves the frozen original of a module that it trains whole.
         if names.is_whole(base_key) and (trained := [key for key in keys if ".original_module." not in key]):
             values = _trained_whole(file, trained, spec := layout.matrices[matrix])
-            records[matrix] = whole_factors(spec, values, began := verdict.start_of(matrix, held))
+            _check_carried_work(verdict, matrix, values, spec.module)
+            began = verdict.start_of(matrix, held)
+            records[matrix] = whole_factors(spec, values, began, verdict.carried_work(matrix, held))
             if original and not is_settled:
                 check_not_rounded(Extra(spec.module, values, began, partial(original, matrix)))
         elif changed := [key for key in keys if not same_values(file.floats(key), held)]:
@@ -131,6 +133,14 @@ def read_adapter(
     saved = {*pairs, *(names.matrices[key] for key in copies if names.is_whole(key))}
     check_nothing_dropped(options, layout, saved, text_only)
     return Adapter(records, stamped, verdict)
+
+
+def _check_carried_work(verdict: Verdict, matrix: int, trained: Array, module: str) -> None:
+    if verdict.carried and verdict.carried_extras is None and (verdict.casts.get(matrix) or trained.itemsize < 4):
+        raise Refused(
+            f"{module} began at carried work that was rounded to 16 bits, and only the folder of that pull keeps the "
+            "work whole. Send it with `exactmerge push` from that folder. If that has lost it, carry the work again"
+        )
 
 
 def trained_keys(folder: Path, layout: Layout) -> dict[int, list[str]]:

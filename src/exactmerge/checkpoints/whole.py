@@ -45,13 +45,16 @@ def _whole_matrix(tensor: Tensor, name: str, alias: str | None) -> Matrix:
 
 
 @np.errstate(all="ignore")  # Values that are not finite are refused with the rest of the upload's.
-def whole_factors(spec: Matrix, trained: Array, start: Array) -> Factors | None:
+def whole_factors(spec: Matrix, trained: Array, start: Array, carried: Array | None = None) -> Factors | None:
     """Factors whose product is `trained - start`, or None if that is zero. `start` is what the trainer began with.
 
     A site that holds the tensor in another dtype began from the start as cast to it, and the cast is no change.
+    `carried` is earlier work, which is added.
     """
     after, before = (values.reshape(spec.rows, spec.columns) for values in (trained, start.astype(trained.dtype)))
     change = after.astype(np.float64) - before.astype(np.float64)
+    if carried is not None:
+        change += carried.reshape(change.shape)
     if not change.any():
         return None
     # The difference of two float32 values can need more than float32's digits.

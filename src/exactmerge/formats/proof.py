@@ -53,6 +53,7 @@ class Proof(Document, frozen=True):
     own_code: Names = ()  # all that was on the model during its steps, and is not the libraries'
     allowed_code: Names = ()  # the patterns that those runs were given
     unreached: Mask = b""  # the matrices that had a gradient in none of its steps
+    carried: Annotated[str, Meta(pattern=r"^([0-9a-f]{32})?\Z")] = ""  # the mark of the extras that a carry began it at
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -69,19 +70,29 @@ class Verdict:
     own_code: tuple[str, ...] = field(default=(), compare=False)  # these three as in a proof
     allowed_code: tuple[str, ...] = field(default=(), compare=False)
     unreached: bytes = field(default=b"", compare=False)
+    carried: str = field(default="", compare=False)  # as in a proof
+    carried_extras: Mapping[int, Array] | None = field(default=None, compare=False)  # those, if they are at hand
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:
-        """An extra as the trainer began with it. Its update is the trained values less these."""
+        """An extra as the trainer began with it. Its update is the trained values less these, plus `carried_work`."""
+        values = (self.carried_extras or {}).get(matrix, pulled).reshape(pulled.shape)
         for dtype in self.casts.get(matrix, ()):
-            pulled = pulled.astype(np.float32).astype(FLOATS[dtype])
-        return pulled
+            values = values.astype(np.float32).astype(FLOATS[dtype])
+        return values
+
+    def carried_work(self, matrix: int, pulled: Array) -> Array | None:
+        """What a carry added to an extra, before a trainer loaded it and so may have rounded that away."""
+        if (carried := (self.carried_extras or {}).get(matrix)) is None:
+            return None
+        work: Array = carried.reshape(pulled.shape).astype(np.float64) - pulled.astype(np.float64)
+        return work
 
 
 def verdict_of(proof: Proof) -> Verdict:
     casts = {extra.matrix: extra.casts for extra in proof.extras}
     of_steps = (proof.training, proof.site, proof.own_code, proof.allowed_code, proof.unreached)
-    return Verdict(proof.state, proof.reason, casts, *of_steps)
+    return Verdict(proof.state, proof.reason, casts, *of_steps, proof.carried)
 
 
 def proof_of(verdict: Verdict, stamp: str, marks: Marks = ()) -> Proof:

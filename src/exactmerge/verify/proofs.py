@@ -2,14 +2,20 @@
 
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
+from zipfile import BadZipFile
 
+import numpy as np
+
+from exactmerge.arithmetic.types import Array
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import read_json
+from exactmerge.durable import sync_tree
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof
+from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof, Verdict, mark
 from exactmerge.limits import CARRIED_VERSIONS
 
 LOGS = Path(".exactmerge", "proofs")
@@ -59,13 +65,38 @@ def is_of(proof: Proof, stamp: Stamp) -> bool:
     return own == stamp or bool(own and own.manifest == stamp.manifest and own.rank == stamp.rank == 0)
 
 
+def keep_carried(extras: Mapping[int, Array], stamp: Stamp, work: Path) -> str:
+    """Store the extras that a carry has made, for as long as the pull's log. Returns their name in its proofs."""
+    if not extras:
+        return ""
+    name = mark(extras)
+    (work / LOGS).mkdir(parents=True, exist_ok=True)
+    with _carried_file(work, stamp, name).open("wb") as file:
+        np.savez(file, **{str(matrix): values for matrix, values in extras.items()})  # type: ignore[arg-type]
+    sync_tree(work / LOGS)
+    return name
+
+
+def with_carried(verdict: Verdict, stamp: Stamp, work: Path) -> Verdict:
+    """The verdict with the extras that it names, unless their file is lost or damaged."""
+    if not verdict.carried:
+        return verdict
+    with contextlib.suppress(OSError, ValueError, EOFError, BadZipFile):
+        with np.load(_carried_file(work, stamp, verdict.carried)) as file:
+            extras = {int(matrix): file[matrix] for matrix in file}
+        if mark(extras) == verdict.carried:
+            return replace(verdict, carried_extras=extras)
+    return verdict
+
+
 def drop_old_logs(work: Path, stamp: Stamp) -> None:
     """Those stay whose work may still be carried."""
     for path in set((work / LOGS).glob("*.jsonl")) - {_log(work, stamp)}:
         with contextlib.suppress(OSError, Refused):  # A trainer in a container may have written it as another user.
             own = next((Stamp.parse(proof.stamp) for proof in _read(path)), None)
             if not (own and own.model_id == stamp.model_id and own.version >= stamp.version - CARRIED_VERSIONS):
-                path.unlink()
+                for each in (*path.parent.glob(f"{path.stem}.*.npz"), path):
+                    each.unlink()
 
 
 def _read(log: Path) -> Iterator[Proof]:
@@ -73,6 +104,10 @@ def _read(log: Path) -> Iterator[Proof]:
         for line in lines:
             with contextlib.suppress(Refused):  # A crash can cut a line.
                 yield decode(line, Proof, "a proof")
+
+
+def _carried_file(work: Path, stamp: Stamp, name: str) -> Path:
+    return work / LOGS / f"{stamp.manifest}.{name}.npz"
 
 
 def _log(work: Path, stamp: Stamp) -> Path:

@@ -205,9 +205,12 @@ class Carrier:
             return _dropped(fate, f"it is the work of {_named(verdict.site)}, and a site carries only its own"), None
         begun = self.load(stamp.version, stamp.manifest)
         self._check(folder, begun, stamp, latest)
+        verdict = proofs.with_carried(verdict, stamp, self.workspace.folder)
         for matrix, now in trained.items():
             if not isinstance(now, Factors):
-                began_at = verdict.start_of(matrix, begun.folded(matrix, stamp)).astype(now.dtype)
+                began_at = verdict.start_of(matrix, folded := begun.folded(matrix, stamp)).astype(now.dtype)
+                if (earlier := verdict.carried_work(matrix, folded)) is not None:
+                    began_at = began_at.astype(np.float64) - earlier
                 was = counted[matrix].reshape(began_at.shape) if matrix in counted else None
                 late.extras[matrix] = Trail(began_at, was, now.reshape(began_at.shape))
             else:

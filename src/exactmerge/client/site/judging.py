@@ -16,6 +16,7 @@ from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.unproven import check_stated_start
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.verify.judging import judge_folder
+from exactmerge.verify.proofs import with_carried
 
 
 def read_saved(folder: Path, space: Workspace, version: Unfolded, stamp: Stamp, assume_start: bool) -> Adapter:
@@ -29,7 +30,7 @@ def read_saved(folder: Path, space: Workspace, version: Unfolded, stamp: Stamp, 
         version.published.manifest.learnt,
         version.head,
         space.base if space.base.exists() else None,
-        partial(judge_folder, folder, version.layout, stamp, space.folder),
+        lambda: with_carried(judge_folder(folder, version.layout, stamp, space.folder), stamp, space.folder),
         version.original,
     )
     if adapter.verdict.state == "unverified" and not assume_start:

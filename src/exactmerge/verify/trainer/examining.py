@@ -106,7 +106,8 @@ class Examination:
         extras = []
         for extra in (each for each in resumed.extras if each.matrix in self._held.extras):
             marks, spec = self._held.extra_marks(extra.matrix), self._held.layout.matrices[extra.matrix]
-            if (found := casts[extra.matrix]) is not None:
+            # Carried work that loading has rounded away leaves the pulled values, and still counts.
+            if (found := casts[extra.matrix]) is not None and not (resumed.carried and extra.moved):
                 extras.append(Extra(extra.matrix, marks, found, False))
                 continue
             rounding = SAVED_AS[extra.marks.index(marks[0])]
