@@ -1,5 +1,6 @@
 """What a Trainer's settings mean in a round whose version comes between two of its steps."""
 
+import time
 from unittest import mock
 
 import pytest
@@ -41,7 +42,7 @@ def ahead(federation):
 
 def test_a_version_that_comes_in_the_warm_up_is_not_taken_for_training(ahead):
     turns, trainer = ahead
-    with mock.patch.object(type(round := next(turns)), "seconds_left", 0.0):
+    with mock.patch.object(type(round := next(turns)), "_own_left_s", 0.0):
         assert trainer(round, warmup_steps=3).train().global_step == 2
     assert (receipt := round.push(4)).examples == 2 and not receipt.unverified
 
@@ -110,18 +111,14 @@ def test_that_loop_ends_if_its_round_must_begin_again(federation):
     assert (again := next(turns)).number == 2 and again.push(4).round == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Only the push switches the version in")
-def test_that_loop_does_not_leave_the_scoring_until_its_time_is_up(federation):
+def test_that_loop_keeps_time_free_for_the_scoring_in_its_push(federation):
     federation.admin.set_policy(federation.model, close_at=1, round_every_s=3600)
-    learner = federation.learner("site", rank=2, evaluate=(evaluate := mock.Mock(return_value={"accuracy": 0.5})))
+    evaluate = mock.Mock(side_effect=lambda _: time.sleep(2) or {"accuracy": 0.5})
+    learner = federation.learner("site", rank=2, evaluate=evaluate)
     step(first := next(turns := learner.rounds(2, overlap=True)))
     first.push(4)
     second = next(turns)
-    learner.trip.brought()
-    for seed in (1, 2):
-        assert 0 < second.seconds_left < 3600
-        step(second, seed)
-    evaluate.reset_mock()
-    assert second.push(4).round == 2
-    if evaluate.called:
-        pytest.fail("the version was scored in the time that is kept for the upload")
+    deadline = learner.trip.brought().deadline
+    step(second, 1)
+    assert 0 < second.seconds_left < deadline.stop_at - time.monotonic() - 2
+    assert second.push(4).round == 2 and evaluate.call_count == 2

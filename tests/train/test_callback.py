@@ -69,7 +69,7 @@ def test_a_trainer_without_time_is_stopped_once_it_has_something_to_push(federat
     arguments = TrainingArguments(federation.folder, use_cpu=True, save_strategy="no", **options)
     data = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 20
     trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
-    with mock.patch.object(type(round), "seconds_left", 0.0):
+    with mock.patch.object(type(round), "_own_left_s", 0.0):
         assert trainer.train().global_step == steps
     with nullcontext() if rate else pytest.raises(Refused, match="has not changed"):
         assert round.push(len(data)).examples == steps

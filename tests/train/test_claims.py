@@ -90,7 +90,7 @@ def live_through(federation, command, monkeypatch, lives):
     monkeypatch.setattr(carrier, "SAVE_EVERY_S", 0)
     monkeypatch.setattr(carrier, "SAVING_SHARE", math.inf)
     monkeypatch.setattr(Round, "time_is_up", step)
-    monkeypatch.setattr(Round, "seconds_left", property(lambda _: math.inf if left > 0 else 0.0))
+    monkeypatch.setattr(Round, "_own_left_s", property(lambda _: math.inf if left > 0 else 0.0))
     monkeypatch.setattr(Site, "push_factors", send)
     for life in lives:
         left, end, closes = life

@@ -85,7 +85,7 @@ def test_a_trainer_whose_time_is_up_does_not_evaluate_and_the_push_is_timed_from
     round, data = next(learner.rounds()), [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 32
     arguments = TrainingArguments(tmp_path, use_cpu=True, save_strategy="no", eval_strategy=strategy, eval_steps=1)
     trainer = Trainer(round.model, arguments, train_dataset=data, eval_dataset=data, callbacks=[round.callback()])
-    with mock.patch.object(type(round), "seconds_left", 0.0):
+    with mock.patch.object(type(round), "_own_left_s", 0.0):
         assert trainer.train().global_step == 1
     assert not any("eval_loss" in entry for entry in trainer.state.log_history)
     stopped_at = time.monotonic()

@@ -125,7 +125,7 @@ def test_work_that_missed_the_close_goes_into_the_next_round_and_is_claimed_ther
     take_version(second)
     assert (first.receipt, second.time_is_up()) == (None, not stopped)  # A whole round's work goes at once.
     assert_carries(learner, other, work, 1)
-    with mock.patch.object(type(second), "seconds_left", 0.0):
+    with mock.patch.object(type(second), "_own_left_s", 0.0):
         assert second.time_is_up()
     second.push(4)
     assert (second.receipt.round, second.receipt.examples) == (2, 7)
@@ -430,24 +430,10 @@ def test_late_work_on_other_targets_neither_shortens_the_round_nor_is_claimed(fe
     assert second.push(100).examples == 10
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Python drops what a collected generator raises")
-def test_a_refusal_is_raised_in_a_program_that_breaks_after_its_push(federation):
-    federation.admin.set_policy(federation.model, max_update=1e-6)
-    learner = federation.learner("site", rank=2)
-    with pytest.raises(Refused, match="max_update"):
-        for round in learner.rounds(overlap=True):
-            step(round)
-            round.push(4)
-            break
-
-
-ADDED_WHOLE = pytest.mark.xfail(strict=True, raises=Refused, reason="Late work is added whole, whatever the sum's norm")
-
-
-@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=ADDED_WHOLE)])
-def test_late_work_does_not_take_an_upload_past_max_update(federation, is_late):
-    def train(round):
-        optimizer = torch.optim.SGD([each for name, each in round.model.named_parameters() if "lora_B" in name], 1.0)
+@pytest.mark.parametrize("way", ["in time", "late", "late, with steps ahead"])
+def test_late_work_does_not_take_an_upload_past_max_update(federation, way):
+    def train(round, rate=1.0):
+        optimizer = torch.optim.SGD([each for name, each in round.model.named_parameters() if "lora_B" in name], rate)
         for each in optimizer.param_groups[0]["params"]:
             each.grad = torch.full_like(each, 1e-3)
         optimizer.step()
@@ -458,14 +444,29 @@ def test_late_work_does_not_take_an_upload_past_max_update(federation, is_late):
     largest = max(float(each.norm() / weights(name).weight.norm()) for name, each in held(learner).items())
     push_for(other)
     federation.admin.set_policy(federation.model, max_update=1.5 * largest)
-    if is_late:
+    if way != "in time":
         federation.close()
-    first.push(4)
-    if not is_late:
+    first.push(8)
+    if way == "in time":
         assert first.receipt
         federation.close()
-    train(second := next(turns))
-    assert second.push(4).round == 2
+    second = next(turns)
+    if way == "late":
+        train(second, 0.0)  # Without an optimizer that can follow the switch, the round would begin again.
+        take_version(second)
+    before = held(learner)
+    train(second)
+    own = less(held(learner), before)
+    start = federation.merged()
+    second.share = 0.5
+    assert second.push(8).round == 2
+    if way != "in time":
+        assert second.receipt.examples == second.claim.examples == 4
+        federation.close()
+        after = federation.merged()
+        for name, work in own.items():
+            arrived = after.get_submodule(name).weight - start.get_submodule(name).weight
+            assert (arrived.double() - work).norm() < 0.2 * work.norm()  # Its rank holds no more.
 
 
 def test_reading_the_receipt_before_a_break_raises_the_refusal(federation):

@@ -169,7 +169,7 @@ def test_a_trainer_that_repeats_its_records_after_a_restart_claims_them_once(fed
     data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 42).view(10, 4)]
     options = {"per_device_train_batch_size": 1, "num_train_epochs": 1, "use_cpu": True, "save_strategy": "no"}
     seen = set()
-    with mock.patch.object(Round, "seconds_left", property(lambda round: 0.0 if round.progress >= 0.3 else math.inf)):
+    with mock.patch.object(Round, "_own_left_s", property(lambda round: 0.0 if round.progress >= 0.3 else math.inf)):
         for _ in range(2):
             learner = federation.learner("site", rank=4)
             round = next(learner.rounds(1, overlap=True))

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from msgspec import structs
 
 from exactmerge.arithmetic.carry import Trail, carry, carry_whole
-from exactmerge.arithmetic.types import Factors
+from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.files import DRAFT
@@ -22,6 +22,7 @@ from exactmerge.client.threads import Threads
 from exactmerge.client.workers import in_runs
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
+from exactmerge.formats.proof import mark
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.train import unsent
 from exactmerge.train.group import Group
@@ -42,6 +43,39 @@ class Carried(NamedTuple):
     order: str  # of those steps
 
 
+class LateWork(NamedTuple):
+    """The pushes that missed their rounds, as they were put into the model."""
+
+    left: Unsent  # that they came from
+    begun: Values  # as the new version has them
+    put_in: Values
+
+    @property
+    def progress_in_it(self) -> float:
+        """The share of this round's steps that cannot be told from it, since a restart found the two as one."""
+        return 0.0 if self.left.pushed else self.left.progress
+
+    def taken_out_of(self, values: Values) -> Values | None:
+        """The version, with only the steps that followed those pushes. None if there were no such steps."""
+        left, rest = self.left, dict(values)
+        pushed = left.pushed or left.now
+        if _are_equal(pushed, left.now) and _are_equal(self.put_in, values):
+            return None
+        with one_blas_thread():
+            for at in self.begun.keys() & left.now.keys():
+                ahead = _moved(Trail(pushed[at], None, left.now[at]), self.begun[at])
+                rest[at] = _moved(Trail(self.put_in[at], None, values[at]), ahead)
+        return rest
+
+
+def _moved(trail: Trail[Any], onto: Factors | Array) -> Factors | Array:
+    return carry(trail, onto) if isinstance(onto, Factors) else carry_whole(trail, onto)
+
+
+def _are_equal(one: Values, other: Values) -> bool:
+    return mark(one) == mark(other)
+
+
 class Carrier:
     """Only the first process holds the work."""
 
@@ -51,6 +85,7 @@ class Carrier:
         self._path = site.workspace.folder / FOLDER / "work"
         self._left: Unsent | None = None  # what the next load carries
         self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
+        self.late_work: LateWork | None = None  # that the model holds
         self._has_read = self._has_hashed_the_base = False
         self._writer = Threads(1, "exactmerge-save")
         weakref.finalize(self, self._writer.shutdown, wait=False)
@@ -122,7 +157,7 @@ class Carrier:
 
     def forget(self) -> None:
         """All the work, and whatever is trained on top of it before the next load."""
-        self._left, self._under_way, self._has_read = None, None, True
+        self._left, self._under_way, self.late_work, self._has_read = None, None, None, True
         if self._group.leads:
             self._writer.submit(shutil.rmtree, self._path.parent, ignore_errors=True).result()
 
@@ -136,22 +171,21 @@ class Carrier:
 
     def _put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
         left, begun, self._save_at = self._left, self._live.begun(), time.monotonic() + SAVE_EVERY_S
+        self.late_work = None
         if not (left and fate):
             self._left, self._under_way = None, Unsent(Work(stamp, stamp.version), begun, {}, begun, Claim())
             return None
         counted, now = left.pushed if fate.state == "counted" else {}, dict(begun)
 
         def move(matrix: int) -> None:
-            trail: Trail[Any] = Trail(left.begun[matrix], counted.get(matrix), left.now[matrix])
-            onto = begun[matrix]
-            moved = carry(trail, onto) if isinstance(onto, Factors) else carry_whole(trail, onto)
-            now[matrix] = moved
-            self._live.set_value(matrix, moved)
+            now[matrix] = _moved(Trail(left.begun[matrix], counted.get(matrix), left.now[matrix]), begun[matrix])
+            self._live.set_value(matrix, now[matrix])
 
         with one_blas_thread(), in_runs() as spread:
             spread(move, begun.keys() & left.now.keys())
         if not counted:
             log.info("carrying this site's unsent work into round %d", stamp.version + 1)
+            self.late_work = LateWork(left, begun, now)
         carried = Carried(Claim() if counted else left.claim, left.progress, left.order)
         if begun.keys() != left.now.keys():  # Its steps cannot stand for steps on the present targets.
             carried = Carried(Claim(out_of=max(carried.claim.examples, carried.claim.out_of)), 0.0, "")

@@ -5,12 +5,13 @@ import contextlib
 import functools
 import math
 import time
+from collections import deque
 
 from exactmerge.client.files import write_whole
 from exactmerge.client.http.trial import TRIAL_BYTES, try_upload
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.timing import SLOWER, Pushes, TimedPush, reserve_s
+from exactmerge.client.site.timing import KEPT, SLOWER, Pushes, TimedPush, reserve_s
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import decode, encode
@@ -46,11 +47,31 @@ class Uplink:
         write_whole(self._path, [encode(self._pushes)], durable=False)
 
 
+class Pace:
+    """What a Learner has seen of its own rounds. See journal/short-rounds.md."""
+
+    def __init__(self) -> None:
+        self.scoring_s = self.switch_s = 0.0  # the last; a switch includes a scoring
+        self._busy_s: deque[float] = deque(maxlen=KEPT)  # of the last rounds that the deadline stopped
+
+    def is_cut_short(self, done: float, busy_s: float, round_s: float, is_told: bool) -> bool:
+        """Of a round that was stopped with the share `done` of its steps, by a pause or a signal if it `is_told`.
+
+        A site whose transfers take most of each round is not cut short, so the deadline's stops go by its usual time.
+        """
+        usual_s = round_s if is_told else min(round_s, max(self._busy_s, default=math.inf))
+        return done < 0.5 and busy_s < usual_s / 2
+
+    def note_stop(self, busy_s: float) -> None:
+        """By the deadline."""
+        self._busy_s.append(busy_s)
+
+
 class Deadline:
     """When training must stop in one round, by this machine's monotonic clock."""
 
     def __init__(self, site: Site, version: int, latest: Latest, asked_at: float, push_s: float) -> None:
-        self.push_s = push_s
+        self.push_s, self.round_s, self.was_paused = push_s, latest.round_s or math.inf, False
         self._site, self._version, self._began_at = site, version, asked_at
         self._following: asyncio.Task[None] | None = None
         self._heed(latest, asked_at)
@@ -63,7 +84,7 @@ class Deadline:
         if latest.version > self._version or not latest.open:
             self.closes_at = self.stop_at = -math.inf
         elif latest.paused:
-            self.closes_at, self.stop_at = math.inf, now
+            self.closes_at, self.stop_at, self.was_paused = math.inf, now, True
         elif latest.deadline is None or latest.round_s is None:
             self.closes_at = self.stop_at = math.inf
         else:

@@ -4,8 +4,9 @@ import atexit
 import datetime
 import functools
 import os
+import secrets
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, TypeVar, cast
 
 import torch
@@ -34,7 +35,8 @@ class Group:
         self.position, self.size = (dist.get_rank(), dist.get_world_size()) if dist.is_initialized() else (0, 1)
         self.leads = self.position == 0
         self._channel = dist.new_group(backend="gloo", timeout=PATIENCE) if self.size > 1 else None
-        self._sending = threading.Lock()
+        self._sending, self._process = threading.Lock(), os.getpid()
+        self._name = self.each("Learner", secrets.token_hex)[0]  # The launcher's store may outlive these processes.
 
     def each(self, step: str, action: Callable[[], T]) -> list[T]:
         """What `action` gives in each process. If it is refused in one, it is in all."""
@@ -68,6 +70,17 @@ class Group:
                     hear(outcome)
                 last, outcome = self._broadcast(None)
         return cast(T, _unless_failed(outcome))
+
+    def first_word(self, key: str, value: float) -> float:
+        """The value of whichever process gave this key first. It waits for none, so one may call it alone."""
+        if self.size == 1 or os.getpid() != self._process:  # A forked worker must not use its parent's connection.
+            return value
+        return float(_store().compare_set(self._name + key, "", repr(value)))
+
+    def forget_words(self, keys: Iterable[str]) -> None:
+        """Once every process is past them."""
+        for key in keys if self.size > 1 else ():
+            _store().delete_key(self._name + key)
 
     def tell(self, message: Any) -> None:
         """From any thread of an action that `lead` runs."""
@@ -105,6 +118,10 @@ def own_group() -> Group:
 def side_group() -> Group:
     """For the threads that work beside the training, whose calls come in an order of their own."""
     return Group()
+
+
+def _store() -> Any:
+    return dist.distributed_c10d._get_default_store()
 
 
 def _unless_failed(outcome: T) -> T:

@@ -161,6 +161,7 @@ class Job:
             send_losses=options.epsilon is None,
             exact=options.exact,
         )
+        self._learner.ending.tells = False  # The command outlasts its loops, and tells of its own end.
         self._learner.scorer.files_at_once = options.epsilon is None and self._group.leads
         if options.gradient_checkpointing:
             recompute_activations(self._learner.live.model)
@@ -359,6 +360,7 @@ class Job:
         round.progress = (earlier + batches.taken) / whole  # `stop` is not asked after the last step.
         if batches.taken < planned:
             log.info("round %d: stopped after %d steps", round.number, batches.taken)
+            round.is_interrupted = self._is_to_stop()
         if round.is_ahead or self._is_to_stop():  # A push that waits for its version must hold no unsaved steps.
             # By the next day the work would be too old to carry, so the end of the hours pushes it.
             is_late = self._options.hours is not None and not shifts.is_on(self._options.hours)

@@ -1,7 +1,11 @@
 """A site's loop: take a version, let the user train, push, and again."""
 
+import functools
 from collections.abc import Generator
 
+from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.train.deadline import Pace
+from exactmerge.train.ending import Ending, Rounds
 from exactmerge.train.member import Member
 from exactmerge.train.round import Round
 from exactmerge.train.schedule import Adjust, Schedule
@@ -17,6 +21,19 @@ class Learner(Member[Round]):
     `exact`, uploads are never rounded, whatever the model's `upload_tolerance`. `ignore` names fields of the
     held-out file to leave out.
     """
+
+    @functools.cached_property
+    def ending(self) -> Ending:
+        return Ending(self.site, self.group.leads)
+
+    @functools.cached_property
+    def pace(self) -> Pace:
+        return Pace()
+
+    def load_newest(self) -> Stamp:
+        if "ending" in vars(self):
+            self.ending.raise_lost()
+        return super().load_newest()
 
     def rounds(
         self,
@@ -35,6 +52,10 @@ class Learner(Member[Round]):
         `adjust` is given the admin's settings before each round, in time to change the adapter's shape. With `overlap`
         a round begins as soon as the last is pushed, and takes its version between two steps.
         """
-        yield from Schedule(self, until, adjust, overlap).rounds(count)
+        self.ending.raise_lost()
+        return Rounds(self._rounds(Schedule(self, self.ending, self.pace, until, adjust, overlap), count), self.ending)
+
+    def _rounds(self, schedule: Schedule, count: int | None) -> Generator[Round, None, None]:
+        yield from schedule.rounds(count)
         if self._saved_base:
             self._saved_base.put_for_checkpoints()

@@ -1,7 +1,9 @@
 """One round at one site: how long it may train, when it takes its version, and its push."""
 
 import contextlib
+import dataclasses
 import functools
+import itertools
 import logging
 import math
 import time
@@ -14,6 +16,7 @@ from msgspec.structs import replace
 from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.notes import checked_metrics, figures_among
+from exactmerge.client.site.timing import SLOWER
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
@@ -23,7 +26,8 @@ from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_
 from exactmerge.train import frozen, moments, unreached
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
-from exactmerge.train.deadline import Deadline
+from exactmerge.train.deadline import Deadline, Pace
+from exactmerge.train.ending import note_heard
 from exactmerge.train.group import Group
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.losses import LossMeter
@@ -32,13 +36,14 @@ from exactmerge.train.scorer import Measured
 from exactmerge.train.trip import Trip
 from exactmerge.train.troubles import Mendable
 from exactmerge.train.unsent import Claim
-from exactmerge.train.upload import Answer, Timing, Upload, Uploader, last_pushed
+from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader, last_pushed
 
 log = logging.getLogger(__name__)
 
 UNTOLD_PROGRESS = (
     0.25  # So the work of a loop that does not tell its progress goes at once when it has missed two rounds.
 )
+_serials = itertools.count()  # of a process's rounds, which every process of a site makes in the same order
 
 
 class Round:
@@ -51,6 +56,7 @@ class Round:
     def __init__(
         self,
         learner: Member["Round"],
+        pace: Pace,
         number: int,
         settings: Mapping[str, Any],
         until: int | None = None,
@@ -67,6 +73,7 @@ class Round:
         self.idle_share: float | None = None  # of the time from the push before to this round's
         self.claim = Claim()  # of its push
         self.is_put_off = False
+        self.is_interrupted = False  # whether a signal has stopped its steps
         self.keeps_reference = False  # whether a trainer is under way whose reference could not follow a switch
         self.had_reference = False  # whether there was one at all. The next round's would work it out twice if ahead.
         self.is_lost = False  # A restore took its upload, so the site may take part in it again.
@@ -79,6 +86,8 @@ class Round:
         # Brings the next version, if another round may begin ahead of that.
         self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
         self._learner, self._stamp, self._until, self._awaited = learner, learner.start, until, awaited
+        self._pace, self._serial = pace, next(_serials)
+        self._agreed: dict[str, float] = {}  # when to stop, by the key under which the processes have agreed on that
         self._deadline: Deadline | None = None
         self._followed: Deadline | None = None  # by `seconds_left`; it may be of a version that is not switched in yet
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
@@ -99,14 +108,12 @@ class Round:
     @property
     def receipt(self) -> Receipt | None:
         """This waits for an upload that is on its way."""
-        self._await_answer()
-        return self._answer.receipt
+        return self._heard_answer().receipt
 
     @property
     def counted(self) -> bool:
         """Whether the round has an upload from this site. This waits as `receipt` does."""
-        self._await_answer()
-        return self._answer.counted
+        return self._heard_answer().counted
 
     @property
     def score(self) -> dict[str, float]:
@@ -117,6 +124,11 @@ class Round:
     def is_ahead(self) -> bool:
         """Whether the model is still at the version before this round's, with the site's last push in it."""
         return self._awaited is not None
+
+    @property
+    def is_just_pushed(self) -> bool:
+        """Whether the loop is still in this round, and has made its push."""
+        return self._was_offered and not self._over
 
     @property
     def holds_late_work(self) -> bool:
@@ -143,10 +155,26 @@ class Round:
     @property
     def seconds_left(self) -> float:
         """Until training must stop, for the push to arrive in time. Infinite while the round has no deadline."""
-        left_s = max(0.0, self._stop_at() - time.monotonic())
-        if self.is_put_off or (self._carried and self._carried.claim.is_enough(self._done)):
-            left_s = 0.0
+        left_s = self._own_left_s
+        if self._learner.group.size > 1 and not (self._over or self._sent or self.is_put_off):
+            left_s = self._agreed_seconds_left(left_s)
         self._may_stop_early |= left_s < math.inf
+        return left_s
+
+    @property
+    def _own_left_s(self) -> float:
+        if self.is_put_off or (self._carried and self._carried.claim.is_enough(self._done)):
+            return 0.0
+        return max(0.0, self._stop_at() - time.monotonic())
+
+    def _agreed_seconds_left(self, own_s: float) -> float:
+        """Processes hear news at different times, and must stop at the same step. The adapter's hash names it."""
+        learner = self._learner
+        key = f"{self._serial}/{frozen.fingerprint(learner.live.trained())}"
+        if key in self._agreed:
+            return max(0.0, self._agreed[key] - time.monotonic())
+        left_s = learner.group.first_word(key, own_s)
+        self._agreed[key] = time.monotonic() + left_s
         return left_s
 
     def time_is_up(self) -> bool:
@@ -166,9 +194,8 @@ class Round:
             with learner.clock.counting(idle=True):
                 learner.carrier.save(self._done, self.order, learner.check)
         self._follow()
-        had_reason = self._may_stop_early
-        is_up = learner.group.each("time_is_up", lambda: step_s > self.seconds_left and not self._warms_up())[0]
-        self._may_stop_early = had_reason or is_up
+        is_up = learner.group.each("time_is_up", lambda: step_s > self._own_left_s and not self._warms_up())[0]
+        self._may_stop_early |= is_up
         self._stopped_at = self._step_ends[-1] if is_up else None
         return is_up
 
@@ -223,6 +250,8 @@ class Round:
         examples = whole_number(examples, "examples", 1)
         if (trained := self._check_trained()) == self._sent:
             return self.receipt
+        learner.group.forget_words(self._agreed)
+        self._agreed.clear()
         is_private = self._is_private(metrics)
         learner.scorer.may_file = learner.send_losses and not is_private
         if self._awaited:
@@ -259,6 +288,8 @@ class Round:
         timing = Timing(stopped_at or called_at, self._upload_bytes, deadline.push_s)
         sent, is_second = self._all_metrics(metrics, is_private), self._sent is not None
         upload = Upload(values, self._stamp, self.claim, sent, verdict, timing, assume_start, learner.exact, is_second)
+        cut_short = not is_private and self._is_cut_short(late, lap, stopped_at is not None, deadline)
+        upload = dataclasses.replace(upload, cut_short=cut_short, fallback=self._fallback(own))
         trains_on = learner.group.each("push", lambda: self._trains_on(lap, stopped_at is not None, deadline))[0]
         deadline.end()
         if self.bring and trains_on and not any(rounded):
@@ -279,6 +310,7 @@ class Round:
         self._stamp, self._deadline, self._upload_bytes = self._learner.start, deadline, upload_bytes
         self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
         self._score, loss = self._learner.measure(self.settings)
+        self._pace.scoring_s = time.monotonic() - self._begun_at
         self.metrics |= {} if loss is None else {OF_START: loss}
         if len(self._step_ends) == 1:  # The scoring is no part of the first step.
             self._step_ends[0] = time.monotonic()
@@ -339,7 +371,7 @@ class Round:
         is_sound = all(learner.group.each("switch", self._may_be_carried))  # This waits for the device's last steps.
         with learner.clock.counting(idle=True):
             self._awaited, self.is_put_off, learner.trip = None, True, None
-            arrival = trip.brought()
+            arrival, began_at = trip.brought(), time.monotonic()
             rounded = self._check("switch")
             if is_sound:
                 learner.carrier.note_steps(self._done, self.order)
@@ -355,21 +387,24 @@ class Round:
                 self._untrained = frozen.fingerprint(learner.live.trained())
                 self.begin(arrival.deadline, arrival.upload_bytes)
                 self.take_work(arrival.fate)
-            self.is_put_off = False
+            self.is_put_off, self._pace.switch_s = False, time.monotonic() - began_at
 
     def _stop_at(self) -> float:
-        """A version that has arrived tells its deadline before it is switched in, which only `push` may get to."""
+        """A version that has arrived tells its deadline before it is switched in, which only `push` may get to.
+
+        So the time for that switch, and for scoring the version, is kept free too.
+        """
         if not (self._awaited and self._awaited.is_back()):
             return self._heard_from(self._deadline) if self._deadline else math.inf
         with contextlib.suppress(ExactMergeError):  # The push will raise it.
             if arrival := self._awaited.brought():
-                return self._heard_from(arrival.deadline)
+                return self._heard_from(arrival.deadline) - SLOWER * max(self._pace.switch_s, self._pace.scoring_s)
         return math.inf if self._warms_up() else -math.inf  # The round will begin again.
 
     def _heard_from(self, deadline: Deadline) -> float:
-        """Several processes would hear news at different steps, and a loop that heard it untrained could not push."""
+        """A loop that heard news untrained could not push, so it listens only from its first change on."""
         is_done = self._over or self._sent or self._followed is deadline
-        if not is_done and self._learner.group.size == 1 and not self._warms_up():
+        if not is_done and (self._learner.group.leads or self._agreed) and not self._warms_up():
             deadline.follow()
             self._followed = deadline
         return deadline.stop_at
@@ -387,6 +422,33 @@ class Round:
         # A loop of its own gives only the examples that it got through, and `train` checks each record itself.
         out_of = 0 if self.weigh or (self.progress is None and self._may_stop_early) else examples
         return Claim(weight, done if was_stopped else 1.0, 1, {self.order: done} if self.order else {}, out_of)
+
+    def _is_cut_short(self, late: Claim, lap: Lap, was_stopped: bool, deadline: Deadline) -> bool:
+        # A loop that goes by `seconds_left` does not say why it ended. It was stopped if little time is left.
+        was_stopped |= self._may_stop_early and deadline.stop_at - time.monotonic() < lap.busy_s
+        if not (was_stopped or self.is_interrupted):
+            return False
+        is_told = self.is_interrupted or deadline.was_paused
+        is_short = self._pace.is_cut_short(late.rounds + self._done, lap.busy_s, deadline.round_s, is_told)
+        if not is_told:
+            self._pace.note_stop(lap.busy_s)
+        return is_short
+
+    def _fallback(self, own: Claim) -> Fallback | None:
+        """In the first process, if the round holds late work."""
+        late, version = self._learner.carrier.late_work, self._learner.loaded
+        if not (late and version and self.holds_late_work):
+            return None
+        kept = 1 - late.progress_in_it / own.rounds if own.rounds > late.progress_in_it else 0.0
+        return Fallback(late, max(1, round(kept * self._weighed(own).examples)), version)
+
+    def _heard_answer(self) -> Answer:
+        try:
+            self._await_answer()
+        except Exception as error:
+            note_heard(error)
+            raise
+        return self._answer
 
     def _weighed(self, claim: Claim) -> Claim:
         return replace(claim, examples=max(claim.examples, self.weigh(claim.taken))) if self.weigh else claim
@@ -463,6 +525,8 @@ class Round:
             uploader = Uploader(learner.site, learner.live, learner.carrier, learner.uplink)
             try:
                 answer = uploader.deliver(upload, self.before_upload, self.before_attempt)
+                if answer.receipt and upload.fallback:
+                    self.claim = replace(self.claim, examples=answer.receipt.examples)
                 self.after_upload(answer)
             finally:  # Beside the upload, the score would open a second connection in the nodes' busiest seconds.
                 filing = learner.scorer.file(None if upload.is_second else self._score)

@@ -15,9 +15,11 @@ from exactmerge.client.site.timing import SPARE_S
 from exactmerge.client.units import time_text
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import Latest
+from exactmerge.formats.presence import Activity, Trouble
 from exactmerge.formats.review import asked_epsilon
 from exactmerge.train import incoming
-from exactmerge.train.deadline import Deadline
+from exactmerge.train.deadline import Deadline, Pace
+from exactmerge.train.ending import Ending
 from exactmerge.train.member import Arrival, Member
 from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
@@ -32,7 +34,16 @@ Adjust = Callable[[dict[str, Any]], None]
 
 
 class Schedule:
-    def __init__(self, learner: Member[Round], until: int | None, adjust: Adjust | None, overlap: bool) -> None:
+    def __init__(
+        self,
+        learner: Member[Round],
+        ending: Ending,
+        pace: Pace,
+        until: int | None,
+        adjust: Adjust | None,
+        overlap: bool,
+    ) -> None:
+        self._ending, self._pace = ending, pace
         self._learner, self._site, self._group = learner, learner.site, learner.group
         self._until, self._adjust, self._overlap = until, adjust or (lambda _: None), overlap
         self._is_sampled = False  # Then the next round is unlikely to draw this site, so it does not train ahead.
@@ -41,8 +52,20 @@ class Schedule:
         learner, done = self._learner, 0
         last: Round | None = None  # the last that took place
         round: Round | None = None
+        state: Activity = "stopped"
+        trouble: Trouble | None = None
+
+        def leave() -> None:
+            self._site.transport.presence.say("active")
+            try:
+                learner.settle()
+            except Exception:
+                self._ending.tell("stopped", "failed")
+                raise
+            self._ending.tell("finished" if round and round.is_just_pushed else state, trouble)
+
         # If a program ends while it holds this generator, the trip's threads are stopped before it is closed.
-        atexit.register(learner.settle)
+        atexit.register(at_exit := functools.partial(self._ending.keeping_errors, leave))
         try:
             while count is None or done < count:
                 with learner.clock.counting(idle=True):
@@ -59,13 +82,16 @@ class Schedule:
                 round.end()
                 if not round.is_put_off:
                     done, last = done + 1, round
+            state = "finished"
         except KeyboardInterrupt:
             learner.call_off()
             raise
+        except Exception:
+            trouble = "failed"
+            raise
         finally:
-            self._site.transport.presence.say("active")
-            atexit.unregister(learner.settle)
-            learner.settle()
+            atexit.unregister(at_exit)
+            leave()
 
     def _ahead_of(self, last: Round | None) -> Round | None:
         """The next round, if the last one's upload is on its way and the model can go on from it."""
@@ -76,7 +102,8 @@ class Schedule:
         if not (learner.trip and last.left_the_model() and learner.go_on()):  # Adjusting may have changed either.
             return None
         learner.declare_start()  # Only a verified push has a trip, and the model is still as it was pushed.
-        return learner.note_round(Round(learner, last.number + 1, last.settings, self._until, learner.trip))
+        ahead = Round(learner, self._pace, last.number + 1, last.settings, self._until, learner.trip)
+        return learner.note_round(ahead)
 
     def _bring(self, last: Round, trip: Trip[Arrival | None]) -> Arrival | None:
         """On the trip's thread. None if the next round cannot go on as it has begun."""
@@ -143,7 +170,7 @@ class Schedule:
 
     def _open(self, stamp: Stamp, latest: Latest, deadline: Deadline) -> Round:
         learner = self._learner
-        round = learner.note_round(Round(learner, stamp.version + 1, latest.settings, self._until))
+        round = learner.note_round(Round(learner, self._pace, stamp.version + 1, latest.settings, self._until))
         round.begin(deadline, learner.upload_bytes(latest))
         self._is_sampled = latest.sampled
         if self._carries(latest):

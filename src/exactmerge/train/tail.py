@@ -113,7 +113,7 @@ def copy_biases(model: Any, adapter: str) -> None:
 
 
 def _choose_biases(model: Any) -> None:
-    """Trained biases belong to the site's adapter. A further adapter has its copy, and without any the version's act."""
+    """Trained biases belong to the site's adapter. A further one has its copy, and with none the version's act."""
     if not (biases := vars(model)[BIASES].values()):
         return
     layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer) and not each.disable_adapters)

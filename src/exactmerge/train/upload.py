@@ -1,6 +1,7 @@
 """Sends what a round trained, from a copy, so that the model is free meanwhile."""
 
 import logging
+import math
 import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -10,12 +11,14 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.site.fates import name_of
+from exactmerge.client.site.judging import check_records
 from exactmerge.client.site.site import Site
+from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict
-from exactmerge.train.carrier import Carrier
+from exactmerge.train.carrier import Carrier, LateWork
 from exactmerge.train.deadline import Uplink
 from exactmerge.train.live import LiveModel
 from exactmerge.train.patience import patiently
@@ -35,6 +38,8 @@ MISSED = {
 }
 CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
 
+Records = list[Factors | None]
+
 
 def last_pushed(latest: Latest) -> int:
     return latest.receipt.round if latest.receipt else 0
@@ -52,6 +57,14 @@ class Timing(NamedTuple):
     expected_s: float  # 0 without a deadline
 
 
+class Fallback(NamedTuple):
+    """For an upload that its late work may take past `max_update`."""
+
+    late: LateWork
+    examples: int  # without that work
+    version: Unfolded
+
+
 @dataclass(frozen=True)
 class Upload:
     values: Values
@@ -63,6 +76,8 @@ class Upload:
     assume_start: bool
     exact: bool
     is_second: bool  # in its round
+    cut_short: bool = False
+    fallback: Fallback | None = None
 
 
 @dataclass(frozen=True)
@@ -81,8 +96,14 @@ class Uploader:
             with mendable():
                 records = self.live.records_of(upload.values)
             self.carrier.note_push(upload.values, lambda: name_of(records), upload.claim)  # before any wait
+            examples = upload.claim.examples
+            if upload.fallback and (own := self._without_late_work(records, upload.values, upload.fallback)):
+                log.warning("this site's late work is dropped, since it would take round %d past max_update", number)
+                records, examples = own, upload.fallback.examples
+                # With the values as the model has them, so that only later steps are carried on if it counts.
+                self.carrier.note_push(upload.values, lambda: name_of(records), upload.claim)
             allow()
-            return Answer(self._send(upload, records, allow_attempt), True)
+            return Answer(self._send(upload, records, examples, allow_attempt), True)
         except ExactMergeError as error:
             if isinstance(error, Refused) and error.code != "round_closed":
                 self.carrier.forget()
@@ -95,7 +116,22 @@ class Uploader:
         finally:
             self.carrier.flush()
 
-    def _send(self, upload: Upload, records: list[Factors | None], allow_attempt: Callable[[], object]) -> Receipt:
+    def _without_late_work(self, records: Records, values: Values, fallback: Fallback) -> Records | None:
+        """None unless these records are too large, and the round's own steps are not."""
+        latest = patiently(self.site.latest)
+
+        def fits(records: Records, room: float) -> bool:
+            try:
+                check_records(records, fallback.version, True, (latest.max_update or math.inf) / (1 + room))
+            except Refused:
+                return False
+            return True
+
+        if fits(records, latest.upload_tolerance) or not (rest := fallback.late.taken_out_of(values)):
+            return None
+        return own if fits(own := self.live.records_of(rest), 0.0) else None
+
+    def _send(self, upload: Upload, records: Records, examples: int, allow_attempt: Callable[[], object]) -> Receipt:
         tries = 0
         declare(records, upload.stamp, upload.verdict)
 
@@ -106,7 +142,7 @@ class Uploader:
             with guarded_by(allow_attempt), mendable():
                 return self.site.push_factors(
                     records,
-                    upload.claim.examples,
+                    examples,
                     upload.stamp,
                     assume_start=upload.assume_start,
                     metrics=upload.metrics,
