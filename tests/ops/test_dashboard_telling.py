@@ -2,10 +2,11 @@
 
 # ruff: noqa: F811
 
+import pytest
 from playwright.sync_api import expect
 
 from exactmerge.cli.status import model_text
-from tests.client.federation import make_base
+from tests.client.federation import Federation, make_base
 from tests.ops.test_dashboard import open_at, page, sign_in, upload_all, upload_with, with_sites  # noqa: F401
 from tests.ops.test_deployment import stop
 from tests.ops.tools import until
@@ -63,7 +64,8 @@ def test_nobody_is_missing_once_the_programme_has_ended(cluster, tmp_path, page)
     federation = with_sites(cluster, tmp_path, "abc")
     federation.admin.set_policy(federation.model, ended=True)
     open_at(page, federation)
-    expect(page.locator("#sites .resting")).to_have_count(3)
+    expect(page.locator("#site-count")).to_have_text("No round has run.")
+    expect(page.locator("#sites .missing")).to_have_count(0)
     expect(page.locator("#figures")).not_to_contain_text("Missing")
     expect(page.get_by_role("button", name="Close the round")).to_have_count(0)
 
@@ -240,3 +242,121 @@ def test_scores_that_cannot_be_read_do_not_pass_for_none(cluster, tmp_path, page
     page.unroute("**/scores/report?*")
     expect(page.locator("#worse bdi")).to_have_text(["a"])
     expect(notice).to_be_hidden()
+
+
+def test_a_site_that_got_worse_is_drawn_past_the_hundredth_version(start_cluster, tmp_path, page):
+    federation = with_sites(start_cluster(nodes=1), tmp_path, "a", keep_versions=200)
+    for number in range(1, 103):
+        federation.admin.discard_round(federation.model, number)
+    for version in (1, 101, 102):
+        federation.site("a").report(version, {"loss": version}, 10)
+    open_at(page, federation)
+    expect(page.locator("#worse tbody td")).to_have_text(["● a", "102", "+100 since v1"])
+    expect(page.locator("#plot-scores circle")).to_have_count(4)
+    expect(page.locator("#problem")).to_be_hidden()
+
+
+@pytest.mark.parametrize("broken", ["one card", "the whole page"])
+def test_figures_that_cannot_be_drawn_are_hidden_and_stop_no_refresh(cluster, tmp_path, page, broken):
+    first, second = (with_sites(cluster, tmp_path, "a") for _ in range(2))
+    first.site("a").report(0, {"f1": 0.5}, 10), second.site("a").report(0, {"loss": 3}, 10)
+    token = first.admin.add_admin(name := f"lead-{first.model}", "owner")
+    page.goto(cluster.url)
+    sign_in(page, token)
+    page.get_by_label("Model").select_option(first.model)
+    expect(page.locator("#scores-title")).to_contain_text("f1")
+
+    def spoil(route):
+        answer = route.fetch().json()
+        if "model" in answer:
+            answer["model"]["versions"] = None
+        route.fulfill(json=answer | {"versions": None})
+
+    spoilt = "**/scores/report?*" if broken == "one card" else "**/overview*"
+    page.route(spoilt, spoil)
+    page.get_by_label("Model").select_option(second.model)
+    expect(problem := page.locator("#problem")).to_contain_text("could not draw")
+    refresh(page)
+    expect(page.locator("#plot-scores")).to_be_hidden(), expect(page.locator("#worse")).to_be_hidden()
+    assert page.locator("#round").is_visible() == (broken == "one card")
+    page.unroute_all(behavior="wait")
+    expect(page.locator("#scores-title")).to_contain_text("loss"), expect(page.locator("#worse")).to_be_visible()
+    expect(problem).to_be_hidden()
+
+    page.route(spoilt, spoil)
+    expect(problem).to_contain_text("could not draw")
+    first.admin.revoke_admin(name)
+    expect(problem).to_contain_text("has been revoked"), expect(page.locator("#admin")).to_be_hidden()
+
+
+def test_the_presence_finds_an_exact_name_first_and_has_pages(cluster, tmp_path, page):
+    names = [f"{wing}Ward {number}" for wing in ("North ", "") for number in (*range(700, 760), 7)]
+    open_at(page, with_sites(cluster, tmp_path, names))
+    seen = set()
+    for step in ("the 50 that most need attention", "51 to 100 of 122", "101 to 122 of 122"):
+        expect(page.locator("#fleet-count")).to_contain_text(step)
+        seen.update(page.locator("#fleet bdi").all_inner_texts())
+        if (further := page.get_by_role("button", name="Further")).is_enabled():
+            further.click()
+    assert seen == set(names)
+    page.get_by_label("Search the presence").fill("Ward 7")
+    expect(page.locator("#fleet-count")).to_contain_text("the 50 that match best")
+    expect(page.locator("#fleet bdi").first).to_have_text("Ward 7")
+
+
+def test_a_site_that_was_taken_over_is_shown_as_moved(cluster, tmp_path, page):
+    old, new = with_sites(cluster, tmp_path, "abc"), Federation(cluster, tmp_path, width=16)
+    upload_with(old, "a", loss=1)
+    old.admin.revoke_token(old.model, "c")
+    old.admin.take_over_sites(new.model, old.model)
+    open_at(page, old)
+    states = [f"flagged, unverified, moved to {new.model}", f"moved to {new.model}", "revoked"]
+    expect(page.locator("#sites tbody td:nth-child(2)")).to_have_text(states)
+    for state, sites in (("moved", "ab"), ("revoked", "c")):
+        page.get_by_label("Which sites").select_option(state)
+        expect(page.locator("#sites bdi")).to_have_text(list(sites))
+
+
+def test_the_next_round_begins_on_the_first_page(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, names := [f"site {number}" for number in range(450)])
+    upload_all(federation, names[:300], 1, {})
+    open_at(page, federation)
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#site-count")).to_have_text("201 to 400 of 450 sites")
+    federation.close()
+    expect(page.get_by_label("Which round")).to_have_value("2")
+    expect(page.locator("#site-count")).to_have_text("first 200 of 450 sites")
+
+
+@pytest.mark.parametrize("rounds", [0, 1])
+def test_an_ended_model_opens_on_its_last_round(cluster, tmp_path, page, rounds):
+    federation = with_sites(cluster, tmp_path, "ab")
+    if rounds:
+        upload_all(federation, "ab", 1, {})
+        federation.close()
+    federation.admin.set_policy(federation.model, ended=True)
+    open_at(page, federation)
+    expect(page.locator("#site-count")).to_have_text("2 sites" if rounds else "No round has run.")
+    expect(page.locator("#report-round option")).to_have_text(["Round 1"] * rounds)
+    expect(page.locator("#sites .uploaded")).to_have_count(2 * rounds)
+
+
+def test_a_phone_shows_names_beside_the_losses_that_it_sorts_by(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, losses := {"Ward 1": 1.5, "W" * 64: 2.5})
+    for name, loss in losses.items():
+        upload_with(federation, name, loss=loss)
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_at(page, federation)
+    page.get_by_role("button", name="loss", exact=True).click()
+    expect(page.locator("#sites bdi")).to_have_text(list(losses)[::-1])
+    for cell in (page.locator("#sites bdi").first, page.locator("#sites").get_by_role("button", name="loss ▾")):
+        expect(cell).to_be_in_viewport(ratio=0.99)
+
+
+@pytest.mark.parametrize("name", ["  ", ".."])
+def test_the_history_asks_for_a_name_that_a_site_can_have(cluster, tmp_path, page, name):
+    open_at(page, with_sites(cluster, tmp_path, "a"))
+    page.locator("#history-site").fill(name)
+    page.get_by_role("button", name="Show its history").click()
+    refresh(page)
+    expect(page.locator("#history")).to_have_text("Give a site's whole name.")

@@ -11,7 +11,7 @@ from exactmerge.rounds import sampling
 from exactmerge.rounds.view import Model
 from exactmerge.server.dashboard import names
 
-State = Literal["flagged", "lost", "excluded", "missing", "uploaded", "resting", "absent", "revoked"]
+State = Literal["flagged", "lost", "excluded", "missing", "uploaded", "resting", "absent", "moved", "revoked"]
 STATES = get_args(State)
 PAGE_ROWS = 200
 
@@ -21,6 +21,7 @@ class Row(Struct, frozen=True, gc=False):
     state: State
     revoked: bool
     upload: SiteReport | None
+    moved_to: str | None = None  # the model that has taken its token over
 
 
 class TableQuery(Struct):
@@ -59,10 +60,11 @@ def of_round(model: Model, report: RoundReport, lost: Collection[str]) -> list[R
         return model.sites[site].first_round <= report.round
 
     def row(site: str) -> Row:
-        upload, revoked = uploads.get(site), model.sites[site].token_hash is None
+        upload, moved_to = uploads.get(site), model.sites[site].moved_to
+        revoked = model.sites[site].token_hash is None and not moved_to
         state: State
-        if upload is None and revoked:
-            state = "revoked"
+        if upload is None and (revoked or moved_to):
+            state = "revoked" if revoked else "moved"
         elif upload is None and is_over:
             state = "absent"
         elif upload is None:
@@ -72,7 +74,7 @@ def of_round(model: Model, report: RoundReport, lost: Collection[str]) -> list[R
             state = "excluded"
         else:
             state = "lost" if site in lost else "flagged" if upload.flagged else "uploaded"
-        return Row(site, state, revoked, upload)
+        return Row(site, state, revoked, upload, moved_to)
 
     enrolled = (site for site in model.sites if not is_over or could_take_part(site) or site in uploads)
     return [row(site) for site in sorted(enrolled, key=names.place)]
@@ -91,6 +93,8 @@ def _has_state(row: Row, state: State) -> bool:
     """A site shows one state, and may be in several."""
     if state == "revoked":
         return row.revoked
+    if state == "moved":
+        return row.moved_to is not None
     if state in ("uploaded", "flagged"):
         return row.upload is not None and (state == "uploaded" or row.upload.flagged)
     return row.state == state or (state, row.state) == ("missing", "absent")

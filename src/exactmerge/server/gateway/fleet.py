@@ -15,7 +15,7 @@ from exactmerge.rounds.sightings import News
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.dashboard import names
-from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
+from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.changing import POLICY, SITES, ChangeQuery, about, change
 from exactmerge.server.gateway.models import check_settings
 from exactmerge.server.store import binding
@@ -33,6 +33,7 @@ class NewsQuery(Struct):
 
 class FleetQuery(Struct):
     search: str = ""
+    skip: Number = 0  # so many of those that are found. Past their end, the last are shown.
 
 
 class Fleet(Struct, frozen=True):
@@ -40,7 +41,8 @@ class Fleet(Struct, frozen=True):
 
     states: dict[str, int]
     found: int
-    sites: list[SiteStatus]  # the first of those that were found
+    skipped: int
+    sites: list[SiteStatus]  # a page of those that were found, with the best matches first
 
 
 async def _read(call: Call, summarize: Callable[[list[SiteStatus]], T]) -> T:
@@ -67,13 +69,16 @@ async def list_sites(call: Call) -> list[SiteStatus]:
 @routes.add("GET", MODEL + "/fleet", Access.ADMINS, query=FleetQuery, answer=Fleet)
 async def fleet_summary(call: Call) -> Fleet:
     """For the dashboard: how many sites are in each state, and those that most need attention."""
-    search = call.query(FleetQuery).search
+    asked = call.query(FleetQuery)
 
     def summarize(sites: list[SiteStatus]) -> Fleet:
-        valid, match = [site for site in sites if not site.revoked], names.matching(search)
+        valid, match = [site for site in sites if not site.revoked], names.matching(asked.search)
         valid.sort(key=lambda site: (WORST_FIRST.get(site.state, len(WORST_FIRST)), site.counted - site.recent_rounds))
-        found = [site for site in valid if match(site.name) is not None] if search else valid
-        return Fleet(dict(Counter(site.state for site in valid)), len(found), found[:SITES_SHOWN])
+        fits = {site.name: match(site.name) for site in valid}
+        found = sorted((site for site in valid if fits[site.name] is not None), key=lambda site: fits[site.name] or 0)
+        skipped = asked.skip if asked.skip < len(found) else max(0, len(found) - SITES_SHOWN)
+        states = dict(Counter(site.state for site in valid))
+        return Fleet(states, len(found), skipped, found[skipped : skipped + SITES_SHOWN])
 
     return await _read(call, summarize)
 

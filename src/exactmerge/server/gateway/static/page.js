@@ -3,7 +3,7 @@
 import { allowActions, confirm } from "./actions.js";
 import { SILENT, ask, ofModel, withQuery } from "./api.js";
 import { $, choices, clock, fill } from "./dom.js";
-import { showFleet } from "./fleet.js";
+import { showFleet, turnFleet } from "./fleet.js";
 import { showMeans } from "./learning.js";
 import { loadOwn, showOwn } from "./own.js";
 import { keepHistory, loadPeople, showHistory, showPeople } from "./people.js";
@@ -15,7 +15,7 @@ import { find, forgetMetricOrder, isAsked, showFlagged, showSites, sortBy, table
 const REFRESH_MS = 2000, LATE_MS = 5000, LONGEST_REST_MS = 8000;
 
 // `doubt` says why the figures may be out of date. While there is one, nothing can be decided on them.
-let state = null, doubt = null, turn = 0, isRefreshing = false, lastTook = 0, timer;
+let state = null, doubt = null, failure = null, turn = 0, isRefreshing = false, lastTook = 0, timer;
 
 async function loadAdmin(me) {
   const { cluster, models, admin, role } = await ask("nodes");
@@ -31,6 +31,17 @@ async function loadAdmin(me) {
   }
 }
 
+// A part that cannot be drawn hides its cards, which are named by something in each. They may have another model's figures.
+function draw(part, ...within) {
+  try {
+    part();
+  } catch (error) {
+    console.error(error);
+    for (const id of within) $(id).closest(".card").hidden = true;
+    failure = error;
+  }
+}
+
 function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
   allowActions(state, doubt);
   fill("who", `${admin} (${role})`);
@@ -40,15 +51,21 @@ function showAdmin({ cluster, models, model, isGone, admin, role, people }) {
   $("no-figures").hidden = Boolean(model) || sessionStorage.model === undefined;
   fill("no-figures", isGone ? `Model ${sessionStorage.model} has been deleted.` : `No figures of ${sessionStorage.model} have come yet.`);
   for (const part of document.querySelectorAll(".of-model")) part.hidden = !model;
-  showNodes(cluster);
-  const rounds = model && roundsShown(state, show);
-  if (model) for (const part of [showMeans, showFlagged, showRound, showSites, showVersions]) part({ ...state, ...rounds });
-  if (model) showScores(state, show);
-  if (model) showFleet(model);
+  $("nodes").closest(".card").hidden = false;
+  draw(() => showNodes(cluster), "nodes");
   keepHistory(state);
+  if (!model) return;
+  const all = { ...state, ...roundsShown(state, show) };
+  draw(() => showMeans(all), "means");
+  draw(() => showFlagged(all), "flagged");
+  draw(() => showRound(all), "round", "refusals", "matrices");
+  draw(() => showSites(all), "sites", "plot-sites");
+  draw(() => showVersions(all), "versions", "plot-turnaround", "plot-download", "plot-rounding", "plot-error");
+  draw(() => showScores(state, show), "plot-scores", "worse");
+  showFleet(model);
 }
 
-function show() {
+function showRole() {
   const role = state?.me.role;
   $("sign-in").hidden = Boolean(role);
   $("controls").hidden = !role;
@@ -59,6 +76,20 @@ function show() {
   if (role === "admin") showAdmin(state);
 }
 
+// It never throws, so that the refresh goes on, and the next figures get their chance.
+function show() {
+  failure = null;
+  try {
+    showRole();
+  } catch (error) {
+    console.error(error);
+    $("admin").hidden = $("site").hidden = true;
+    $("confirm").close();
+    failure = error;
+  }
+  showProblem([doubt, failure && `Some figures are hidden, since the page could not draw them: ${failure.message}.`].filter(Boolean).join(" "));
+}
+
 function showProblem(text) {
   $("problem").hidden = !text;
   fill("problem", text ?? "");
@@ -66,7 +97,6 @@ function showProblem(text) {
 
 function showWith(problem) {
   doubt = problem && `${problem}. Trying again${state?.model ? "; until then the buttons are off" : ""}.`;
-  showProblem(doubt);
   show();
 }
 
@@ -129,7 +159,7 @@ function refreshIn(pause) {
 // However fast one types, one request is under way. Its end brings the next.
 function showPage(which = "first") {
   turnTo(which);
-  $("sites").parentElement.scrollTo(0, 0);
+  $("sites").parentElement.scrollTop = 0;
   show();
   if (!isRefreshing) refresh();
 }
@@ -176,10 +206,11 @@ $("history-form").addEventListener("submit", (event) => {
   showHistory(state, $("history-site").value.trim());
 });
 $("people").addEventListener("toggle", () => isRefreshing || refresh());
-addEventListener("resize", show);
+addEventListener("resize", () => state && show());
 $("admin").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action) confirm(state, dataset, refresh);
   if (dataset.action && !isRefreshing) refreshIn(REFRESH_MS - (Date.now() - 1000 * state.time));
+  if (dataset.skip) turnFleet(Number(dataset.skip));
   if (dataset.sort) sortBy(dataset.sort);
   if (dataset.find) find(dataset.find);
   if (dataset.sort || dataset.find || dataset.page) showPage(dataset.page);

@@ -22,6 +22,10 @@ export function showPeople({ admins, log }) {
 }
 
 export async function showHistory({ model: { id, name: model }, overview: { roster } }, site, isRepeat = false) {
+  if (["", ".", ".."].includes(site)) { // No site has such a name, and a URL could not carry it.
+    asked = { id, roster };
+    return fill("history", "Give a site's whole name.");
+  }
   const mine = (asked = { id, roster, site });
   try {
     const { versions, set_aside: setAside, incomplete_until: unknown } = await ask(ofModel(model, `sites/${encodeURIComponent(site)}/history`));
@@ -41,5 +45,5 @@ export function keepHistory(state) {
     asked = null;
     fill("history");
   }
-  if (asked && asked.roster !== state.overview.roster) showHistory(state, asked.site, true);
+  if (asked?.site && asked.roster !== state.overview.roster) showHistory(state, asked.site, true);
 }

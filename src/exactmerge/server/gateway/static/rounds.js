@@ -32,10 +32,11 @@ function earlier({ model, overview }, { version: round, manifest }, query, whenR
 
 // The flagged sites are those that the buttons would act on. Only before the first upload are they an earlier round's.
 export function roundsShown(state, whenRead) {
-  const { model, overview, query } = state, underWay = { round: model.round, sheet: overview.current, query };
+  const { model, overview, query } = state, underWay = { round: model.round, ...(model.ended ? { note: "No round has run." } : { sheet: overview.current, query }) };
   const kept = (round) => model.versions.find(({ version }) => version === round && round > 0);
-  const inTable = picked?.id === model.id && kept(picked.round);
-  const inCard = !model.accepted && model.open && (inTable && picked.during === model.round ? inTable : kept(model.version));
+  const chosen = picked?.id === model.id && kept(picked.round);
+  const inTable = chosen || (model.ended && kept(model.version)); // No round follows the last version.
+  const inCard = !model.accepted && model.open && (chosen && picked.during === model.round ? chosen : kept(model.version));
   for (const manifest of reports.keys()) if (![inTable?.manifest, inCard?.manifest].includes(manifest)) reports.delete(manifest);
   const [tabled, flagged] = [inTable, inCard].map((version) => (version ? earlier(state, version, version === inTable ? tableQuery() : {}, whenRead) : underWay));
   return { tabled, flagged };

@@ -7,7 +7,7 @@ import { scatter } from "./plot.js";
 const FIRST_ORDER = { column: "state", descending: false };
 
 // A page is named by the row that it follows, since rows come and go before it. `passed` has those rows, page by page.
-let order = FIRST_ORDER, passed = [], shown = null;
+let order = FIRST_ORDER, passed = [], pagedRound = null, shown = null;
 
 export function sortBy(column) {
   order = { column, descending: order.column === column ? !order.descending : !["site", "state"].includes(column) };
@@ -21,7 +21,10 @@ export function forgetMetricOrder() {
 export function turnTo(which) {
   if (which === "first") passed = [];
   if (which === "previous") passed.pop();
-  if (which === "next" && isAsked(shown.query)) passed.push(shown.last);
+  if (which === "next" && isAsked(shown.query)) {
+    passed.push(shown.last);
+    pagedRound = shown.round;
+  }
 }
 
 export function find(site) {
@@ -78,8 +81,9 @@ function showPages({ found, skipped, rows }) {
   fill("site-more", ...(isPaged ? turns : []));
 }
 
-function stateOf({ state, upload, revoked }) {
+function stateOf({ state, upload, revoked, moved_to: heir }) {
   const notes = ["quantized", "unverified", "revoked"].filter((note) => upload && { ...upload, revoked }[note]).map((note) => span("quiet", `, ${note}`));
+  if (heir) notes.push(span("quiet", `${upload ? ", moved" : ""} to ${heir}`));
   return element("span", { title: upload?.flags.join("; ") ?? "" }, badge(state), ...notes);
 }
 
@@ -114,13 +118,16 @@ function showScatter({ round, scatter: { loss, dots, covered, lacking } }) {
 }
 
 export function showSites({ model, tabled: { round, sheet, query, note } }) {
-  const rounds = [model.round, ...model.versions.map(({ version }) => version).filter(Boolean).reverse()];
+  const rounds = [...(model.ended ? [] : [model.round]), ...model.versions.map(({ version }) => version).filter(Boolean).reverse()];
   choices("report-round", rounds.map((number) => [number, `Round ${number}`]), round);
-  if (!sheet) {
+  // A row's state and figures give no place in another round. Only its name does.
+  const hasLostPlace = pagedRound !== round && order.column !== "site";
+  if (hasLostPlace) passed = [];
+  if (!sheet || (hasLostPlace && query.after)) {
     for (const id of ["sites", "site-more", "scatter-title", "plot-sites", "unplotted"]) fill(id);
-    return fill("site-count", note);
+    return fill("site-count", sheet ? `Reading round ${round}.` : note);
   }
-  shown = { query, last: sheet.table.last };
+  shown = { round, query, last: sheet.table.last };
   $("sites").ariaBusy = !isAsked(query);
   showPages(sheet.table);
   showTable(sheet.summary, sheet.table.rows);
