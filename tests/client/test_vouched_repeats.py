@@ -69,7 +69,7 @@ def test_a_push_that_was_refused_as_moved_does_not_count_once_the_site_is_back(f
     admin.create_model(heir, base=start.base, max_rank=8)
     admin.take_over_sites(heir, federation.model)
     assert curl(federation, trained)["code"] == "moved"
-    admin.take_over_sites(federation.model, heir)
+    admin.take_over_sites(federation.model, heir, accept_differences=True)
     assert curl(federation, trained).get("code") == "refused_before"
     assert site.push(trained, 1, start).round == 1
 
@@ -92,7 +92,7 @@ def test_a_push_that_counted_is_not_called_refused_after_a_take_over(federation,
             with pytest.raises(Refused):
                 site.push(adapter, examples)
     assert site.push(federation.train(site.pull(rank=4)), 1).model == heir
-    federation.admin.take_over_sites(federation.model, heir)
+    federation.admin.take_over_sites(federation.model, heir, accept_differences=True)
     for begun in (start, None):
         with pytest.raises(ExactMergeError) as caught:
             site.push(trained, 1, begun)

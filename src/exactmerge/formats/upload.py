@@ -81,6 +81,7 @@ class Cover(Document, frozen=True):
     rounding_error: Annotated[float, Meta(ge=0, le=1)] = 0.0  # the same, relative to the exact one
     verified: bool = False  # its maker has matched the exact factors with a proof of their start
     training: TrainingId = ""  # of that proof
+    values: Annotated[str, Meta(pattern=r"^([0-9a-f]{16})?\Z")] = ""  # the adapter's `values_digest`, if it has one
     own_code: Annotated[tuple[Name, ...], Meta(max_length=COVER_NAME_BYTES)] = ()  # that the site allows
     unreached: Mask = b""  # as in that proof
     cut_short: bool = False  # A pause, a signal or a late start left the site under half of a round's work.

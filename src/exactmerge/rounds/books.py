@@ -5,7 +5,7 @@ rounds of their own, one for each that is made. Either way, no write can name a 
 See journal/books.md.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -120,6 +120,14 @@ def bind(view: View, title: Title, index: int, old: Volume | None, new: Volume, 
     if old:
         writes.append(Delete(blob_of(view, title, old).key("records")))
     return Transaction(tuple(guards), tuple(writes))
+
+
+def amend_loose(view: View, title: Title, change: Callable[[bytes], bytes]) -> Transaction | None:
+    """Changes the first row in the ledger that `change` does not leave as it is."""
+    for key, value in loose(view, title):
+        if (changed := change(bytes(value))) != bytes(value):
+            return Transaction((view.unchanged(title.rows + key),), (Put(title.rows + key, changed),))
+    return None
 
 
 def saved(view: View, model: str) -> dict[str, str]:

@@ -1,7 +1,8 @@
 """What may be deleted, and who holds what. Only the ledger decides, never a file's age."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from itertools import islice
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -57,33 +58,48 @@ def with_expired(view: View) -> list[str]:
     return [model.name for model_id, model in by_id.items() if model_id in ids or _expired_versions(model, lag=0)]
 
 
-def collect(view: View, name: str) -> Transaction | None:
-    """Forget old versions and uploads. While the newest version is getting a copy, all that stays a round longer.
+class Due(NamedTuple):
+    versions: list[int]
+    uploads: list[int]  # their rounds
+
+
+def due(view: View, name: str) -> Due:
+    """What may expire now. While the newest version is getting a copy, all of it stays a round longer.
 
     It cannot wait for that copy: a node may find that it can make it only once something has been deleted.
     """
     model = view.models.get(name)
     if model is None or model.version < 0:  # A restore has yet to write all of its facts.
-        return None
+        return Due([], [])
     model_id = model.round.model_id
 
-    def expired(lag: int) -> tuple[list[int], list[int]]:
-        return (
+    def expired(lag: int) -> Due:
+        return Due(
             _expired_versions(model, lag),
             [number for number in rounds_with_uploads(view, model) if uploads_expired(model, number + lag)],
         )
 
     if not any(expired(lag=0)):
-        return None
+        return Due([], [])
     newest = {
         blob: len(placement.lasting_holders(view, copies))
         for blob, copies in view.blobs.items()
         if (blob.model_id, blob.round, copies.kind) == (model_id, model.version, "version")
     }
     short = (view.blobs[blob] for blob in newest if placement.is_short(view, blob))
-    versions, uploads = expired(lag=any(placement.can_be_copied(view, copies) for copies in short))
-    if not (versions or uploads) or any(holders < view.quorum for holders in newest.values()):
+    if any(holders < view.quorum for holders in newest.values()):
+        return Due([], [])
+    return expired(lag=any(placement.can_be_copied(view, copies) for copies in short))
+
+
+def collect(view: View, name: str, filed: Container[int] | None = None) -> Transaction | None:
+    """Forgets the uploads and versions that are due. `filed` limits it to versions whose receipts are in their book."""
+    versions, uploads = due(view, name)
+    versions = [number for number in versions if filed is None or number in filed]
+    if not (versions or uploads):
         return None
+    model = view.model(name)
+    model_id = model.round.model_id
     guards: list[Guard] = [
         view.unchanged(f"model/{name}"),
         view.unchanged(f"policy/{name}"),

@@ -10,7 +10,7 @@ from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, tokens
+from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, receipts, tokens
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.ledger import Guard, Transaction
@@ -75,7 +75,9 @@ async def erase_site(call: Call) -> None:
             for number in sorted(call.model.versions):
                 if number in call.model.versions:
                     await _leave_version(call, number, site, alias)
-            await _leave_scores(store, name, call.model.sites[alias].number)
+            number = call.model.sites[alias].number
+            await binding.amend_all(store, Title(name, filing.BOOK), partial(erasure.leave_batch, number=number))
+            await binding.amend_all(store, Title(name, receipts.BOOK), partial(receipts.without, site=number))
         if alias or is_known:
             await _leave_deleted_models(store, intent, name, site)
             await _leave_log(store, intent, name, site, alias or "a site of the deleted model")
@@ -133,19 +135,13 @@ async def _leave_log(store: Store, intent: Intent, name: str, site: str, whose: 
 
 async def _leave_version(call: Call, number: int, site: str, alias: str) -> None:
     model, catalog, store = call.model, call.services.catalog, call.services.store
-    _, receipts = await catalog.document(old := model.version_blob(number), RECEIPTS, Receipts)
-    if receipt := erasure.receipt_in(receipts, site):
+    _, found = await catalog.document(old := model.version_blob(number), RECEIPTS, Receipts)
+    if receipt := erasure.receipt_in(found, site):
         manifest, _ = await catalog.document(old, MANIFEST, Manifest)
-        parts = [bytes(manifest), encode(erasure.without(receipts, site, alias))]
+        parts = [bytes(manifest), encode(erasure.without(found, site, alias))]
         placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")
         await store.mirror.transact(
-            lambda view: erasure.leave_version(view, model.name, receipt, receipts, old, placed)
+            lambda view: erasure.leave_version(view, model.name, receipt, found, old, placed)
         )
-    elif renamed := erasure.receipt_in(receipts, alias):
+    elif renamed := erasure.receipt_in(found, alias):
         await store.mirror.transact(partial(erasure.leave_upload, name=model.name, receipt=renamed))
-
-
-async def _leave_scores(store: Store, name: str, number: int) -> None:
-    while erasure.leave_scores(store.mirror.view, name, number):
-        await store.mirror.transact(partial(erasure.leave_scores, name=name, number=number))
-    await binding.amend(store, Title(name, filing.BOOK), "", partial(erasure.leave_batch, number=number))

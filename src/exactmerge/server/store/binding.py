@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -92,6 +93,14 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
         found = await _read(store, title, index, volume)
         if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
             await _write(store, title, index, volume, changed, ())
+
+
+async def amend_all(store: Store, title: Title, change: Callable[[bytes], bytes]) -> None:
+    """Changes the rows that are in the ledger, and then those of the volumes."""
+    rule = partial(books.amend_loose, title=title, change=change)
+    while rule(store.mirror.view):
+        await store.mirror.transact(rule)
+    await amend(store, title, "", change)
 
 
 async def fill_lost_lines(store: Store, of_round: int, lines: Mapping[int, Action], after: int | None) -> None:

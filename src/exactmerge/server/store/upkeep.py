@@ -14,6 +14,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.binding import keep_bound
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.expiring import expire
 from exactmerge.server.store.leftovers import Leftovers
 from exactmerge.server.store.mending import Mending
 from exactmerge.server.store.repair import Repair
@@ -71,11 +72,11 @@ class Upkeep:
             retention.trim_lineage,
             retention.forget_closes,
         ]
-        rules += [partial(retention.collect, name=name) for name in retention.with_expired(view)]
         for rule in rules:
             if rule(self._mirror.view):
                 await self._mirror.transact(rule, "collect")
-        self._collected = revision
+        if all([await expire(self._store, name) for name in retention.with_expired(self._mirror.view)]):
+            self._collected = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
     async def _sweep(self) -> None:

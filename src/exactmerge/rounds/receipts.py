@@ -1,0 +1,104 @@
+"""The book that keeps the receipts of expired versions for the model's life. See journal/receipts.md.
+
+It only answers questions. No rule that accepts or counts an upload reads it.
+"""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from exactmerge.errors import Unavailable
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.review import Measures
+from exactmerge.rounds import books, participation
+from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.view import Model, View
+
+BOOK = "receipts"
+PAGE_SITES = 2_000  # A page is written in one transaction, and takes up to 170 bytes for each.
+
+
+class Line(Struct, frozen=True, array_like=True):
+    """One accepted upload."""
+
+    site: int  # its number
+    upload: str
+    examples: int
+    rounding_error: float
+    unverified: bool | None
+    factors: str  # these two as in its measures
+    values: str
+    set_aside: bool
+
+    def receipt(self, model: str, site: str, round: int) -> Receipt:
+        return Receipt(model, site, round, self.upload, self.examples, self.rounding_error, self.unverified)
+
+
+class Page(Struct, frozen=True, array_like=True):
+    """A round's lines for PAGE_SITES numbers in a row. One without lines shows that those sites had no upload."""
+
+    round: int
+    index: int
+    lines: msgspec.Raw  # decoded only for the site that asks
+
+    def read(self) -> list[Line]:
+        return msgspec.json.decode(self.lines, type=list[Line])
+
+
+def key(round: int, index: int) -> str:
+    return f"{round:012}.{index:06}"
+
+
+def _line(model: Model, receipt: Receipt, measures: Measures, set_aside: bool) -> Line:
+    own = (receipt.upload, receipt.examples, receipt.rounding_error, receipt.unverified)
+    return Line(model.sites[receipt.site].number, *own, measures.factors, "", set_aside)
+
+
+def latest_line(model: Model, site: str) -> Line | None:
+    receipt = model.receipt(site)
+    return _line(model, receipt, model.entries[site].measures, model.is_set_aside(site)) if receipt else None
+
+
+def line_in(model: Model, receipts: Receipts, site: str) -> Line | None:
+    for set_aside, some in ((False, receipts.counted), (True, receipts.dropped)):
+        if receipt := next((each for each in some if each.site == site), None):
+            return _line(model, receipt, receipts.measures.get(site, Measures()), set_aside)
+    return None
+
+
+def pages(model: Model, round: int, receipts: Receipts) -> list[Page]:
+    """They leave erased sites out."""
+    lines = defaultdict[int, list[Line]](list)
+    for set_aside, some in ((False, receipts.counted), (True, receipts.dropped)):
+        for receipt in some:
+            if (enrolment := model.sites.get(receipt.site)) is None or enrolment.erased:
+                continue
+            if not enrolment.number:
+                raise Unavailable("the sites of an earlier release have yet to get their numbers")
+            line = _line(model, receipt, receipts.measures.get(receipt.site, Measures()), set_aside)
+            lines[line.site // PAGE_SITES].append(line)
+    count = participation.next_number(model.sites) // PAGE_SITES + 1
+    return [Page(round, index, msgspec.Raw(encode(lines[index]))) for index in range(count)]
+
+
+def file(view: View, name: str, page: Page, read_from: BlobId) -> Transaction | None:
+    """An erasure gives the version another blob before it reads the book, so no page can bring its site back."""
+    model = view.model(name)
+    if page.round not in model.versions or model.version_blob(page.round) != read_from:
+        raise Unavailable(f"version {page.round} changed while its receipts were being filed")
+    row = books.row(name, BOOK, key(page.round, page.index), page)
+    if view.rows.get(row.key) == row.value:
+        return None
+    return Transaction((view.unchanged(f"version/{name}/{page.round}"), view.unchanged(f"model/{name}")), (row,))
+
+
+def without(value: bytes, site: int) -> bytes:
+    """A page without the site that has this number."""
+    page = msgspec.json.decode(value, type=Page)
+    if page.index != site // PAGE_SITES:
+        return value
+    return encode(replace(page, lines=msgspec.Raw(encode([line for line in page.read() if line.site != site]))))
