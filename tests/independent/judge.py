@@ -15,8 +15,10 @@ def durable(seen):
     """1 An acknowledged upload is never lost"""
     receipts = {e["examples"]: e["receipt"] for e in seen.done("push")}
     owed = [r for r in receipts.values() if not seen.was_set_aside(r["site"], r["round"])]
-    lost = [f"lost: {r}" for r in owed if r not in seen.counted.get(r["round"], [])]
-    return lost, len(receipts), "acknowledged uploads, none sent again before its version"
+    unread = sorted({r["round"] for r in owed} - seen.counted.keys())  # as when a run is stuck
+    lost = [f"lost: {r}" for r in owed if r["round"] not in unread and r not in seen.counted[r["round"]]]
+    unchecked = [f"round {round} could not be checked, since its receipts were never read" for round in unread]
+    return lost + unchecked, len(receipts), "acknowledged uploads, none sent again before its version"
 
 
 def once(seen):

@@ -207,3 +207,6 @@ def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
                 corrupt(events)
                 faults, _, _ = promise(Evidence(events))
                 assert faults, f"{promise.__name__} did not notice {corrupt.__name__}"
+    unread = [e for e in true_records["plain"] if (e["kind"], e.get("version")) != ("receipts", 1)]
+    (fault,), _, _ = judge.durable(Evidence(unread))
+    assert "could not be checked" in fault and "lost" not in fault

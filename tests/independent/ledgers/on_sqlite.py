@@ -28,7 +28,8 @@ class OnSqlite(Trial):
         self.disk.attach()
         self.cluster, self.old = self.disk.mount / "demo", self.disk.mount / "old"
         told = json.loads(self.up())
-        load = args.load(args.dir / "load", told["url"].split(","), told["admin_token"], None, seed=args.seed)
+        urls = [node["url"] for node in told["nodes"]]  # With one URL, a pause of its node would stop the load itself.
+        load = args.load(args.dir / "load", urls, told["admin_token"], None, seed=args.seed)
         super().__init__(load, self.cluster)
 
     def up(self):
