@@ -117,6 +117,8 @@ def test_a_restore_that_an_earlier_release_has_finished_can_be_repeated(start_cl
         with pytest.raises(Refused, match="does not descend"):
             restore(admin, tmp_path / "with-b")
         assert admin.close_round("m", round=1, wait=True, timeout=120).sites == 1
+        if not version:  # The round has come back, whichever release restored it.
+            admin.approve("m", accept_exposure=True)
 
 
 # The erasure rewrites the receipts of version 1, and the recovery takes those over but lists the upload again.
