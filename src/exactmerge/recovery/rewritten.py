@@ -8,7 +8,7 @@ from collections.abc import Container, Iterator
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import backup, books, retention
+from exactmerge.rounds import backup, books, key_of, retention
 from exactmerge.rounds.facts import BlobId, Volume
 from exactmerge.rounds.ledger import Change, Delete, Put
 from exactmerge.rounds.view import Model, View
@@ -50,7 +50,7 @@ def _successors(view: View, later: View) -> Iterator[tuple[BlobId, BlobId, Put]]
             yield books.blob_of(view, title, own), books.blob_of(later, title, grown), Put(key, encode(start))
     for model, number in _with_other_receipts(view, later):
         theirs = later.models[model.name]
-        fact = Put(f"version/{model.name}/{number}", encode(theirs.versions[number]))
+        fact = Put(key_of.version(model.name, number), encode(theirs.versions[number]))
         yield model.version_blob(number), theirs.version_blob(number), fact
 
 

@@ -6,6 +6,7 @@ needs the time of day. See journal/bugs/fast-clock-closes-round.md.
 
 from typing import NamedTuple
 
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import Round
 from exactmerge.rounds.view import View
 
@@ -59,7 +60,7 @@ class Age:
 
 def is_reopened(view: View, model: str) -> bool:
     """Whether a recovery opened its round. That was by the operator's clock, which no node can check."""
-    return view.revision_of(f"model/{model}") < view.revision_of("founding")
+    return view.revision_of(key_of.model(model)) < view.revision_of("founding")
 
 
 def _has_run_longest(view: View, incarnation: int) -> bool:

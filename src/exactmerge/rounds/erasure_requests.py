@@ -5,7 +5,7 @@ So it leaves an outcome when it is decided, whatever it finds, and another when 
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import erasure, intents
+from exactmerge.rounds import erasure, intents, key_of
 from exactmerge.rounds.facts import Outcome
 from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.ledger import Delete, Put, Transaction
@@ -23,7 +23,7 @@ def decide(view: View, intent: Intent, name: str, site: str, is_known: bool, now
     if model is None or site not in model.sites:
         if is_known or erasure.was_erased(view, name, site):
             return None
-    elif view.revision_of(f"site/{name}/{site}") > intent.revision:
+    elif view.revision_of(key_of.site(name, site)) > intent.revision:
         raise Refused("the site was enrolled or changed after this erasure was decided on; look again", "stale")
     return erasure.begin(view, name, site, now)
 
@@ -35,7 +35,7 @@ def _end(intent: Intent) -> Put:
 
 def has_ended(view: View, intent: Intent) -> bool:
     """By this request or by another. Outcomes are dropped oldest first, so the end outlasts the decision."""
-    return view.revision_of(_end(intent).key) > view.revision_of(f"outcome/{intent.name}")
+    return view.revision_of(_end(intent).key) > view.revision_of(key_of.outcome(intent.name))
 
 
 def until_ended(view: View, intent: Intent, rule: Decide) -> Transaction | None:
@@ -51,4 +51,4 @@ def next_write(view: View, intent: Intent, name: str, site: str, alias: str | No
     step = (erasure.next_write(view, name, site, alias) if alias else None) or Transaction((), ())
     if not all(isinstance(write, Delete) for write in step.writes):
         return step
-    return Transaction((*step.guards, view.unchanged(f"site/{name}/{site}")), (*step.writes, _end(intent)))
+    return Transaction((*step.guards, view.unchanged(key_of.site(name, site))), (*step.writes, _end(intent)))

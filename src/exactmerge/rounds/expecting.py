@@ -8,7 +8,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.rounds import obstacles
+from exactmerge.rounds import key_of, obstacles
 from exactmerge.rounds.intents import Decide
 from exactmerge.rounds.ledger import Guard, NotWritten, Transaction
 from exactmerge.rounds.view import Model, View
@@ -54,11 +54,11 @@ def check_closed_so(model: Model, number: int, expected: Expected) -> None:
 
 def _relied_on(view: View, name: str, expected: Expected) -> list[Guard]:
     """Uploads are left out where more of them change nothing, since in a rush such a write might never land."""
-    guards: list[Guard] = [view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}")]
+    guards: list[Guard] = [view.unchanged(key_of.model(name)), view.unchanged(key_of.policy(name))]
     if expected.enough is not None:
-        guards.append(NotWritten(f"site/{name}/", view.revision))
+        guards.append(NotWritten(key_of.site(name, ""), view.revision))
     if expected.uploads is not None or expected.enough is False:
-        guards.append(NotWritten(f"entry/{name}/", view.revision))
+        guards.append(NotWritten(key_of.entry(name, ""), view.revision))
     return guards
 
 

@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from exactmerge.formats.documents import encode
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import Version
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import View
@@ -78,7 +79,7 @@ def turnaround(steps: Steps, version: Version, counted: Iterable[str]) -> Turnar
 
 def points(view: View, name: str) -> dict[int, Point]:
     """Those that are stored, and one for each kept version that is not yet among them."""
-    stored = view.raw.get(f"history/{name}")
+    stored = view.raw.get(key_of.history(name))
     found = {
         number: Point(
             number,
@@ -98,7 +99,7 @@ def points(view: View, name: str) -> dict[int, Point]:
 
 def update(view: View, name: str, measured: Mapping[int, Turnaround]) -> Transaction | None:
     """A measure of fewer sites never replaces one of more: a node that restarts forgets what it sent."""
-    known, key = points(view, name), f"history/{name}"
+    known, key = points(view, name), key_of.history(name)
     for number, fresh in measured.items():
         if (point := known.get(number)) and (point.turnaround is None or point.turnaround.sites < fresh.sites):
             known[number] = msgspec.structs.replace(point, turnaround=fresh)

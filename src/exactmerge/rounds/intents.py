@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import Outcome
 from exactmerge.rounds.ledger import Guard, Is, NotWritten, Put, Transaction
 from exactmerge.rounds.retention import OUTCOMES
@@ -86,7 +87,7 @@ def same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
 
 def is_overtaken(view: View, intent: Intent) -> bool:
     """Whether a request about its subject may have been decided since."""
-    later = [name for name in view.outcomes if view.revision_of(f"outcome/{name}") > intent.revision]
+    later = [name for name in view.outcomes if view.revision_of(key_of.outcome(name)) > intent.revision]
     has_rival = any(name.startswith(intent.prefix) and name != intent.name + BEGUN for name in later)
     return intent.revision > view.revision or len(later) >= OUTCOMES or has_rival
 
@@ -94,7 +95,7 @@ def is_overtaken(view: View, intent: Intent) -> bool:
 def _nothing_since(view: View, intent: Intent) -> Guard:
     if is_overtaken(view, intent):
         raise Refused("another change came first since this one was decided on; look again, and repeat it", "stale")
-    return NotWritten(f"outcome/{intent.prefix}", view.revision)
+    return NotWritten(key_of.outcome(intent.prefix), view.revision)
 
 
 def in_time(view: View, intent: Intent, decide: Decide) -> Transaction | None:
@@ -124,7 +125,7 @@ def once(view: View, intent: Intent, decide: Decide) -> Transaction | None:
 
     def with_outcome(view: View) -> Transaction:
         transaction, outcome = _decided(view, decide)
-        key = f"outcome/{intent.name}"
+        key = key_of.outcome(intent.name)
         return Transaction((*transaction.guards, Is(key, 0)), (*transaction.writes, Put(key, encode(outcome))))
 
     return in_time(view, intent, with_outcome)

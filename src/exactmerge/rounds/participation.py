@@ -11,7 +11,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
-from exactmerge.rounds import books
+from exactmerge.rounds import books, key_of
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import NotWritten, Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -46,8 +46,10 @@ def number_sites(view: View) -> Transaction | None:
     """A node does it as it starts."""
     for name, model in view.models.items():
         sites = islice(numbered(model.sites, model.round.number), books.AT_ONCE * (model.version >= 0))
-        if writes := tuple(Put(f"site/{name}/{site}", encode(enrolment)) for site, enrolment in sites):
-            return Transaction((view.unchanged(f"model/{name}"), NotWritten(f"site/{name}/", view.revision)), writes)
+        if writes := tuple(Put(key_of.site(name, site), encode(enrolment)) for site, enrolment in sites):
+            return Transaction(
+                (view.unchanged(key_of.model(name)), NotWritten(key_of.site(name, ""), view.revision)), writes
+            )
     return None
 
 

@@ -6,6 +6,7 @@ from exactmerge import limits
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.people import ROOT, AdminStatus
+from exactmerge.rounds import key_of
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Person
 from exactmerge.rounds.ledger import Put, Transaction
@@ -13,7 +14,7 @@ from exactmerge.rounds.view import View
 
 
 def _set(view: View, name: str, person: Person, now: float, action: str) -> Transaction | None:
-    key = f"admin/{name}"
+    key = key_of.admin(name)
     return logged(
         Transaction((view.unchanged(key),), (Put(key, encode(person)),)), now, action, f"{name}, {person.role}"
     )

@@ -20,6 +20,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.text import printable
 from exactmerge.formats.upload import adapter_name
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import MISSES, Entry, Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -51,7 +52,7 @@ class Named(NamedTuple):
 
 
 def key(model: Model, site: str) -> str:
-    return f"refusal/{model.name}/{site}"
+    return key_of.refusal(model.name, site)
 
 
 def of(model: Model, site: str) -> Refusals:
@@ -106,7 +107,7 @@ def refuse(
         named[form], forgotten_round = fresh.number, max(forgotten_round, model.round.number)
     if len(named) > NAMES_KEPT:
         forgotten, named = max(named.values()), {}
-    relied_on = (key(model, site), f"entry/{model.name}/{site}", f"site/{model.name}/{site}")
+    relied_on = (key(model, site), key_of.entry(model.name, site), key_of.site(model.name, site))
     noted = replace(known, recent=tuple(recent), forgotten=forgotten, forgotten_round=forgotten_round, named=named)
     if number and error.code == "round_closed":
         noted = replace(noted, missed=tuple(sorted({*known.missed, number})[-MISSES:]))

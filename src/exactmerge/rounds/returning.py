@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import obstacles, sampling
+from exactmerge.rounds import key_of, obstacles, sampling
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
@@ -40,5 +40,5 @@ def release(view: View, model: Model) -> Transaction | None:
     """Ends the hold on an open round."""
     if not model.round.has_returned:
         return None
-    key = f"model/{model.name}"
+    key = key_of.model(model.name)
     return Transaction((view.unchanged(key),), (Put(key, encode(replace(model.round, returned=0))),))

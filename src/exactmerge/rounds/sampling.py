@@ -15,7 +15,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.limits import SAMPLE
-from exactmerge.rounds import obstacles
+from exactmerge.rounds import key_of, obstacles
 from exactmerge.rounds.facts import Draw
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.roll import mark
@@ -120,8 +120,8 @@ def next_draw(model: Model) -> Draw | None:
 
 def _record(view: View, model: Model, draw: Draw, open_for_s: float) -> Transaction:
     draw = replace(draw, widened_at=model.round.opened_at + open_for_s, opened_at=model.round.opened_at)
-    key = f"model/{model.name}"
-    guards = (view.unchanged(key), view.unchanged(f"policy/{model.name}"))
+    key = key_of.model(model.name)
+    guards = (view.unchanged(key), view.unchanged(key_of.policy(model.name)))
     return Transaction(guards, (Put(key, encode(replace(model.round, draw=draw))),))
 
 

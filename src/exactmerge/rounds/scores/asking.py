@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import BEST, HELD, OPEN_REQUESTS, ScoreRequest, Which
-from exactmerge.rounds import obstacles, returning
+from exactmerge.rounds import key_of, obstacles, returning
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Ask, Asked
 from exactmerge.rounds.ledger import Put, Transaction
@@ -18,8 +18,8 @@ SHOWN_ROUNDS = 64  # of which the ledger remembers that a site fetched a merge t
 
 
 def _write(view: View, model: Model, asked: Asked) -> Transaction:
-    key = f"asked/{model.name}"
-    relied_on = (key, f"model/{model.name}", f"held/{model.name}")
+    key = key_of.asked(model.name)
+    relied_on = (key, key_of.model(model.name), key_of.held(model.name))
     return Transaction(tuple(map(view.unchanged, relied_on)), (Put(key, encode(asked)),))
 
 

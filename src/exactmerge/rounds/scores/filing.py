@@ -6,7 +6,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, charges, participation, refusals, settings, tokens
+from exactmerge.rounds import books, charges, key_of, participation, refusals, settings, tokens
 from exactmerge.rounds.facts import Enrolment, Generation, Version
 from exactmerge.rounds.ledger import Guard, NotWritten, Put, Transaction
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
@@ -26,7 +26,7 @@ def _row(model: Model, batch: Batch) -> Put:
 
 def _mark(name: str, site: int) -> str:
     """Each of the site's scores writes it, so two of them race each other and no other site's."""
-    return f"scored/{name}/{site}"
+    return key_of.scored(name, site)
 
 
 def turn(view: View, model: Model) -> int:
@@ -89,7 +89,7 @@ def file(view: View, name: str, generation: Generation, subject: Subject, lines:
         raise Refused(f"model {name} was deleted during this request", "not_found")
     # An erasure begins by enrolling the site's alias, and may have cleaned the book while these lines waited.
     left = [line for line in lines if participation.alias(model, Enrolment(None, number=line.site)) not in model.sites]
-    changes = f"site/{name}/{participation.ERASED}", tokens.ended(generation.model_id, "").key
+    changes = key_of.site(name, participation.ERASED), tokens.ended(generation.model_id, "").key
     guards: list[Guard] = [
         view.not_deleted(generation.model_id),
         *(NotWritten(each, view.revision) for each in changes),
@@ -119,7 +119,7 @@ def _sites_in(row: bytes) -> frozenset[int]:
 
 def is_overtaken(view: View, name: str, site: str, line: Line, revision: int) -> bool:
     """Whether the site has filed a score since then, or its token may have ended."""
-    return max(view.revision_of(_mark(name, line.site)), view.revision_of(f"site/{name}/{site}")) > revision
+    return max(view.revision_of(_mark(name, line.site)), view.revision_of(key_of.site(name, site))) > revision
 
 
 def at_publish(model: Model, version: Version) -> list[Put]:

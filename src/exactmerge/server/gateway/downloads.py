@@ -15,7 +15,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer, digest
-from exactmerge.rounds import erasure, exposure, placement, rules, sampling, settings, status
+from exactmerge.rounds import erasure, exposure, key_of, placement, rules, sampling, settings, status
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -145,7 +145,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
         replaced_ledgers=services.view.founding.replaces,
     )
-    published = services.view.revision_of(f"version/{model.name}/{model.version}")
+    published = services.view.revision_of(key_of.version(model.name, model.version))
     await services.store.memory.has_saved(published, ANSWER_WAITS_S)
     if call.response is None:
         return answer

@@ -16,7 +16,7 @@ from exactmerge.formats.api import Usage
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
-from exactmerge.rounds import placement
+from exactmerge.rounds import key_of, placement
 from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.admission import Admission
@@ -117,7 +117,7 @@ class Services:
         """A slow disk is waited for, as it is for the upload, unless the other nodes can do without this one."""
         view, revision = self.view, self.mirror.position.revision
         if (model := view.models.get(receipt.model)) and model.receipt(receipt.site) == receipt:
-            revision = view.revision_of(f"entry/{model.name}/{receipt.site}")  # A repeat needs no further save.
+            revision = view.revision_of(key_of.entry(model.name, receipt.site))  # A repeat needs no further save.
         patience_s = ANSWER_WAITS_S if self.store.health.is_degraded() else 2 * HUNG_FOR_GOOD_S  # file and folder
         if not await self.store.memory.has_saved(revision, patience_s):
             raise Unavailable(f"the disk of node {self.store.node} has not taken a note of the receipt")

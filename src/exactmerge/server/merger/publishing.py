@@ -9,7 +9,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import placement, report, rules, sampling
+from exactmerge.rounds import key_of, placement, report, rules, sampling
 from exactmerge.rounds.facts import Recorded, Round
 from exactmerge.rounds.view import Model
 from exactmerge.server import host
@@ -118,7 +118,7 @@ class Driver:
             if await self._still(current, CLOSE_TURN_S * placement.rank_of(view, self._name, node)):
                 await self._mirror.transact(lambda view: sampling.widen(view, self._name, self._age_s()), "widen")
         elif rules.results_to_publish(view, model, count):
-            last = max(range(count), key=lambda shard: view.revision_of(f"result/{self._name}/{shard}"))
+            last = max(range(count), key=lambda shard: view.revision_of(key_of.result(self._name, shard)))
             turn = 0 if model.results[last].by == node else 1 + placement.rank_of(view, self._name, node)
             if await self._still(current, PUBLISH_TURN_S * turn):
                 try:

@@ -8,7 +8,7 @@ from functools import partial
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin
+from exactmerge.rounds import admin, key_of
 from exactmerge.rounds.facts import Cluster, Member
 from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
 from exactmerge.rounds.obstacles import listed
@@ -147,14 +147,14 @@ class Membership:
         capacity = health.capacity if told is None or health.capacity.differs_from(told.capacity) else told.capacity
         presence = health.presence(self._store.holdings.incarnation, capacity)
         if revision is None or told != presence:
-            alive = Put(f"alive/{self._name}", encode(presence), self._lease or 0)
-            await mirror.commit(Transaction((Is(f"node/{self._name}", self._store.holdings.incarnation),), (alive,)))
+            alive = Put(key_of.alive(self._name), encode(presence), self._lease or 0)
+            await mirror.commit(Transaction((Is(key_of.node(self._name), self._store.holdings.incarnation),), (alive,)))
         if revision is None:
             mirror.sync_soon()
 
     async def leave(self) -> None:
         """Lets the others take over at once, rather than when the lease ends."""
-        guard = Is(f"node/{self._name}", self._store.holdings.incarnation)
+        guard = Is(key_of.node(self._name), self._store.holdings.incarnation)
         with suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(1):
-                await self._mirror.ledger.commit(Transaction((guard,), (Delete(f"alive/{self._name}"),)))
+                await self._mirror.ledger.commit(Transaction((guard,), (Delete(key_of.alive(self._name)),)))

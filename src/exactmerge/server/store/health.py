@@ -14,7 +14,7 @@ from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
 from exactmerge.flow.troubles import Troubles
-from exactmerge.rounds import placement
+from exactmerge.rounds import key_of, placement
 from exactmerge.rounds.facts import BlobId, Presence
 from exactmerge.rounds.status import round_key, trouble_key
 from exactmerge.rounds.view import View
@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 
 def _standing(view: View, node: str) -> Standing:
     serving = (view.live | {node}) - view.draining
-    told_at = {other: view.revision_of(f"alive/{other}") for other in (serving - view.fit) & view.live}
+    told_at = {other: view.revision_of(key_of.alive(other)) for other in (serving - view.fit) & view.live}
     behind = sum(revision > told_at[node] for revision in told_at.values()) if node in told_at else 0
     return Standing(len(serving), len(view.fit - {node}), behind, view.copies, view.quorum)
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import COMPANY_S, RETURN_S
-from exactmerge.rounds import lineage, trail
+from exactmerge.rounds import key_of, lineage, trail
 from exactmerge.rounds.ages import Age, Which, is_reopened
 from exactmerge.rounds.facts import BlobId, Member
 from exactmerge.rounds.ledger import Change, Ledger, Put, Transaction
@@ -205,7 +205,7 @@ class Mirror:
         """Of its round under way. Ask only once this node has joined."""
         view, which = self.view, Which.of(self.view.model(model).round)
         if model not in self._ages or self._ages[model].which != which:
-            saw_it_open = view.revision_of(f"model/{model}") > view.incarnation(self._node)
+            saw_it_open = view.revision_of(key_of.model(model)) > view.incarnation(self._node)
             opened_at = host.wall() if is_reopened(view, model) else which.opened_at
             by_clock_s = host.wall() - self.openings.get(which, opened_at)
             self._ages[model] = Age(which, host.now(), saw_it_open, by_clock_s)
@@ -347,7 +347,7 @@ class Mirror:
         async with self._syncing:
             self._next_sync = None
             started, self.syncs_begun = host.now(), self.syncs_begun + 1
-            revision = await self.commit(Transaction((), (Put(f"beat/{self._node}", b"1"),)))
+            revision = await self.commit(Transaction((), (Put(key_of.beat(self._node), b"1"),)))
             await self.reach(revision or 0)
             self._note_confirmed(started)
             self._last_synced = self.syncs_begun
