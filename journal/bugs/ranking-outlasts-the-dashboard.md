@@ -1,5 +1,7 @@
 # Under a scoring crowd the dashboard named no best version, and called its node silent
 
+Superseded by [keeping scores in memory](../scores-in-memory.md).
+
 **Found by:** a model-run test of [the fix for a lagging status](status-lags-the-scores.md).
 
 **How it showed:** 7,500 sites had scored eight versions with 16 metrics, and went on scoring. Nothing had failed, yet most looks at the page said that the scores could not be read.

@@ -1,5 +1,7 @@
 # A withdrawn score replaced its correction after all
 
+Superseded by [a correction needs a turn](../a-correction-needs-a-turn.md), for scores that have none.
+
 **Found by:** a model-run test of the clients' record.
 
 **How it showed:** In two ways. A frozen machine never saw curl hang up, and so took the old score for a fresh one. And two scores that quoted the same `turn` were ordered by when a node handled them.

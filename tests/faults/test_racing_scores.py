@@ -26,7 +26,7 @@ def test_the_correction_counts_though_the_other_nodes_clock_is_ahead(tmp_path, s
         assert wait_until(lambda: score(other, 2) == 204, DEADLINE_S)
         held.order("trap", None)
         status = withdrawn.result()
-        assert ([each.metrics for each in run.admin.scores(run.model)], status) == ([{"f1": 2}], 503)
+        assert ([each.metrics for each in run.admin.scores(run.model)], status) == ([{"f1": 2}], 409)
 
 
 def test_a_score_that_waits_for_the_ledger_does_not_outlive_its_token(tmp_path, script):

@@ -1,6 +1,5 @@
 """What sites and admins can still run into on a real cluster."""
 
-import json
 import resource
 import shutil
 from contextlib import ExitStack
@@ -16,7 +15,6 @@ from tests.client.test_vouched_repeats import unstamp
 from tests.ops.test_backup_faults import copies
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
-from tests.ops.test_scores import rows
 from tests.ops.tools import connect, request
 
 
@@ -94,16 +92,6 @@ def test_a_program_with_the_user_agent_of_aiohttp_sees_the_whole_policy(federati
         return request(federation.urls[0], "GET", path, token, headers={"User-Agent": agent}).json["policy"]
 
     assert policy("Python/3.12 aiohttp/3.12.0") == policy("curl/8.5.0")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a turn, it is just like a third score")
-def test_a_repeat_without_a_turn_that_a_proxy_delivers_late_replaces_no_later_score(federation):
-    federation.site("a")
-    path = f"/v1/models/{federation.model}/versions/0/score"
-    first, later = (json.dumps({"metrics": {"f1": value}, "examples": 1}) for value in (1, 2))
-    for body in (first, later, first):
-        request(federation.urls[0], "PUT", path, federation.tokens["a"], body)
-    assert rows(federation) == [("a", 0, {"f1": 2})]
 
 
 @pytest.mark.xfail(strict=True, raises=ExactMergeError, reason="the original is then just like a storage put back")

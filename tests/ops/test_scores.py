@@ -285,10 +285,8 @@ def test_the_last_score_counts_whatever_the_clocks_say(federation):
     site, path = federation.site(), f"/v1/models/{federation.model}/versions/0/score"
     for value, measured_at in enumerate((4e9, 1e9, 2.0)):
         body = json.dumps({"metrics": {"f1": value}, "examples": 1, "measured_at": measured_at})
-        assert (
-            request(federation.urls[value % len(federation.urls)], "PUT", path, federation.tokens["a"], body).status
-            < 300
-        )
+        url, query = federation.urls[value % len(federation.urls)], f"?turn={site.latest().score_turn}"
+        assert request(url, "PUT", path + query, federation.tokens["a"], body).status < 300
         assert rows(federation) == [("a", 0, {"f1": value})]
     turn = site.latest().score_turn
     site.report(0, {"f1": 3}, 1), site.report(0, {"f1": 4}, 1)
@@ -305,18 +303,39 @@ def test_a_score_that_was_left_at_a_paused_node_replaces_no_later_one(start_clus
         return json.dumps({"metrics": {"f1": value}, "examples": 1})
 
     def send(node, site, value):
-        until(lambda: request(node.url, "PUT", path, federation.tokens[site], body(value)).status < 300, "a score")
+        def is_taken():
+            latest = request(node.url, "GET", f"/v1/models/{federation.model}/latest", token := federation.tokens[site])
+            turn = latest.json.get("score_turn", 0)
+            return request(node.url, "PUT", f"{path}?turn={turn}", token, body(value)).status < 300
+
+        until(is_taken, "a score")
 
     send(paused, "a", 0)
+    late = f"{path}?turn={federation.site().latest().score_turn}"
     os.kill(paused.pid, signal.SIGSTOP)
     try:
         with closing(HTTPConnection(urlsplit(paused.url).netloc)) as left:
-            left.request("PUT", path, body(1), {"Authorization": f"Bearer {federation.tokens['a']}"})
+            left.request("PUT", late, body(1), {"Authorization": f"Bearer {federation.tokens['a']}"})
         send(other, "a", 2)
     finally:
         os.kill(paused.pid, signal.SIGCONT)
     send(paused, "b", 3), send(paused, "b", 4)
     assert rows(federation) == [("a", 0, {"f1": 2}), ("b", 0, {"f1": 4})]
+
+
+@pytest.mark.parametrize("timed", [{}, {"measured_at": 4e9}])
+def test_a_score_without_a_turn_adds_or_repeats_and_replaces_nothing(federation, timed):
+    site, path = federation.site("a"), f"/v1/models/{federation.model}/versions/0/score"
+
+    def send(query="", examples=1, **metrics):
+        body = json.dumps({"metrics": metrics, "examples": examples} | timed)
+        return request(federation.urls[0], "PUT", path + query, federation.tokens["a"], body)
+
+    assert send(f1=1).status == send(f1=1).status == 204
+    assert "?turn=N" in send(f1=2).json["message"] and send(examples=2, f1=1).status == 409
+    assert send(f"?turn={site.latest().score_turn}", f1=2).status == 204
+    assert send(f1=1).status == 409  # A proxy delivers a repeat of the first.
+    assert send(loss=3).status == 204 and rows(federation) == [("a", 0, {"f1": 2, "loss": 3})]
 
 
 def test_of_two_scores_with_one_turn_the_acknowledged_one_counts(federation):
@@ -365,7 +384,7 @@ def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_clust
             time.sleep(5)  # the length of the fault
         finally:
             os.kill(paused.pid, signal.SIGCONT)
-        assert left.getresponse().status == 503
+        assert left.getresponse().status in (409, 503)  # It may not yet serve again.
     assert rows(federation) == [("a", 0, {"f1": 2})]
 
 

@@ -1,15 +1,10 @@
 """What the rules still get wrong. See journal/what-a-cluster-cannot-know.md."""
 
-import asyncio
-from types import SimpleNamespace
-
 import pytest
 
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.rounds import report, rules
 from exactmerge.rounds.ledger import Change
-from exactmerge.rounds.scores import filing
-from exactmerge.server.gateway.scores import ranker, standings
 from tests.rounds.test_exposure import roll_back, upload
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.test_scores import Programme
@@ -70,29 +65,3 @@ def test_a_corrected_score_brings_back_the_version_that_it_had_beaten():
     for version in range(2, 7):
         model = programme.score(version, x=5, y=6, z=15)
     assert model.best == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ranking-outlasts-the-dashboard.md")
-def test_one_new_score_does_not_make_a_status_wait_for_the_scores_of_every_kept_version(monkeypatch):
-    """That is what takes seconds with 600,000 values. How many seconds depends on the machine."""
-    (programme := Programme(keep_versions=10)).go(5, 4, 3, 2, 1)
-    mirror, read = SimpleNamespace(view=programme.toy.view()), []
-
-    async def read_sheets(_, model, versions, **__):
-        read.extend(versions)
-        return [programme.sheets[version] for version in versions if version in programme.sheets]
-
-    async def read_model(model, work):
-        return work(mirror.view, model)
-
-    async def ask_twice():
-        store, reporter = SimpleNamespace(mirror=mirror), SimpleNamespace(read_model=read_model)
-        asked = standings.Standings(SimpleNamespace(store=store, reporter=reporter))
-        for _ in range(2):
-            read.clear()
-            await asked.if_readable(programme.toy.model())
-
-    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
-    monkeypatch.setattr(filing, "turn", lambda *_: object())  # A new score at each look.
-    asyncio.run(ask_twice())
-    assert len(read) <= 1

@@ -15,6 +15,7 @@ from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
 from exactmerge.server.gateway import cluster
 from exactmerge.server.gateway.scores import ranker, standings
+from exactmerge.server.gateway.scores.columns import ColumnCache
 from exactmerge.server.gateway.scores.desk import Desk
 from tests.rounds.test_restoring import restore_in_place
 from tests.rounds.toy import Toy
@@ -503,6 +504,34 @@ def test_the_draw_does_not_choose_the_best_version():
     assert programme.score(1, y=4.9).best == 1
 
 
+def doubts_of(programme):
+    model, sheets = programme.toy.model(), list(programme.sheets.values())
+    standing = ranking.standing_by(model, sheets, ranking.Comparisons())
+    assert standing.best == model.best
+    return ranking.doubts(model.ranked(standing))
+
+
+def test_an_expired_version_that_a_correction_puts_ahead_is_named():
+    programme = Programme()
+    programme.go(2, 1, 3, 3, 3)
+    assert 1 in ranking.expired_rivals(programme.toy.model()) and doubts_of(programme) == ()
+    best = programme.score(2, x=9, y=10, z=19).best
+    assert doubts_of(programme) == (f"Version 1 now scores better than version {best}, but it has expired.",)
+    programme.score(1, x=0)  # Too few sites for a kept version, too.
+    assert doubts_of(programme) == ()
+
+
+def test_a_best_that_shares_no_site_with_an_older_rival_is_called_doubtful_until_it_does():
+    programme = Programme()
+    programme.score(0, y=4.9)
+    programme.toy.round()
+    assert programme.score(1, x=1.0).best == 1
+    (doubt,) = doubts_of(programme)
+    assert doubt.startswith("Version 1 shares no site with the older version 0")
+    programme.score(0, x=1.5, y=4.9), programme.score(1, x=1.0, y=4.0)
+    assert doubts_of(programme) == ()
+
+
 def test_any_node_ranks_the_scores_that_the_first_in_turn_has_not(monkeypatch):
     toy = Toy(best="loss")
     node = next(node for node in "abc" if placement.rank_of(toy.view(), "ranking/m", node))
@@ -564,7 +593,7 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
     assert toy.commit(ranking.rank(toy.view(), "m", 1, [sheet(0, x=1), sheet(1, x=2)], 0))
     view, answers = toy.view(), [Unavailable("no holder is up"), [sheet(0, x=2), sheet(1, x=1)]]
 
-    async def read_sheets(*_, skips_lost, metric):
+    async def read_sheets(*_):
         if isinstance(answer := answers.pop(0), Exception):
             raise answer
         return answer
@@ -583,7 +612,7 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
                 told = status.model_status(view, model.ranked(found), None, 0)
                 assert (told.best, told.unranked) == expected
 
-    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
+    monkeypatch.setattr(ColumnCache, "sheets", read_sheets)
     asyncio.run(ask())
     assert toy.model().best == 1  # So it cannot expire.
 
@@ -594,7 +623,7 @@ def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(mo
     assert toy.commit(ranking.rank(toy.view(), "m", 1, sheets, 0))
     mirror, reads = SimpleNamespace(view=toy.view()), []
 
-    async def read_sheets(*_, skips_lost, metric):
+    async def read_sheets(_, model, versions, metric):
         reads.append(metric)
         return sheets
 
@@ -606,8 +635,8 @@ def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(mo
         asked = standings.Standings(SimpleNamespace(store=store, reporter=reporter))
         return [(await asked.if_readable(toy.model())).best for _ in range(2)]
 
-    monkeypatch.setattr(ranker, "read_sheets", read_sheets)
-    monkeypatch.setattr(Sheet, "size", 10_000_000)
+    monkeypatch.setattr(ColumnCache, "sheets", read_sheets)
+    monkeypatch.setattr(standings, "REST", 1e9)
     monkeypatch.setattr(filing, "turn", lambda *_: object())  # A new score at each look.
     assert (asyncio.run(ask()), len(reads)) == ([1, 1], 2)
 

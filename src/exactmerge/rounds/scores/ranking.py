@@ -3,11 +3,12 @@
 Scores can come late, so the kept versions are always ranked afresh. See journal/scores.md.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import cache, reduce
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import cache, partial, reduce
+from itertools import islice
 from statistics import median_high
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import Goal
@@ -25,6 +26,7 @@ TIE = 1e-12  # of the largest value: means that differ by less differ only by th
 UNBEATEN = 3  # the most former bests that are kept
 COUNTS = 8  # the most former bests whose count towards the plateau is kept
 USUAL_OF = 9  # the newest scored versions, whose median is the usual number of sites
+EXPIRED_VALUES = 250_000  # that a status reads beyond the kept versions, if every site scored each
 BAR_BITS = 4  # so there are 8 bars between a number of sites and its double, and each may keep one version
 
 
@@ -33,6 +35,28 @@ def _beats(goal: Goal, new: Column, old: Column) -> bool:
     both = new.keys() & old.keys()
     before, after = ([column[site] for site in both or column] for column in (old, new))
     return goal.gain(mean(before), mean(after)) > TIE * max(abs(each.value) for each in (*before, *after))
+
+
+class Comparisons:
+    """The outcomes between columns that never change. Those that a ranking has not needed are forgotten at the next."""
+
+    def __init__(self) -> None:
+        self._last: dict[tuple[Goal, int, int], tuple[bool, Column, Column]] = {}  # Held, they keep their ids.
+        self._now = self._last.copy()
+
+    def begin(self) -> None:
+        self._last, self._now = self._now, {}
+
+    def beats(self, goal: Goal, new: Column, old: Column) -> bool:
+        if (key := (goal, id(new), id(old))) not in self._now:
+            self._now[key] = self._last.get(key) or (_beats(goal, new, old), new, old)
+        return self._now[key][0]
+
+
+class Standing(Ranking, frozen=True):
+    """A ranking as it is told, and never stored."""
+
+    doubts: tuple[str, ...] = ()  # in words, why the best that it names may not be the best
 
 
 def _bar(sites: int) -> int:
@@ -59,10 +83,10 @@ def _enough(turnout: Mapping[int, int], columns: Mapping[int, Column]) -> int:
 class _Contest:
     """From the oldest on, each version that enough sites scored takes the lead if it beats the leader."""
 
-    def __init__(self, goal: Goal, columns: Mapping[int, Column]) -> None:
+    def __init__(self, beats: Callable[[Column, Column], bool], columns: Mapping[int, Column]) -> None:
         @cache
         def lead(leader: int | None, number: int) -> int | None:
-            return number if leader is None or _beats(goal, columns[number], columns[leader]) else leader
+            return number if leader is None or beats(columns[number], columns[leader]) else leader
 
         self._lead, self._counts = lead, {number: len(column) for number, column in columns.items()}
 
@@ -117,7 +141,7 @@ class _Evidence:
         return is_answered and self._has_usual_sites(number)
 
 
-def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
+def _ranked(model: Model, beats: Callable[[Column, Column], bool], columns: Mapping[int, Column]) -> Ranking:
     was, newest = model.ranking, model.version
     known = was if was.by == model.policy.best else Ranking()
     first_scored = {number: known.first_scored.get(number, newest) for number in columns}
@@ -125,7 +149,7 @@ def _ranked(model: Model, goal: Goal, columns: Mapping[int, Column]) -> Ranking:
     aged = {number for number in columns if number <= newest - model.versions_kept}
     # A version that is kept anyway must cost no other its place, since later scores may end its lead.
     expiring = aged - {0, *model.pins}
-    turnout, contest = _turnout(model, known, columns), _Contest(goal, columns)
+    turnout, contest = _turnout(model, known, columns), _Contest(beats, columns)
     enough = _enough(turnout, columns)
     running = {number for number, column in columns.items() if len(column) >= enough}
     best = contest.best_of(running)
@@ -183,14 +207,48 @@ def basis(view: View, model: Model) -> object:
     )
 
 
-def ranking_by(model: Model, sheets: Sequence[Sheet]) -> Ranking:
+def _columns(goal: Goal, sheets: Sequence[Sheet]) -> dict[int, Column]:
+    published = (sheet for sheet in sheets if sheet.state == "published" and goal.metric in sheet.columns)
+    return {sheet.version: sheet.columns[goal.metric] for sheet in published}
+
+
+def ranking_by(model: Model, sheets: Sequence[Sheet], known: Comparisons | None = None) -> Ranking:
     goal = Goal.of(model.policy.best or "")
-    columns = {
-        sheet.version: sheet.columns[goal.metric]
-        for sheet in sheets
-        if sheet.state == "published" and sheet.version in model.versions and goal.metric in sheet.columns
-    }
-    return _ranked(model, goal, columns)
+    kept = {number: column for number, column in _columns(goal, sheets).items() if number in model.versions}
+    return _ranked(model, partial(known.beats if known else _beats, goal), kept)
+
+
+def expired_rivals(model: Model) -> list[int]:
+    """The newest versions that have expired, as many as a status compares with the best."""
+    gone = (number for number in range(model.version, 0, -1) if number not in model.versions)
+    return list(islice(gone, max(1, EXPIRED_VALUES // max(1, len(model.sites)))))
+
+
+def standing_by(model: Model, sheets: Sequence[Sheet], known: Comparisons) -> Standing:
+    """`sheets` may be of expired versions too. These are never the best, but can cast doubt on it."""
+    known.begin()
+    found, goal = ranking_by(model, sheets, known), Goal.of(model.policy.best or "")
+    if (best := found.best) is None:
+        return Standing(**asdict(found))
+    columns, doubts = _columns(goal, sheets), []
+    kept = {number: column for number, column in columns.items() if number in model.versions}
+    enough, own = _enough(found.turnout, kept), columns[best]
+    better = (number for number in columns.keys() - kept.keys() if known.beats(goal, columns[number], own))
+    leading = [number for number in better if len(columns[number].keys() & own.keys()) >= enough]
+    if (lead := _Contest(partial(known.beats, goal), columns).best_of(leading)) is not None:
+        doubts.append(f"Version {lead} now scores better than version {best}, but it has expired.")
+    older = (number for number in sorted(kept) if number < best and len(kept[number]) >= enough)
+    if apart := [number for number in older if own.keys().isdisjoint(kept[number])]:
+        which = f"{len(apart)} versions up to version {apart[-1]}" if apart[1:] else f"version {apart[0]}"
+        doubts.append(
+            f"Version {best} shares no site with the older {which}, so the choice of sites may have decided; "
+            "ask with `scores request`."
+        )
+    return Standing(**asdict(found), doubts=tuple(doubts))
+
+
+def doubts(model: Model) -> tuple[str, ...]:
+    return model.ranking.doubts if isinstance(model.ranking, Standing) and model.best is not None else ()
 
 
 def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float) -> Transaction | None:

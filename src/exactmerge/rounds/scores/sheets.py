@@ -6,7 +6,7 @@ counts once in whatever order the batches are read.
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import Struct
@@ -71,6 +71,18 @@ class Sheet:
                 value = Value(line.measured_at, line.values[place], line.examples, line.turn)
                 column[site] = self._latest((metric, site), column[site], value) if site in column else value
 
+    def take_in(self, other: "Sheet") -> None:
+        if other.state == "published":
+            self.state = other.state
+        for metric, theirs in other.columns.items():
+            column = self.columns.setdefault(metric, {})
+            both = {site: column[site] for site in column.keys() & theirs.keys()}
+            column.update(theirs)
+            for site, value in both.items():
+                column[site] = self._latest((metric, site), value, theirs[site])
+        for (metric, site), values in other.rivals.items():
+            self.columns[metric][site] = self._latest((metric, site), self.columns[metric][site], *values)
+
     def _latest(self, key: tuple[str, str], *values: Value) -> Value:
         """Only their times can order the last value that has a turn and the last that has none. Both are kept."""
         ordered = sorted((*values, *self.rivals.get(key, ())), key=lambda each: (each.turn, each))
@@ -101,18 +113,40 @@ def mean(values: Collection[Value]) -> float:
     return math.fsum(each.value * each.examples for each in values) / sum(each.examples for each in values)
 
 
-def sheets_of(
-    model: Model, batches: Iterable[Batch], site: str | None = None, metric: str | None = None
-) -> list[Sheet]:
-    """By version. With `site` or `metric`, they have only its scores."""
-    names = {each.number: name for name, each in model.sites.items() if site in (None, name) and not each.erased}
+def names_of(model: Model, site: str | None = None) -> dict[int, str]:
+    """By number, the sites whose scores count, or only this one."""
+    return {each.number: name for name, each in model.sites.items() if site in (None, name) and not each.erased}
+
+
+def sheets_in(batches: Iterable[Batch], names: Mapping[int, str], metric: str | None = None) -> list[Sheet]:
+    """By version. Each is published or else withdrawn, and may say no more than that."""
     sheets: dict[tuple[int, str], Sheet] = {}
     for batch in batches:
         key = batch.subject.version, batch.subject.manifest
         if key not in sheets:
-            is_held = model.held is not None and model.held.manifest == batch.subject.manifest
-            sheets[key] = Sheet(*key, "held" if is_held else "withdrawn")
+            sheets[key] = Sheet(*key, "withdrawn")
         sheets[key].add(batch, names, metric)
         if batch.subject.is_published:
             sheets[key].state = "published"
-    return [sheets[key] for key in sorted(sheets) if sheets[key].columns]
+    return [sheets[key] for key in sorted(sheets)]
+
+
+def joined(pieces: Sequence[Sheet]) -> Sheet:
+    """The sheet of all the batches that these sheets of one manifest were made from. None of them is changed."""
+    if len(pieces) == 1:
+        return pieces[0]
+    whole = Sheet(pieces[0].version, pieces[0].manifest, "withdrawn")
+    for piece in pieces:
+        whole.take_in(piece)
+    return whole
+
+
+def sheets_of(
+    model: Model, batches: Iterable[Batch], site: str | None = None, metric: str | None = None
+) -> list[Sheet]:
+    """By version. With `site` or `metric`, they have only its scores."""
+    sheets = [sheet for sheet in sheets_in(batches, names_of(model, site), metric) if sheet.columns]
+    for sheet in sheets:
+        if sheet.state == "withdrawn" and model.held and model.held.manifest == sheet.manifest:
+            sheet.state = "held"
+    return sheets

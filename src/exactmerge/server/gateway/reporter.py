@@ -18,6 +18,10 @@ class Reporter:
         self._mirror, self._thread = mirror, thread
         self._turn = asyncio.Lock()  # However many ask, the node holds one copy.
 
+    async def compute(self, work: Callable[[], T]) -> T:
+        """For work that needs no view."""
+        return await self._thread.run(work)
+
     async def read(self, work: Callable[[View], T]) -> T:
         async with self._turn:
             return await self._thread.run(work, still.of(self._mirror.view))

@@ -1,6 +1,7 @@
 """Keeps a model's ranking up to date with its scores. Every node does, and the first in turn most often."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from exactmerge.formats.scores import Goal
@@ -17,6 +18,8 @@ LOOK_S = 0.25
 STAND_IN = 10  # times as long for each place in turn. The first may be cut off from the scores, and not know it.
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
+Reader = Callable[[Model, list[int], str], Awaitable[list[Sheet]]]  # of these versions, by this metric
+
 
 @dataclass(frozen=True)
 class Evidence:
@@ -29,12 +32,13 @@ class Evidence:
     revision: int  # of the stored ranking
 
     @classmethod
-    async def read(cls, sources: Sources, model: Model) -> "Evidence":
+    async def read(cls, sources: Sources, model: Model, reader: Reader | None = None) -> "Evidence":
         state = model.version, model.policy.best, sources.store.mirror.view.revision_of(f"ranking/{model.name}")
         metric = Goal.of(model.policy.best or "").metric
-        return cls(
-            model.name, await read_sheets(sources, model, model.versions, skips_lost=True, metric=metric), *state
-        )
+        if reader:
+            return cls(model.name, await reader(model, list(model.versions), metric), *state)
+        sheets = await read_sheets(sources, model, model.versions, skips_lost=True, metric=metric)
+        return cls(model.name, sheets, *state)
 
     @property
     def size(self) -> int:

@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from exactmerge import limits
-from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.scores import (
     BEST,
@@ -41,7 +41,7 @@ routes = Routes()
 
 
 class ScoreQuery(Struct):
-    turn: Number | None = None  # `score_turn` from /latest. A late repeat then never replaces a later score.
+    turn: Number | None = None  # `score_turn` from /latest. Without it, a score replaces no other.
 
 
 class RangeQuery(Struct):
@@ -73,20 +73,17 @@ async def _manifest(call: Call, number: int, named: str | None) -> str:
 
 
 async def _turn(call: Call) -> int:
-    """A request of unknown age takes its turn only while its caller waits, and so cannot have sent a later score."""
     stated, services = call.query(ScoreQuery).turn, call.services
     if stated is None or stated > filing.turn(services.view, call.model):
         await services.mirror.sync()
     turn = filing.turn(services.view, call.model)
-    if stated is None and ((transport := call.request.transport) is None or transport.is_closing()):
-        raise Unavailable("the caller has hung up, so its score is not filed")
     return turn if stated is None else min(stated, turn)
 
 
 async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_timed: bool) -> int:
-    """Of two scores that were under way at once, only their sender knows the later. Returns the revision checked."""
+    """Only its `turn` tells a correction from the late repeat of an earlier score. Returns the revision checked."""
     site, stated = call.site or "", call.query(ScoreQuery).turn
-    since = call.score_turn if stated is None else line.turn
+    since = 0 if stated is None else line.turn
     await call.services.mirror.sync()
     revision = call.services.view.revision
     if since >= filing.turn(call.services.view, call.model):
@@ -95,10 +92,11 @@ async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_time
     # A client's late repeat loses to a later turn anyway, and needs no refusal.
     last = since if stated and is_timed else filing.turn(call.services.view, call.model)
     if any(sheet.has_another(site, subject, line, range(since, last + 1)) for sheet in sheets):
-        cause = f"another score of version {subject.version} from this site has come meanwhile"
-        if stated is None:
-            raise Unavailable(f"{cause}; send this one again to replace it")
-        raise Refused(f"{cause}; to replace it, send this one with a new `turn`", "stale")
+        raise Refused(
+            f"this site has sent another score of version {subject.version}; to replace it, send this one with "
+            "?turn=N, where N is the `score_turn` of a fresh /latest",
+            "stale",
+        )
     return revision
 
 
@@ -123,7 +121,8 @@ async def file_score(call: Call) -> None:
     values = tuple(score.metrics[name] for name in metrics)
     line = Line(enrolment.number, round(score.measured_at or host.wall(), 4), score.examples, values, turn)
     view, is_timed = call.services.view, score.measured_at is not None
-    is_alone = is_timed and call.score_turn and not filing.may_have_scored(view, model, line.site, turn)
+    is_stated = call.query(ScoreQuery).turn is not None
+    is_alone = is_timed and is_stated and call.score_turn and not filing.may_have_scored(view, model, line.site, turn)
     checked_at = view.revision if is_alone else await _check_not_overtaken(call, subject, line, is_timed)
     while True:
         check_token()
