@@ -32,7 +32,7 @@ class Book:
         self.store, self.reporter = SimpleNamespace(mirror=SimpleNamespace(view=view, transact=self.transact)), self
         monkeypatch.setattr(books, "volumes", lambda *_: list(map(self.volume, self.bound)))
         monkeypatch.setattr(books, "loose", lambda *_: rows_of(self.loose))
-        monkeypatch.setattr(binding, "_read", self.read_volume)
+        monkeypatch.setattr(binding, "read_volume", self.read_volume)
 
     def volume(self, batches):
         keys = [key for key, _ in rows_of(batches)]

@@ -22,7 +22,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
-async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[Row]:
+async def read_volume(store: Store, title: Title, index: int, volume: Volume) -> list[Row]:
     """Its blob goes once it is written anew, but the next has the same rows at its start."""
     try:
         (data,) = await store.reader.read(books.blob_of(store.mirror.view, title, volume), [0])
@@ -32,7 +32,7 @@ async def _read(store: Store, title: Title, index: int, volume: Volume) -> list[
             return stand_ins
         if (now := store.mirror.view.volumes.get(f"{title.volumes}{index}")) is None or now == volume:
             raise
-        return (await _read(store, title, index, now))[: volume.rows]
+        return (await read_volume(store, title, index, now))[: volume.rows]
     return books.rows_in(data)[: volume.rows]  # After a recovery, it may have rows of the history that was left.
 
 
@@ -45,7 +45,7 @@ async def rows(
         if volume and skips_lost and books.is_lost(store.mirror.view, title, volume):
             continue
         if volume is None or (first <= volume.last and volume.first <= last):
-            for key, value in await _read(store, title, index, volume) if volume else loose:
+            for key, value in await read_volume(store, title, index, volume) if volume else loose:
                 if first <= key <= last:
                     yield msgspec.json.decode(value, type=kind)
 
@@ -78,7 +78,9 @@ async def bind(store: Store, title: Title, through: str = "") -> None:
             and (last := volumes[-1]).size < books.VOLUME_BYTES
             and view.live_holders(books.blob_of(view, title, last))
         ):
-            await _write(store, title, len(volumes) - 1, last, await _read(store, title, len(volumes) - 1, last), moved)
+            await _write(
+                store, title, len(volumes) - 1, last, await read_volume(store, title, len(volumes) - 1, last), moved
+            )
         else:
             await _write(store, title, len(volumes), None, [], moved)
 
@@ -90,7 +92,7 @@ async def amend(store: Store, title: Title, through: str, change: Callable[[byte
         volume = store.mirror.view.volumes[f"{title.volumes}{index}"]
         if books.is_lost(store.mirror.view, title, volume):
             continue
-        found = await _read(store, title, index, volume)
+        found = await read_volume(store, title, index, volume)
         if (changed := [(key, msgspec.Raw(change(bytes(value)))) for key, value in found]) != found:
             await _write(store, title, index, volume, changed, ())
 
@@ -107,7 +109,7 @@ async def fill_lost_lines(store: Store, of_round: int, lines: Mapping[int, Actio
     """Puts these into the log's volume of that round, and gives up the other lines that it has lost."""
     for index, volume in enumerate(books.volumes(store.mirror.view, books.LOG)):
         if volume.round == of_round:
-            found = await _read(store, books.LOG, index, volume)
+            found = await read_volume(store, books.LOG, index, volume)
             trail.check_read(store.mirror.view, after)  # Lines that leave the ledger from now on fail the write.
             if (mended := books.filled(found, lines)) != found or books.is_lost(store.mirror.view, books.LOG, volume):
                 await _write(store, books.LOG, index, volume, mended, ())

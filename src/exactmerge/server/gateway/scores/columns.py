@@ -60,7 +60,7 @@ class ColumnCache:
         self._parts = {part: sheets for part, sheets in self._parts.items() if part in volumes or part in fresh}
         for volume, index in volumes.items():
             if volume not in self._parts:
-                await self._take({volume: await binding._read(store, title, index, volume)}, names, metric)
+                await self._take({volume: await binding.read_volume(store, title, index, volume)}, names, metric)
         await self._take({part: rows for part, rows in fresh.items() if part not in self._parts}, names, metric)
         self._joined = await reporter.compute(partial(_join, list(self._parts.values()), self._joined, set(versions)))
         return [sheet for _, sheet in self._joined.values() if sheet.columns]
