@@ -1,3 +1,5 @@
+Superseded by [learner-endings.md](../learner-endings.md), which has the fix.
+
 # Late work takes an upload past `max_update` (open)
 
 **Found by:** a model-run test of the clients, under faults.

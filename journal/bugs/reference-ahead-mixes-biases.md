@@ -1,3 +1,5 @@
+Superseded by [learner-endings.md](../learner-endings.md), which has the fix.
+
 # A reference that is made ahead mixes two models if biases are trained
 
 **Found by:** a model-run test of the last fixes to the Learner.

@@ -1,3 +1,5 @@
+Superseded by [learner-endings.md](../learner-endings.md), which has the fix.
+
 # A refusal after `push` and `break` is only printed (open)
 
 **Found by:** a model-run test of the clients.

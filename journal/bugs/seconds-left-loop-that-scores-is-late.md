@@ -1,3 +1,5 @@
+Superseded by [learner-endings.md](../learner-endings.md), which has the fix.
+
 # A loop that goes by `seconds_left` is late under overlap if it scores slowly
 
 **Found by:** a model-run test of the last fixes to the Learner.

@@ -147,6 +147,7 @@ class Uploader:
                     assume_start=upload.assume_start,
                     metrics=upload.metrics,
                     exact=upload.exact,
+                    cut_short=upload.cut_short,
                 )
 
         began_at, size, expected_s = upload.timing

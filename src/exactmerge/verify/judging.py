@@ -80,6 +80,7 @@ def declare_carried(
     )
     proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, since=since)
     proof = replace(proof, training=verdict.training, site=verdict.site)
+    proof = replace(proof, carried=proofs.keep_carried(extras, stamp, work))
     wholes = {**extras, **untrained}
     ways: list[Casts] = [("F16",), ("BF16",), ()] if wholes else [()]
     for casts in ways:

@@ -303,11 +303,14 @@ class Site(Client):
         assume_start: bool = False,
         metrics: Mapping[str, float] | None = None,
         exact: bool = False,
+        cut_short: bool = False,
     ) -> Receipt:
-        """Upload factors from memory: one entry for each matrix of the model, None where it was not trained."""
-        cover = Cover(
-            self.name, stamp.version, stamp.manifest, whole_number(examples, "examples", 1), True, assume_start
-        )
+        """Upload factors from memory: one entry for each matrix of the model, None where it was not trained.
+
+        `cut_short` says that they hold under half of a usual round's work, and so are no measure for other uploads.
+        """
+        examples = whole_number(examples, "examples", 1)
+        cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, assume_start, cut_short=cut_short)
         sender, metrics = self._sender(), checked_metrics(metrics)
         try:
             version = sender.started_from(stamp)
