@@ -16,13 +16,13 @@ PRIVATE_ROUNDS = "private_rounds"
 OF_START = "eval_loss"  # the metric that a site measures on the version that it pulled, before it trains
 OF_START_PREFIX = "eval_"  # of every such metric
 METRICS_A_PUSH = 16
-SETTINGS = 32
+SETTINGS = 32  # beside `epsilon`
 
 Key = Annotated[str, Meta(pattern=r"^[A-Za-z_][A-Za-z0-9_./-]{0,39}\Z")]
 Bounded = Annotated[float, Meta(ge=-1e30, le=1e30)]
 Metrics = Annotated[dict[Key, Bounded], Meta(max_length=METRICS_A_PUSH)]
 Setting = bool | Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)] | Bounded | Annotated[str, Meta(max_length=200)]
-Settings = Annotated[dict[Key, Setting], Meta(max_length=SETTINGS)]
+Settings = Annotated[dict[Key, Setting], Meta(max_length=SETTINGS + 1)]
 SettingChanges = Annotated[dict[Key, Setting | None], Meta(max_length=2 * SETTINGS)]  # None removes one
 
 
@@ -33,6 +33,14 @@ def plain(name: str) -> str:
 
 def asked_epsilon(settings: Mapping[str, Any]) -> Any:
     return next((value for name, value in settings.items() if name.lower() == EPSILON), None)
+
+
+def with_epsilon(settings: Settings, epsilon: Setting | None) -> Settings:
+    """In the place of the one that they ask for, however that is spelled."""
+    others = {name: value for name, value in settings.items() if name.lower() != EPSILON}
+    if epsilon == asked_epsilon(settings):
+        return settings
+    return others if epsilon is None else others | {EPSILON: epsilon}
 
 
 class Measures(Struct, frozen=True, omit_defaults=True):
