@@ -29,6 +29,10 @@ def _or_none(parse: Callable[[str], object]) -> Callable[[str], object]:
     return value
 
 
+def _patterns(text: str) -> list[str]:
+    return [] if text.lower() == "none" else names(text)
+
+
 POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "round_every": (_or_none(duration), "TIME", "close each round this long after it opens, such as 20m, or none"),
     "close_at": (_or_none(int), "N", "close a round once this many sites have uploaded, or none"),
@@ -42,6 +46,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "token_lifetime": (_or_none(duration), "TIME", "how long a site's token lasts unrenewed, such as 30d, or none"),
     "best": (_or_none(str), "METRIC", "keep the version that sites score best: loss, NAME:max, NAME:min or none"),
     "plateau": (_or_none(int), "N", "end the programme once so many versions are no better than the best; or none"),
+    "own_code": (_patterns, "PATTERN,...", "the hooks and patches that sites may allow: * (at first), or none"),
     "settings": (assignments, "NAME=VALUE,...", "what all sites are told, such as learning_rate=2e-4; or none"),
 }
 SWITCHES = {

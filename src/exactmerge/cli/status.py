@@ -49,6 +49,8 @@ def policy_text(policy: "Policy") -> str:
         f" Sites may round their updates by {100 * policy.upload_tolerance:g}%." if policy.upload_tolerance else ""
     )
     unverified = " Pushes need no proof of their start." if policy.allow_unverified else ""
+    if "*" not in policy.own_code:
+        unverified += f" Own code that sites may allow: {', '.join(policy.own_code) or 'none'}."
     sample = f" Each round draws {policy.sample:,} of the sites." if policy.sample else ""
     paused = " The model is paused." if policy.paused else ""
     return f"Rounds close {' or '.join(causes) or 'by command'}{least}.{sample}{held}{rounded}{unverified}{paused}"

@@ -8,6 +8,7 @@ from exactmerge import limits
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.layout import Chunk, Layout
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.own_code import ANY, Patterns
 from exactmerge.formats.review import Metrics, Obstacle, RoundMetrics, Settings
 from exactmerge.formats.scores import GoalText, ScoreRequest
 
@@ -90,6 +91,7 @@ class Policy(Struct, frozen=True):
     # Not even an auditor may read an upload. Off, since no audit can then recompute a version, and no backup holds the
     # open round. Turn it on where the sites' contracts ask for it. See journal/people.md.
     seal_uploads: bool = False
+    own_code: Patterns = ANY  # what sites may allow on their models, besides the libraries' code. See docs/starts.md.
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

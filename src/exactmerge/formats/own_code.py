@@ -79,7 +79,8 @@ def advice(names: Collection[str], patterns: Collection[str]) -> str | None:
     """What a site must do about the names that these patterns do not allow. None if there is none."""
     if not (left := unallowed(names, patterns)):
         return None
-    option = ",".join(shortened(left, COVER_NAME_BYTES))
+    short = shortened(names, COVER_NAME_BYTES)
+    option = ",".join(short if len(short) <= PATTERNS else ANY)
     return (
         f"the model runs with code or settings that are not the libraries' own: {_listed(left)}. No upload carries "
         "them, so leave out any that changes the model's answers. If none does, as with logging or a faster kernel, "

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Annotated, ClassVar, Literal
 
 import numpy as np
@@ -13,7 +13,7 @@ from msgspec.structs import force_setattr
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, raw_bytes
 from exactmerge.formats.documents import Document
-from exactmerge.formats.own_code import Names
+from exactmerge.formats.own_code import Names, patterns_of
 
 PROOF_FILE = "exactmerge-proof.json"
 PROOF_BYTES = limits.MIB
@@ -72,6 +72,9 @@ class Verdict:
     unreached: bytes = field(default=b"", compare=False)
     carried: str = field(default="", compare=False)  # as in a proof
     carried_extras: Mapping[int, Array] | None = field(default=None, compare=False)  # those, if they are at hand
+
+    def allowing(self, own_code: str | Iterable[str]) -> "Verdict":
+        return replace(self, allowed_code=self.allowed_code + patterns_of(own_code))
 
     @np.errstate(all="ignore")
     def start_of(self, matrix: int, pulled: Array) -> Array:

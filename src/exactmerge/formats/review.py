@@ -56,6 +56,8 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     start_rank: int | None = None  # the most of a head's components that it trained, from 0.6.0; 0 if it is fresh
     unverified: bool | None = None  # as in its receipt
     form: str = ""  # a name for its file and examples, if it came as a form
+    own_code: tuple[str, ...] = ()  # as in its cover
+    coasts: bytes = b""  # those bits of `changes` whose matrices had no gradient, and moved as by momentum
 
 
 class Obstacle(Struct, frozen=True):
@@ -90,6 +92,7 @@ class SiteReport(Struct, frozen=True):
     upload: str
     suspect: bool = False  # flagged for more than being exposed, which is no fault of the upload
     unverified: bool | None = None  # as in its receipt
+    own_code: tuple[str, ...] = ()  # the hooks and patches that the site trained with, and allowed
 
 
 class RoundReport(Struct, frozen=True):

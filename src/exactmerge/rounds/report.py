@@ -74,6 +74,7 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
             upload=receipt.upload,
             suspect=suspect,
             unverified=receipt.unverified,
+            own_code=measures.own_code,
         )
 
     rows = [*(row(receipt, False) for receipt in receipts.counted), *(row(item, True) for item in receipts.dropped)]

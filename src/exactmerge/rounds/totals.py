@@ -37,6 +37,7 @@ class Tally:
         self.over_cap: list[str] = []
         self.by_changes = defaultdict[bytes | None, list[str]](list)  # sites, by the mask of the matrices they change
         self.changers = np.zeros(0, np.int64)  # of each matrix, among the sites whose masks are known
+        self.coasters = Counter[int]()  # by matrix, those of them that had no gradient for it
 
     def catch_up(
         self, counted: Sequence[Receipt], entries: Mapping[str, Entry], cap_of: Callable[[str], int | None]
@@ -52,6 +53,8 @@ class Tally:
             self.by_changes[mask].append(receipt.site)
             if mask is not None:
                 masks[mask] += 1
+            if coasts := entries[receipt.site].measures.coasts:
+                self.coasters.update(np.flatnonzero(np.unpackbits(np.frombuffer(coasts, np.uint8))).tolist())
         for mask, sites in masks.items():
             more = sites * np.unpackbits(np.frombuffer(mask, np.uint8)).astype(np.int64)
             self.changers = self.changers + more if len(self.changers) else more

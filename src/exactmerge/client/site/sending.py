@@ -32,7 +32,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.proof import Verdict
-from exactmerge.formats.review import Metrics
+from exactmerge.formats.review import EPSILON, Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
 
 log = logging.getLogger(__name__)
@@ -163,7 +163,7 @@ class Sender:
         saved_as: str | None = None,
     ) -> Receipt:
         """`saved_as` is the digest of the adapter's files, if it came from a folder."""
-        cover = cover.with_verdict(verdict)
+        cover = cover.with_verdict(verdict, EPSILON in metrics)
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
             offer = _Offer(draft, start, stamp, metrics, saved_as, verdict)

@@ -1,6 +1,7 @@
 """Judges an upload's records as they arrive. One that could not be merged would block its round for ever."""
 
 import math
+import operator
 from collections.abc import Iterable, Iterator
 
 import numpy as np
@@ -78,5 +79,11 @@ class Inspection:
     def measures(self) -> Measures:
         changes, norm = np.packbits(self._changes).tobytes(), math.sqrt(self._square)
         return replace(
-            self._offer.measures, rank=self._rank, start_rank=self._start_rank, update_norm=norm, changes=changes
+            self._offer.measures,
+            rank=self._rank,
+            start_rank=self._start_rank,
+            update_norm=norm,
+            changes=changes,
+            coasts=bytes(map(operator.and_, changes, self._offer.cover.unreached)).rstrip(b"\0"),
+            own_code=self._offer.cover.own_code,
         )

@@ -25,6 +25,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Header, digest
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
+from exactmerge.formats.review import EPSILON
 from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
 from exactmerge.rounds.refusals import NAME_CHARACTERS
@@ -50,6 +51,7 @@ class PushQuery(Struct):
     rank: Annotated[int, Meta(ge=0, le=limits.RANK)] | None = None
     targets: str | None = None
     assume_start: bool = False
+    own_code: str = ""  # patterns, with commas between, that allow the code which the proof names
     again: Number = 0  # the number of the site's last refusal, to push an adapter that was refused before
 
 
@@ -182,7 +184,7 @@ async def push_adapter(call: Call) -> Receipt:
             original=lambda matrix: fetch(starting_matrix(call, replace(start, version=0), matrix)),
         )
         claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
-        cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict)
+        cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict, EPSILON in metrics_in(call))
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records, layout=layout)
@@ -230,5 +232,5 @@ async def push_adapter(call: Call) -> Receipt:
         incoming = incoming_of(start, form)
         if receipt := await incoming.receipt():
             return receipt
-        upload.check_verdict(form.verdict, incoming.site, asked.assume_start)
+        upload.check_verdict(form.verdict.allowing(asked.own_code), incoming.site, asked.assume_start)
         return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), form.header.total_size)
