@@ -15,7 +15,7 @@ from tests.client.test_vouched_repeats import unstamp
 from tests.ops.test_backup_faults import copies
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
-from tests.ops.tools import connect, request
+from tests.ops.tools import connect
 
 
 @pytest.fixture
@@ -83,15 +83,6 @@ def test_a_site_is_named_that_keeps_giving_up_without_a_push(federation):
         federation.site("slow").pull(rank=4)
         federation.advance()
     assert federation.admin.model_status(federation.model).late == ("slow",)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients before 0.7.0 are known only by that header")
-def test_a_program_with_the_user_agent_of_aiohttp_sees_the_whole_policy(federation):
-    def policy(agent):
-        path, token = f"/v1/models/{federation.model}", federation.cluster.admin_token
-        return request(federation.urls[0], "GET", path, token, headers={"User-Agent": agent}).json["policy"]
-
-    assert policy("Python/3.12 aiohttp/3.12.0") == policy("curl/8.5.0")
 
 
 @pytest.mark.xfail(strict=True, raises=ExactMergeError, reason="the original is then just like a storage put back")

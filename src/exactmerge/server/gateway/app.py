@@ -33,7 +33,6 @@ from exactmerge.server.gateway import (
     metrics,
     models,
     multipart,
-    older_clients,
     openapi,
     people,
     proxied,
@@ -185,7 +184,6 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         return value
     if isinstance(value, Receipt):
         call.services.timings.note(value.model, value.round, "upload", value.site, call.began)
-    value = older_clients.as_read_by(call.request.headers.get("User-Agent", ""), value)
     response = web.Response(status=204) if value is None else _json(value)
     response.headers.update(call.answer_headers)
     if (call.site or call.admin) and call.services.has_ledger():
