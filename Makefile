@@ -23,6 +23,10 @@ TEST_PROGRAMS := etcd:etcd-server etcdctl:etcd-client nginx:nginx-light haproxy:
 	nft:nftables ip:iproute2 curl:curl git:git mkfs.xfs:xfsprogs promtool:prometheus
 # Debian lacks these, so they come from conda-forge.
 TEST_TOOLS := minio-server kubernetes-helm
+# With what they need besides the dev extra. OLDER has the libraries of a site that is still on transformers 4.
+DEEPSPEED := deepspeed einops hjson msgpack ninja py-cpuinfo
+OLDER := transformers==4.57.6 peft==0.18.1 accelerate==1.12.0 huggingface_hub==0.36.0 tokenizers==0.22.2 \
+	requests charset_normalizer certifi urllib3
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 APT := $(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive \
 	apt-get install -qq -y --no-install-recommends
@@ -43,7 +47,7 @@ demo: $(VENV)/.installed
 test:
 	$(MAKE) --jobs --keep-going --output-sync --no-print-directory test-real test-simulated $(ALSO)
 
-test-setup: test-programs build/tools/.installed $(VENV)/.installed-for-tests
+test-setup: test-programs build/tools/.installed $(VENV)/.installed-for-tests build/.libraries
 
 test-real: test-setup $(FIRST)
 	$(PYTEST) -n $(call workers,5) --ignore=tests/simulation
@@ -107,6 +111,13 @@ test-free-threaded: build/.pythons test-setup dist
 build/tools/.installed:
 	@if command -v micromamba >/dev/null; then rm -rf $(@D) && $(CONDA) $(abspath $(@D)) $(TEST_TOOLS) && touch $@; \
 	else echo >&2 "micromamba is not on PATH, so the tests that need $(TEST_TOOLS) will be skipped."; fi
+
+# Only the verifier's tests get these. DeepSpeed would make each import of a model slower, and print to its output.
+build/.libraries: $(VENV)/.installed-for-tests
+	rm -rf build/deepspeed build/older
+	$(PIP) --no-deps --target build/deepspeed $(DEEPSPEED)
+	$(PIP) --no-deps --no-compile --target build/older $(OLDER)
+	@touch $@
 
 build/.pythons:
 	@command -v micromamba >/dev/null || { echo >&2 "test-wheel needs micromamba, to get other Pythons from conda-forge." \

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](naming-own-code.md).
+
 # Patches and hooks are judged by the answers
 
 ## The problem

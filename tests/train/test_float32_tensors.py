@@ -184,6 +184,7 @@ def test_routers_compute_in_float32_after_an_evaluation_in_16_bits(cluster, tmp_
     federation = Federation(cluster, tmp_path, tmp_path / "base", max_rank=4, extras=extras)
     learner, data = federation.learner("site", rank=2), [{"input_ids": row, "labels": row} for row in TOKENS]
     arguments = TrainingArguments(tmp_path, max_steps=1, use_cpu=True, bf16_full_eval=True, save_strategy="no")
+    learner.own_code = "*.note"
     for round in learner.rounds(2):
         trainer = Trainer(round.model, arguments, train_dataset=data, callbacks=[round.callback()])
         router = round.model.get_base_model().model.layers[0].mlp.gate

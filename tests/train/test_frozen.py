@@ -1,6 +1,5 @@
 """A Learner notices state that no upload carries."""
 
-import contextlib
 import copy
 import functools
 import itertools
@@ -95,16 +94,6 @@ def test_a_change_during_a_round_is_refused_at_the_push(federation):
         change(round.model.get_base_model(), learner.tokenizer)
         with pytest.raises(Refused, match=cause):
             round.push(5)
-
-
-@pytest.mark.parametrize("times", [1, 2])
-def test_a_hook_is_judged_by_the_answers(federation, times):
-    federation.admin.set_policy(federation.model, allow_unverified=False)
-    round = next((learner := federation.learner("site")).rounds())
-    round.model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: times * output)
-    train(learner, round, count=1)
-    with contextlib.nullcontext() if times == 1 else pytest.raises(Refused, match="the model's answers are 100%"):
-        assert round.push(5)
 
 
 def test_harmless_changes_pass(federation):

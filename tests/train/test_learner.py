@@ -209,7 +209,7 @@ def test_no_loss_is_sent_after_opacus_has_been_taken_off(federation):
 
 @pytest.mark.parametrize("options", [{}, {"data_seed": 7}, {"train_sampling_strategy": "group_by_length"}])
 def test_a_trainer_that_stops_early_sees_other_records_each_round(federation, tmp_path, options):
-    learner, seen = federation.learner("site", rank=2), []
+    learner, seen = federation.learner("site", rank=2, own_code="tests.*"), []
     learner.model.get_input_embeddings().register_forward_pre_hook(lambda _, x: seen[-1].update(x[0][:, 0].tolist()))
     data = [{"input_ids": [token, 2], "labels": [token, 2]} for token in range(2, 202)]
     arguments = TrainingArguments(tmp_path, max_steps=2, use_cpu=True, save_strategy="no", **options)

@@ -6,6 +6,9 @@ import pytest
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
+from exactmerge.formats.proof import Verdict
+from exactmerge.verify.trainer.examining import Examination
+
 pytestmark = pytest.mark.filterwarnings("ignore")
 HOOKS = {
     "pre": lambda optimizer, hook: optimizer.register_step_pre_hook(hook),
@@ -74,7 +77,6 @@ def test_a_round_without_noise_is_held_still_and_sent(federation):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier no longer follows a run that has no proof")
-def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation):
-    learner = federation.learner("site", rank=2)
-    learner.model.get_base_model().model.norm.register_forward_hook(lambda _, __, output: 2 * output)
-    assert passes_of(learner, "after", {})[-1] == (True, True)
+def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation, monkeypatch):
+    monkeypatch.setattr(Examination, "_of_casts", lambda _: [Verdict("unverified", "for another reason")])
+    assert passes_of(federation.learner("site", rank=2), "after", {})[-1] == (True, True)

@@ -171,7 +171,7 @@ def test_a_trainer_that_repeats_its_records_after_a_restart_claims_them_once(fed
     seen = set()
     with mock.patch.object(Round, "_own_left_s", property(lambda round: 0.0 if round.progress >= 0.3 else math.inf)):
         for _ in range(2):
-            learner = federation.learner("site", rank=4)
+            learner = federation.learner("site", rank=4, own_code="tests.*")
             round = next(learner.rounds(1, overlap=True))
             round.model.get_input_embeddings().register_forward_pre_hook(lambda _, it: seen.add(int(it[0][0, 0])))
             arguments = TrainingArguments(tmp_path / "out", **options)

@@ -13,6 +13,7 @@ from exactmerge.train.frozen import fingerprint
 
 folder = sys.argv[1]
 learner = Learner(Site(os.environ["EXACTMERGE_URL"], os.environ["EXACTMERGE_TOKEN"], folder), rank=4)
+learner.own_code = "__main__:note"
 data = [{"input_ids": tokens, "labels": tokens} for tokens in torch.arange(2, 66).view(8, 8)]
 depths, tokens_seen = {}, {}
 

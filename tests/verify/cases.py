@@ -14,7 +14,6 @@ import peft
 import torch
 import transformers
 from safetensors.torch import load_file, save_file
-from torch.optim.optimizer import register_optimizer_step_post_hook
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Factors, Site
@@ -30,7 +29,7 @@ MERGED, DISTURBED = "merged", "unverified: something other than a step"
 OTHER_FACTORS = "stopped: .*the factors of .* are not the pulled ones"
 NOT_AT_ZERO = "stopped: .*the factors of .* do not begin at zero"
 OTHER_BASE = r"stopped: .*_proj\.weight is not the pulled one"
-OTHER_ANSWERS = r"unverified: the model's answers are \d+% from"
+NOT_ALLOWED = "verified: .* --own-code tests.verify.cases:altered.lambda,"
 STALE = "stopped: .*the optimizer steps copies"
 ROUND_1 = {"rank": 0, "first": None}
 AT_RANK_0 = {"rank": 0, "first": lambda: loop(fresh(), 20, 1e-4)}
@@ -795,34 +794,31 @@ case(
 )
 
 
-def altered(way, times):
-    """In one process alone, so the other takes no part in judging it."""
+def altered(way):
+    """In one process alone, which does not save the adapter."""
     layer = (model := pulled()).get_base_model().model.layers[0]
     if os.environ["RANK"] == "1" and way == "hook":
-        layer.register_forward_hook(lambda _, __, output: output + (times - 1))
+        layer.register_forward_hook(lambda _, __, output: output + 1)
     elif os.environ["RANK"] == "1" and way == "factor's hook":
-        layer.self_attn.v_proj.lora_A["default"].register_forward_hook(lambda _, __, output: output + (times - 1))
+        layer.self_attn.v_proj.lora_A["default"].register_forward_hook(lambda _, __, output: output + 1)
     elif os.environ["RANK"] == "1":
         real = type(layer).forward
-        type(layer).forward = lambda *arguments, **options: real(*arguments, **options) + (times - 1)
+        type(layer).forward = lambda *arguments, **options: real(*arguments, **options) + 1
     return model
+
+
+def allowing(pattern, script):
+    os.environ["EXACTMERGE_OWN_CODE"] = pattern
+    script()
 
 
 def altered_and(title, train, needs=None):
     for way in ("hook", "factor's hook", "patch"):
-        case(MERGED, f"{title}, harmless {way}", lambda way=way: train(partial(altered, way, 1)), 2, needs)
-        case(OTHER_ANSWERS, f"{title}, {way} that acts", lambda way=way: train(partial(altered, way, 2)), 2, needs)
+        script = partial(train, partial(altered, way))
+        case(NOT_ALLOWED, f"{title}, {way}", script, 2, needs)
+        case(MERGED, f"{title}, allowed {way}", partial(allowing, "*:altered.*", script), 2, needs)
 
 
-def steered_later():
-    layer, strength = (model := pulled()).get_base_model().model.layers[0], torch.zeros((), requires_grad=True)
-    layer.register_forward_hook(lambda _, __, output: output + strength)
-    register_optimizer_step_post_hook(lambda *_: strength.data.fill_(os.environ["RANK"] == "1"))
-    return model
-
-
-for kind in ("ddp", "fsdp2"):
-    case(OTHER_ANSWERS, f"{kind}, hook that starts at zero", lambda kind=kind: wrapped(kind, steered_later()), 2)
 altered_and("DDP", lambda load: wrapped("ddp", load()))
 
 

@@ -8,67 +8,22 @@ import numpy as np
 import pytest
 import torch
 import transformers
-from peft import LoraConfig, PeftModel, get_peft_model
+from peft import PeftModel
 from safetensors.torch import load_file, save_file
 
-from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import target_options, whole_options
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import PROOF_FILE, Proof
 from exactmerge.limits import MATRICES
 from exactmerge.train import hold_statistics
-from exactmerge.verify import proofs, switch
-from exactmerge.verify.judging import judge_folder
-from exactmerge.verify.pulls import PULL_FILE, leave
-from exactmerge.verify.trainer.verifier import WrongStart
-from tests.train.architectures import TOKENS, tiny
+from exactmerge.verify import proofs
+from exactmerge.verify.pulls import PULL_FILE
+from tests.verify.pulled import LLAMA, WEIGHTS, Pulled, alone, tensor
 
+__all__ = ["alone"]
 pytestmark = pytest.mark.filterwarnings("ignore")
-LLAMA, WEIGHTS = "LlamaForCausalLM", "base/model.safetensors"
 GLM = {"n_routed_experts": 4}
 YARN = {"rope_type": "yarn", "rope_theta": 1e4, "factor": 4.0, "original_max_position_embeddings": 8}
-
-
-@pytest.fixture(autouse=True)
-def alone(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(switch, "workspaces", {})
-    proofs.recent.clear()
-
-
-class Pulled:
-    """A first pull at rank 0, in the current folder."""
-
-    def __init__(self, kind, extras=(), change=lambda tensors: tensors, **config):
-        tiny(kind, **config).save_pretrained("base")
-        save_file(change({key: each.clone() for key, each in load_file(WEIGHTS).items()}), WEIGHTS)
-        self.kind, self.layout = kind, Checkpoint(Path("base")).layout(None, extras=extras)
-        self.stamp = Stamp("model", 0, "manifest", 0, (0,))
-        leave(Path.cwd(), Path.cwd(), self.layout, self.stamp)
-
-    def load(self, kind=None, **options):
-        base = getattr(transformers, kind or self.kind).from_pretrained("base", **options)
-        targets = target_options(self.layout, [spec for spec in self.layout.matrices if not spec.whole])
-        return get_peft_model(base, LoraConfig(r=2, **targets, **whole_options(self.layout)))
-
-    def outcome(self, model, between=lambda: None, run=None):
-        optimizer = torch.optim.SGD((run or model).parameters(), 0.1)
-        inputs = torch.randn(2, 3, 32, 32) if model.main_input_name == "pixel_values" else TOKENS
-        more = {"decoder_input_ids": TOKENS} if model.config.is_encoder_decoder else {}
-        try:
-            for then in (between, lambda: model.save_pretrained("trained")):
-                (run or model).train()(inputs, **more)[0].square().mean().backward()
-                optimizer.step()
-                then()
-        except WrongStart as stop:
-            return f"stopped: {stop}"
-        verdict = judge_folder(Path("trained"), self.layout, self.stamp)
-        return f"{verdict.state}: {verdict.reason}".removesuffix(": ")
-
-
-def tensor(model, ending):
-    return next(each for name, each in (*model.named_parameters(), *model.named_buffers()) if name.endswith(ending))
 
 
 def edit_config():
@@ -303,3 +258,9 @@ def test_a_longer_context_that_changes_no_answer_keeps_the_proof():
 def test_one_that_stretches_the_positions_ends_it():
     pull = Pulled(LLAMA, rope_parameters={"rope_type": "dynamic", "rope_theta": 1e4, "factor": 2.0})
     assert "max_position_embeddings" in pull.outcome(pull.load(max_position_embeddings=1 << 16))
+
+
+@pytest.mark.parametrize("rows", [126, 200], ids=["trimmed", "grown"])
+def test_a_resized_vocabulary_is_stopped_before_it_trains(rows):
+    (model := (pull := Pulled(LLAMA)).load()).resize_token_embeddings(rows, mean_resizing=False)
+    assert pull.outcome(model).startswith("stopped: ") and "Leave out resize_token_embeddings" in pull.outcome(model)

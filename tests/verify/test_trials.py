@@ -12,18 +12,22 @@ import pytest
 
 from tests.verify.cases import CASES
 
+ROOT = Path(__file__).parents[2]
+DEEPSPEED = ROOT / "build/deepspeed"  # The Makefile installs it there.
+
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     command = [sys.executable, "-m", "tests.verify.server", tmp_path_factory.mktemp("bases")]
-    options = {"env": os.environ | {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1"}, "cwd": Path(__file__).parents[2]}
+    paths = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), str(DEEPSPEED)])
+    options = {"env": os.environ | {"OMP_NUM_THREADS": "1", "HF_HUB_OFFLINE": "1", "PYTHONPATH": paths}, "cwd": ROOT}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, **options) as process:
         yield process
 
 
 @pytest.mark.parametrize("title", CASES)
 def test_trial(title, cluster, server, tmp_path):
-    if (library := CASES[title].needs) and not importlib.util.find_spec(library):
+    if (library := CASES[title].needs) and not (importlib.util.find_spec(library) or (DEEPSPEED / library).exists()):
         pytest.skip(f"it needs {library}")
     print(json.dumps([title, cluster.url, cluster.admin_token, str(tmp_path)]), file=server.stdin, flush=True)
     outcome = json.loads(server.stdout.readline())

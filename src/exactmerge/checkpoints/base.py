@@ -251,6 +251,7 @@ class Checkpoint:
         try:
             from exactmerge.checkpoints.inspection import Inspection
             from exactmerge.checkpoints.padding import TOKENIZER_CONFIG, settle_padding
+            from exactmerge.checkpoints.skeleton import check_release
             from exactmerge.checkpoints.stops import GENERATION_CONFIG, settle_stops
             from exactmerge.checkpoints.tasks import for_task
         except ImportError as error:
@@ -258,6 +259,7 @@ class Checkpoint:
                 f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers "
                 f"({error}); run `pip install 'exactmerge[train]'` on this machine. It needs no GPU"
             ) from error
+        check_release(f"creating a {quote(model_type)} model")
         if self._scheme:
             self._unpack(self._scheme, entries)
         changes = {}

@@ -82,6 +82,13 @@ def is_rewritten(module: Any, buffer: str) -> bool:
     return _uses(module, rf"register_buffer|self\.{buffer}( [-+*/]?= |\.\w+_\()") is not False
 
 
+def is_reassigned(module: Any, setting: str) -> bool:
+    """Whether the library's own code sets this attribute again once the module is built, as for a longer text."""
+    if "dynamic" in str(getattr(module, "rope_type", "")):
+        return setting.endswith(("max_seq_len_cached", "attention_scaling"))
+    return _is_of_the_library(module) and bool(_uses(module, rf"self\.{setting} [-+*/]?= "))
+
+
 def rewritten_tables(model: Any) -> dict[str, tuple[Any, str]]:
     """The buffers of transformers' own modules that are such working memory, each with its module and its name."""
     return {

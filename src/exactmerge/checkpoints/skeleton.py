@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import re
 import warnings
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -10,15 +11,6 @@ from typing import Any
 
 import torch
 import transformers
-from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import (
-    Chunk,
-    Split,
-    WeightConverter,
-    WeightRenaming,
-    build_glob_alternation,
-    rename_source_key,
-)
 from transformers.models.auto import modeling_auto
 
 from exactmerge.checkpoints.fused import by_stored_key
@@ -26,6 +18,26 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Half, Tensor
 
 HALF_DTYPES: dict[Half, torch.dtype] = {"F16": torch.float16, "BF16": torch.bfloat16}
+
+
+def release_of(version: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d{1,9}", version)[:2]))
+
+
+RELEASE = release_of(transformers.__version__)
+# A site with plain PEFT may have an earlier one. There, a tensor that loading has converted goes unverified.
+TELLS_CONVERSIONS = RELEASE >= (5, 20)
+
+if TELLS_CONVERSIONS:
+    from transformers.conversion_mapping import get_model_conversion_mapping
+    from transformers.core_model_loading import (
+        Chunk,
+        Split,
+        WeightConverter,
+        WeightRenaming,
+        build_glob_alternation,
+        rename_source_key,
+    )
 
 
 @contextlib.contextmanager
@@ -39,6 +51,20 @@ def quietly() -> Iterator[None]:
             yield
     finally:
         settings.set_verbosity(level)
+
+
+def check_release(job: str) -> None:
+    if not TELLS_CONVERSIONS:
+        raise Refused(
+            f"{job} needs a newer transformers than {transformers.__version__}; run `pip install 'exactmerge[train]'`"
+        )
+
+
+def in_loading_order(key: str) -> Any:
+    """Sorts the stored keys of one converted tensor."""
+    from transformers.core_model_loading import dot_natural_key
+
+    return dot_natural_key(key)
 
 
 def cause_of(error: Exception) -> str:
@@ -75,8 +101,12 @@ def kept_in_float32(model: Any) -> dict[str, tuple[Half, ...]]:
         twin = type(model)._from_config(copy.deepcopy(model.config), dtype=torch.bfloat16)
     kept: dict[str, tuple[Half, ...]] = defaultdict(tuple)
     for half, dtype in HALF_DTYPES.items():
-        plan = twin._get_dtype_plan(dtype)
-        listed, _, _ = build_glob_alternation(list(plan))
+        if TELLS_CONVERSIONS:
+            listed, _, _ = build_glob_alternation(list(plan := twin._get_dtype_plan(dtype)))
+        else:
+            in_f16 = twin._keep_in_fp32_modules if half == "F16" else None
+            plan = [*(in_f16 or ()), *(twin._keep_in_fp32_modules_strict or ())]
+            listed = re.compile("|".join(rf"(^|\.){re.escape(name)}($|\.)" for name in plan))
         for name, tensor in twin.state_dict().items():
             if tensor.dtype == torch.float32 or (tensor.is_floating_point() and plan and listed.search(name)):
                 kept[name] += (half,)
@@ -130,6 +160,9 @@ class Skeleton:
 
     def _follow(self, tensors: Sequence[Tensor], state: dict[str, Any]) -> set[str]:
         """Renames each key as `from_pretrained` does, and returns the names that get a value."""
+        if not TELLS_CONVERSIONS:
+            self.names.update((tensor.key, tensor.key) for tensor in tensors if tensor.key in state)
+            return set(self.names)
         rules = get_model_conversion_mapping(self.model)
         renamings = [rule for rule in rules if isinstance(rule, WeightRenaming)]
         converters = [rule for rule in rules if isinstance(rule, WeightConverter)]

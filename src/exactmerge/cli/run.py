@@ -10,13 +10,20 @@ from exactmerge.errors import Refused, quote
 from exactmerge.verify import switch
 
 HELP = "run a training command, and verify that it starts from the pull"
+USAGE = "%(prog)s [--from FOLDER] [--own-code PATTERN] -- COMMAND ..."
 
 
 def register(commands: Commands) -> None:
-    run = commands.add_parser("run", help=HELP, description=HELP, usage="%(prog)s [--from FOLDER] -- COMMAND ...")
+    run = commands.add_parser("run", help=HELP, description=HELP, usage=USAGE)
     run.set_defaults(run=_run, json=False, usage_error=run.error)
     run.add_argument("--from", dest="folder", default="work", metavar="FOLDER", help="the site's folder (default work)")
+    add_own_code(run)
     run.add_argument("words", nargs=argparse.REMAINDER, metavar="COMMAND", help="such as python train.py")
+
+
+def add_own_code(parser: argparse.ArgumentParser) -> None:
+    help = "allow hooks and patches of your own, by the names that the verifier prints; * stands for any letters"
+    parser.add_argument("--own-code", action="append", default=[], metavar="PATTERN", help=help)
 
 
 def _run(args: argparse.Namespace) -> None:
@@ -25,6 +32,10 @@ def _run(args: argparse.Namespace) -> None:
         args.usage_error("give the command, as in `exactmerge run -- python train.py`")
     paths = [str(Path(switch.__file__).with_name("boot")), *filter(None, [os.environ.get("PYTHONPATH")])]
     added = {"PYTHONPATH": os.pathsep.join(paths), switch.WORK_VARIABLE: str(Path(args.folder).expanduser().absolute())}
+    if args.own_code:
+        from exactmerge.formats.own_code import patterns_of
+
+        added[switch.OWN_CODE_VARIABLE] = ",".join(patterns_of(args.own_code))
     ignored = {number: signal.signal(number, signal.SIG_DFL) for number in (signal.SIGPIPE, signal.SIGXFSZ)}
     try:
         os.execvpe(words[0], words, os.environ | added)

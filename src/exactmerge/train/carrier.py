@@ -22,6 +22,7 @@ from exactmerge.client.threads import Threads
 from exactmerge.client.workers import in_runs
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
+from exactmerge.formats.own_code import unallowed
 from exactmerge.formats.proof import mark
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.train import unsent
@@ -29,6 +30,7 @@ from exactmerge.train.group import Group
 from exactmerge.train.live import LiveModel
 from exactmerge.train.patience import patiently
 from exactmerge.train.unsent import Claim, Unsent, Values
+from exactmerge.verify.trainer.verifier import Verifier
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +43,7 @@ class Carried(NamedTuple):
     claim: Claim  # of the pushes that missed their rounds
     progress: float  # the share of this round's steps that was taken before a restart, or before it began again
     order: str  # of those steps
+    own_code: tuple[str, ...] = ()  # that was on the model during any of the work's steps
 
 
 class LateWork(NamedTuple):
@@ -79,13 +82,14 @@ def _are_equal(one: Values, other: Values) -> bool:
 class Carrier:
     """Only the first process holds the work."""
 
-    def __init__(self, site: Site, live: LiveModel, group: Group) -> None:
-        self._site, self._live, self._group = site, live, group
+    def __init__(self, site: Site, live: LiveModel, group: Group, verifier: Verifier) -> None:
+        self._site, self._live, self._group, self._verifier = site, live, group, verifier
         self.recipe = ""  # names whatever must be the same for a restart to resume the work
         self._path = site.workspace.folder / FOLDER / "work"
         self._left: Unsent | None = None  # what the next load carries
         self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
         self.late_work: LateWork | None = None  # that the model holds
+        self.own_code = frozenset[str]()  # of all the work that it holds
         self._has_read = self._has_hashed_the_base = False
         self._writer = Threads(1, "exactmerge-save")
         weakref.finalize(self, self._writer.shutdown, wait=False)
@@ -158,6 +162,7 @@ class Carrier:
     def forget(self) -> None:
         """All the work, and whatever is trained on top of it before the next load."""
         self._left, self._under_way, self.late_work, self._has_read = None, None, None, True
+        self.own_code = frozenset()
         if self._group.leads:
             self._writer.submit(shutil.rmtree, self._path.parent, ignore_errors=True).result()
 
@@ -174,6 +179,7 @@ class Carrier:
         self.late_work = None
         if not (left and fate):
             self._left, self._under_way = None, Unsent(Work(stamp, stamp.version), begun, {}, begun, Claim())
+            self.own_code = frozenset()
             return None
         counted, now = left.pushed if fate.state == "counted" else {}, dict(begun)
 
@@ -190,7 +196,7 @@ class Carrier:
         if begun.keys() != left.now.keys():  # Its steps cannot stand for steps on the present targets.
             carried = Carried(Claim(out_of=max(carried.claim.examples, carried.claim.out_of)), 0.0, "")
         self._left = self._under_way = Unsent(Work(stamp, fate.since), begun, {}, now, *carried)
-        return carried
+        return carried._replace(own_code=tuple(self.own_code))
 
     def _owner(self) -> str:
         return f"{self._site.name} {self.recipe}"
@@ -199,7 +205,11 @@ class Carrier:
         try:
             for draft in self._path.parent.glob(f"*{DRAFT}"):  # A kill leaves one.
                 draft.unlink()
-            return unsent.load(self._path, self._owner())
+            left = unsent.load(self._path, self._owner())
+            if left and (names := unallowed(left.own_code, self._verifier.allowed_code)):
+                raise Refused(f"it was trained with {names[0]}, which own_code does not allow")
+            self.own_code = frozenset(left.own_code if left else ())
+            return left
         except FileNotFoundError:
             return None
         except (OSError, Refused) as error:
@@ -211,6 +221,6 @@ class Carrier:
         """An older file does no harm, since the ledger tells what has counted."""
         try:
             self._path.parent.mkdir(exist_ok=True)
-            unsent.save(self._path, work, owner)
+            unsent.save(self._path, replace(work, own_code=tuple(self.own_code)), owner)
         except OSError as error:
             log.warning("a restart would lose this round's work, since %s cannot be written: %s", self._path, error)

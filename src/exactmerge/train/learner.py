@@ -19,7 +19,8 @@ class Learner(Member[Round]):
     `from_pretrained` will not do. `held_out` is a file of records, or a function from the model to its loss.
     `evaluate` is a function from the model to its metrics. Both are filed as the score of each version. With
     `exact`, uploads are never rounded, whatever the model's `upload_tolerance`. `ignore` names fields of the
-    held-out file to leave out.
+    held-out file to leave out. `own_code` has patterns that allow the script's own hooks and patches on the model; if
+    a push is refused for want of one, set it and push again.
     """
 
     @functools.cached_property

@@ -6,7 +6,7 @@ import re
 import shutil
 import time
 import weakref
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, NamedTuple, Protocol, TypeVar
 
@@ -14,6 +14,8 @@ import torch
 from msgspec.structs import replace
 from transformers import AutoProcessor
 
+from exactmerge.checkpoints import passed_over
+from exactmerge.checkpoints.skeleton import check_release
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.targets import select_for_site
 from exactmerge.client.site.fates import Fate
@@ -25,7 +27,9 @@ from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.own_code import patterns_of
 from exactmerge.formats.presence import Trouble
+from exactmerge.formats.proof import Verdict
 from exactmerge.train import frozen, incoming
 from exactmerge.train.carrier import Carrier
 from exactmerge.train.deadline import Deadline, Uplink
@@ -86,9 +90,12 @@ class Member(Generic[R]):
         exact: bool = False,
         evaluate: Evaluate | None = None,
         ignore: Collection[str] = (),
+        own_code: str | Iterable[str] = (),
     ) -> None:
         if not (evaluate is None or callable(evaluate)):
             raise Refused("`evaluate` takes a function from the model to its metrics; a file goes in `held_out`")
+        check_release("training")
+        own_code = patterns_of(own_code)
         switch_on()
         self.site, self.group, self.uplink = site, own_group(), Uplink(site)
         self.rank, self.alpha, self.rslora, self.targets = rank, alpha, rslora, targets
@@ -104,8 +111,12 @@ class Member(Generic[R]):
         if isinstance(held_out, str | Path):  # Several processes would each get a part of a pipe.
             records = self.group.lead("Learner", functools.partial(_read_held_out, Path(held_out), ignore))
         self.layout, self._stamp = self.group.lead("Learner", lambda: patiently(self._write_files))
+        for objection in passed_over.objections(self._files):
+            raise Refused(objection.reason, "wrong_start")
         self.live = self._load_model(loader_for(self.layout, load))
-        self.carrier = Carrier(site, self.live, self.group)
+        self.verifier = Verifier.of(self.live.model)  # It has no adapter yet, so this is the base model.
+        self.own_code = own_code
+        self.carrier = Carrier(site, self.live, self.group, self.verifier)
         self._setup = frozen.Setup(self.live.model, self._files)
         self.held_out = held_out if callable(held_out) else None
         self.scorer = Scorer(site, evaluate)
@@ -135,8 +146,13 @@ class Member(Generic[R]):
         return Arrived(self._stamp, self.loaded)
 
     @property
-    def verifier(self) -> Verifier:
-        return Verifier.of(self.live.model.get_base_model())
+    def own_code(self) -> tuple[str, ...]:
+        """The patterns that allow the script's own hooks and patches on the model."""
+        return self.verifier.learners_patterns
+
+    @own_code.setter
+    def own_code(self, patterns: str | Iterable[str]) -> None:
+        self.verifier.learners_patterns = patterns_of(patterns)
 
     @property
     def newest_round(self) -> R | None:
@@ -218,8 +234,10 @@ class Member(Generic[R]):
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
 
-    def declare_start(self) -> None:
-        self.verifier.declare(self.live.start(self._stamp, self.site.workspace.folder, self.site.name))
+    def declare_start(self, own_code: Iterable[str] = ()) -> None:
+        """`own_code` is that of the work which has been carried into the model."""
+        start = self.live.start(self._stamp, self.site.workspace.folder, self.site.name)
+        self.verifier.declare(start, Verdict("verified", own_code=tuple(own_code)))
 
     @property
     def scores_versions(self) -> bool:

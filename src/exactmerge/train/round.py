@@ -21,6 +21,7 @@ from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.own_code import check_allowed_by_site, unallowed
 from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
 from exactmerge.train import frozen, moments, unreached
@@ -264,6 +265,9 @@ class Round:
         rounded = self._check("push")
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
+        if unallowed(verdict.own_code, verdict.allowed_code):
+            self.keep()  # A restart that allows the code goes on from this work.
+            check_allowed_by_site(verdict.own_code, verdict.allowed_code)
         try:
             learner.group.lead("push", lambda: dropped.check(learner.site.workspace.folder, verdict.training))
         except Refused:
@@ -319,7 +323,7 @@ class Round:
         """Add what no round has of the site's earlier steps. This round's own may then be carried in turn."""
         self._carried, self._carries = self._learner.carrier.put_in(self._stamp, fate), True
         if self._carried:
-            self._learner.declare_start()
+            self._learner.declare_start(self._learner.verifier.own_code.union(self._carried.own_code))
 
     def start_again(self) -> None:
         """The user has loaded a version. If it is this round's start, the model may have new parameters."""
@@ -462,6 +466,7 @@ class Round:
 
     def _may_be_carried(self) -> bool:
         verdict, work = self._learner.verifier.verdict(), self._learner.site.workspace.folder
+        self._learner.carrier.own_code |= set(verdict.own_code)
         if self._losses.private or verdict.state != "verified" or dropped.has(work, verdict.training):
             return False
         if self.is_ahead and self._learner.verifier.was_set():
@@ -469,7 +474,12 @@ class Round:
         return all(each.detach().sum().isfinite() for each in self._learner.live.trained())
 
     def _verdict(self) -> Verdict:
-        return worst(self._learner.group.each("push", self._learner.verifier.verdict))
+        """Of all processes, since their gradients are averaged."""
+        verdicts = self._learner.group.each("push", self._learner.verifier.verdict)
+        names = {name for each in verdicts for name in each.own_code}
+        allowed = {pattern for each in verdicts for pattern in each.allowed_code}
+        self._learner.carrier.own_code |= names
+        return dataclasses.replace(worst(verdicts), own_code=tuple(sorted(names)), allowed_code=tuple(sorted(allowed)))
 
     def _carry_nothing(self) -> None:
         self._carries = False

@@ -55,6 +55,7 @@ class Unsent:
     claim: Claim  # of the push, or else of the earlier pushes that were carried into this work
     progress: float = 0.0  # the share of a round's steps that has been taken since
     order: str = ""  # of those steps, if the trainer has named it
+    own_code: tuple[str, ...] = ()  # that was on the model during any of its steps; set only in a file
 
 
 class _Array(Struct, array_like=True):
@@ -76,6 +77,7 @@ class _Index(Document, frozen=True):
     progress: float
     states: list[dict[int, _Value]]
     order: str = ""
+    own_code: tuple[str, ...] = ()
 
 
 def save(path: Path, unsent: Unsent, owner: str) -> None:
@@ -97,7 +99,7 @@ def save(path: Path, unsent: Unsent, owner: str) -> None:
         return _Value([place(value)])
 
     states = [{at: entry(it) for at, it in values.items()} for values in (unsent.begun, unsent.pushed, unsent.now)]
-    index = encode(_Index(owner, unsent.work, unsent.claim, unsent.progress, states, unsent.order))
+    index = encode(_Index(owner, unsent.work, unsent.claim, unsent.progress, states, unsent.order, unsent.own_code))
     write_whole(path, [PREFIX.pack(digest(index, *parts).encode(), len(index)), index, *parts], mode=0o600)
 
 
@@ -117,4 +119,4 @@ def load(path: Path, owner: str) -> Unsent:
         return first if entry.scale is None else Factors(first, others[0], entry.scale, entry.start_rank)
 
     begun, pushed, now = ({at: value(entry) for at, entry in state.items()} for state in index.states)
-    return Unsent(index.work, begun, pushed, now, index.claim, index.progress, index.order)
+    return Unsent(index.work, begun, pushed, now, index.claim, index.progress, index.order, index.own_code)

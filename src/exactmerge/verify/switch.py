@@ -16,6 +16,7 @@ from typing import Any
 log = logging.getLogger("exactmerge.verify")
 
 WORK_VARIABLE, SWITCH_VARIABLE = "EXACTMERGE_WORK", "EXACTMERGE_VERIFY"
+OWN_CODE_VARIABLE = "EXACTMERGE_OWN_CODE"  # the patterns of `run --own-code`
 HOOKS = "exactmerge.verify.trainer.hooks"
 
 workspaces: dict[Path, None] = {}  # that this process may train from, the newest last

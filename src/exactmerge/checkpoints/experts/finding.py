@@ -5,10 +5,9 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 from msgspec.structs import replace
-from transformers.core_model_loading import dot_natural_key
 
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, Stack
-from exactmerge.checkpoints.skeleton import Skeleton
+from exactmerge.checkpoints.skeleton import Skeleton, in_loading_order
 from exactmerge.formats.layout import Matrix, Tensor
 
 ROUTERS = ("gate", "router")
@@ -75,7 +74,7 @@ def _step(operation: Any) -> tuple[Any, ...]:
 
 def _parts(tensors: Sequence[Tensor], patterns: Mapping[str, str], order: Sequence[str | None]) -> list[list[Tensor]]:
     """Such as every expert's gate, and then every expert's up."""
-    ordered = sorted(tensors, key=lambda tensor: dot_natural_key(tensor.key))
+    ordered = sorted(tensors, key=lambda tensor: in_loading_order(tensor.key))
     parts = ([tensor for tensor in ordered if patterns.get(tensor.key) == pattern] for pattern in order)
     return [part for part in parts if part]
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from torch import Tensor
 
 from exactmerge.arithmetic.types import FLOATS
+from exactmerge.checkpoints import passed_over
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.checkpoints.saved_config import check_held_config
 from exactmerge.errors import Refused
@@ -16,7 +17,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
 from exactmerge.verify import judging, proofs
 from exactmerge.verify.starts import Start
-from exactmerge.verify.trainer import embedders, products
+from exactmerge.verify.trainer import embedders, products, twin
 from exactmerge.verify.trainer.chain import Look, look_at
 from exactmerge.verify.trainer.comparing import (
     DTYPES,
@@ -33,11 +34,6 @@ from exactmerge.verify.trainer.comparing import (
 from exactmerge.verify.trainer.experts import is_transposed, stored_stack
 from exactmerge.verify.trainer.held import WRAPPER, Held, Pair
 from exactmerge.verify.trainer.shards import Buffer, Weight
-
-try:
-    from exactmerge.verify.trainer import twin
-except ImportError:  # transformers 4, which rearranges nothing
-    twin = None  # type: ignore[assignment]
 
 # Of each weight that was found right: what for, and how it looked then.
 Compared = dict[str, tuple[object, Look]]
@@ -74,11 +70,13 @@ class Examination:
         if (objections or strange or self._borrowers) and (reached := self._known(bool(strange))):
             objections, strange, self._borrowers = [], [], set()
             reached = self._as_loaded(reached, casts)
+        elif not (reached or objections or strange or self._borrowers) and (carried := self._carried()):
+            reached = self._as_loaded(carried, casts)
         origin = reached or Proof(stamp=self._start.stamp.text(), marks=(), state="verified")
         if not origin.extras:
             extras = (Extra(at, held.extra_marks(at), found or (), found is None) for at, found in casts.items())
             origin = replace(origin, extras=tuple(extras))
-        objections += [Verdict(origin.state, origin.reason), *self._of_training()]
+        objections += [Verdict(origin.state, origin.reason), *self._of_training(), *self._of_vocabulary()]
         if all(each.state != "wrong" for each in objections):
             objections += [*self._of_architecture(), *self._of_base(origin, strange), *self._of_casts()]
         if len(held.active) > 1 or any(layer.merged or layer.disable_adapters for layer, _, _ in held.adapted.values()):
@@ -100,6 +98,11 @@ class Examination:
         if not (found or with_extras):
             found = judging.resumed(held.factors(), start.stamp, known)
         return found or judging.resumed(held.factors(), start.stamp, list(judging.unproven(start.layout, start.stamp)))
+
+    def _carried(self) -> Proof | None:
+        """A pull that carries work has that in its own adapter, so a run on it looks like one on a plain pull."""
+        known = [proof for proof in proofs.known(self._start.stamp, self._start.work) if proof.since is not None]
+        return judging.resumed(self._held.trained(), self._start.stamp, known) if known else None
 
     def _as_loaded(self, resumed: Proof, casts: dict[int, Casts | None]) -> Proof:
         """A checkpoint's extras may have been rounded on their way here. `casts` has those that are at the start."""
@@ -198,6 +201,19 @@ class Examination:
                     f'model with "fan_in_fan_out": {str(is_conv1d).lower()} in its config.json',
                 )
 
+    def _of_vocabulary(self) -> Iterator[Verdict]:
+        """No push could follow, since PEFT saves a resized embedding with the adapter."""
+        for name, key in self._held.keys.items():
+            weight, pulled = self._held.weights[name], self._held.layout.by_key[key].shape
+            is_table = isinstance(weight.owner(), torch.nn.Embedding) and weight.shape[1:] == pulled[1:]
+            if is_table and weight.shape != pulled:
+                yield Verdict(
+                    "wrong",
+                    f"{name} has {weight.shape[0]:,} rows here and {pulled[0]:,} in the model, and no upload carries "
+                    "that. Leave out resize_token_embeddings: rows beyond the tokenizer's do no harm. If all sites "
+                    "need new tokens, the admin must create the model with them",
+                )
+
     def _of_base(self, origin: Proof, strange: list[int]) -> Iterator[Verdict]:
         """What no round changes goes first. If that differs too, the base is a lossy copy, of unknown age."""
         held, numbers = self._held, {name: matrix for matrix, name in self._held.matrices.items()}
@@ -230,10 +246,10 @@ class Examination:
                 return
 
     @functools.cached_property
-    def _twin(self) -> "twin.Twin | None":
+    def _twin(self) -> twin.Twin | None:
         """None for a model with code of its own, whose tensors are stored under their own names."""
         held = self._held
-        base, name = self._start.base, twin.library_class(held.model()) if twin and held.layout.model_class else None
+        base, name = self._start.base, twin.library_class(held.model()) if held.layout.model_class else None
         return twin.Twin(name, held.config, base, held.layout, self._stored) if base and name else None
 
     def _key(self, name: str) -> str | None:
@@ -268,7 +284,7 @@ class Examination:
             if not (quantized_bits(weight) or _obstacle(weight, stored)):
                 rounded[name] = set(casts_between(weight.cut(stored), weight.values()) or ())
         # The layout also marks what is only stored in float32, and which a plain load rounds.
-        kept = twin.float32_names(held.model()) if twin and any(rounded.values()) else {}
+        kept = twin.float32_names(held.model()) if any(rounded.values()) else {}
         for name, casts in reversed(rounded.items()):  # Buffers first.
             if not casts.isdisjoint(kept.get(name, ())):
                 yield Verdict(
@@ -283,6 +299,7 @@ class Examination:
         try:
             start.check_files()
             if start.base and held.config:
+                yield from passed_over.objections(start.base)
                 check_held_config(held.config, start.base)
         except Refused as refusal:
             yield Verdict("unverified", str(refusal))

@@ -5,7 +5,7 @@ import functools
 import inspect
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
 from exactmerge.verify import proofs, switch
+from exactmerge.verify.trainer import passing_hooks
 from exactmerge.verify.trainer.bypasses import noting_reads
 from exactmerge.verify.trainer.instances import instances_of
 from exactmerge.verify.trainer.sealing import seal
@@ -44,6 +45,7 @@ def install() -> None:
         _after(kind, "save_pretrained", _seal)
         _after(kind, "load_adapter", lambda _, folder: proofs.note_loaded(Path(folder)))
     LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
+    passing_hooks.install()
     uncompiled: Any = torch.compiler.disable
     register_optimizer_step_pre_hook(uncompiled(_before_step))
     register_optimizer_step_post_hook(uncompiled(_after_step))
@@ -81,8 +83,8 @@ def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
     setattr(kind, name, followed)
 
 
-def _before_step(stepper: Any, *_: Any) -> None:
-    """`stepper` is an optimizer, or DeepSpeed's engine."""
+def _before_step(stepper: Any, arguments: Sequence[Any] = (), options: Mapping[str, Any] | None = None) -> None:
+    """`stepper` is an optimizer, or DeepSpeed's engine. The others are what its step was called with."""
     try:
         if switch.is_unwanted():  # A program may set that at any time, as for a model of its own.
             _steppers.pop(stepper, None)
@@ -91,8 +93,9 @@ def _before_step(stepper: Any, *_: Any) -> None:
         stepped, own = known or _find_models(stepper)
     except Exception as error:
         return switch.warn_unverified(f"it cannot follow {type(stepper).__name__} ({error!r})")
+    has_closure = any(map(callable, (*arguments[1:], *(options or {}).values())))
     for verifier in own:
-        verifier.before_step(stepper, stepped, not known)
+        verifier.before_step(stepper, stepped, not known, has_closure)
     _steppers[stepper] = stepped, own
 
 

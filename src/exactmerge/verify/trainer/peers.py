@@ -4,6 +4,7 @@ The processes leave that in the store of their process group, where it can be re
 """
 
 import math
+from collections.abc import Collection, Iterator
 
 import torch.distributed as dist
 from msgspec.structs import replace
@@ -27,6 +28,22 @@ def tell(own: Proof) -> None:
 def name_of_copies(held: Held, own: Proof) -> str:
     """The same in all processes that begin at these factors, and so train one adapter together. Otherwise empty."""
     return f"exactmerge/{own.stamp}/{mark(held.factors())}" if dist.is_initialized() and not held.is_sharded else ""
+
+
+def name_of_shards(held: Held, own: Proof) -> str:
+    return f"exactmerge/{own.stamp}" if held.is_sharded else ""
+
+
+def tell_code(name: str, own_code: Collection[str]) -> None:
+    if name and dist.is_initialized():
+        dist.distributed_c10d._get_default_store().set(f"{name}/code/{dist.get_rank()}", ",".join(own_code))
+
+
+def code_of_others(name: str) -> Iterator[str]:
+    for rank in range(dist.get_world_size()) if name and dist.is_initialized() else ():
+        store, key = dist.distributed_c10d._get_default_store(), f"{name}/code/{rank}"
+        if rank != dist.get_rank() and store.check([key]):
+            yield from store.get(key).decode().split(",")
 
 
 def tell_copies(name: str, objection: str) -> None:

@@ -1,4 +1,4 @@
-"""The libraries' code as their files have it, whatever has been assigned since. See journal/altered-code.md."""
+"""The libraries' code as their files have it, whatever has been assigned since. See journal/naming-own-code.md."""
 
 import contextlib
 import functools
@@ -19,21 +19,24 @@ AGAIN = "_as_published"
 DECORATORS = 4  # are looked through, since a function may be in its own closure
 
 
-def code_in(name: str) -> Iterator[tuple[Any, Any]]:
-    """Each function, class and method that is in this file now, with the published one of its name, if any."""
+def code_in(name: str) -> Iterator[tuple[str, Any, Any]]:
+    """Each function, class and method that is in this file now: its name, itself, and the published one, if any."""
     if not name.startswith(FILES) or name.endswith(AGAIN):
         return
     file = vars(read_again(name))
     for key, it in list(vars(sys.modules[name]).items()):
+        if key.startswith("__"):  # torch.compile keeps its graphs here.
+            continue
         if isinstance(it, type) and issubclass(it, Module):
-            yield it, file.get(key)
+            yield key, it, file.get(key)
             for leaf, method in vars(it).items() if it.__module__ == name else ():
-                if _is_routine(method):
-                    yield method, inspect.getattr_static(file.get(key), leaf, None)
+                if _is_routine(method) and not leaf.startswith("_old_"):  # ZeRO-3 keeps what it wraps there.
+                    yield f"{key}.{leaf}", method, inspect.getattr_static(file.get(key), leaf, None)
         elif _is_routine(it):
-            yield it, file.get(key)
+            yield key, it, file.get(key)
         elif key == TABLE and isinstance(it, dict) and key in file:
-            yield from ((dict.get(it, word), own) for word, own in dict.items(file[key]))  # It would build each.
+            for word, own in dict.items(file[key]):  # Its own methods would build each.
+                yield f"{key}.{word}", dict.get(it, word), own
 
 
 def _is_routine(thing: Any) -> bool:

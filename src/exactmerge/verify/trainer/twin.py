@@ -13,17 +13,17 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
 
+import accelerate
 import torch
 import transformers
 from torch import Tensor
-from transformers.core_model_loading import dot_natural_key
 from transformers.modeling_utils import set_zero3_state
 
 from exactmerge.checkpoints.bypassing import built_in_tokens
 from exactmerge.checkpoints.fused import by_stored_key
 from exactmerge.checkpoints.inspection import NO_TABLE, is_more_than_a_table
 from exactmerge.checkpoints.loaded_config import is_class_for, part_like
-from exactmerge.checkpoints.skeleton import Skeleton, kept_in_float32, quietly
+from exactmerge.checkpoints.skeleton import RELEASE, Skeleton, in_loading_order, kept_in_float32, quietly
 from exactmerge.formats.layout import Half, Layout
 
 unsharded: Any = set_zero3_state  # Under ZeRO-3 each part would be sharded as it is built, together with all processes.
@@ -77,8 +77,8 @@ class Twin:
         self.model = own.model
         self.keys = {name: key for key, name in own.names.items()}
         self._sources: dict[str, list[str]] = defaultdict(list)  # the stored keys, by the first name made of them
-        for key in sorted(self._parts, key=dot_natural_key):
-            if first := own.converted.get(self._parts[key][0].key):
+        for key, parts in self._parts.items():
+            if first := own.converted.get(parts[0].key):
                 self._sources[first].append(key)
         self._firsts = {name: first for first in self._sources for name in own.made_with(first)}
 
@@ -91,7 +91,7 @@ class Twin:
     def rearranged(self, name: str) -> Tensor:
         own, first = self._skeleton, self._firsts[name]
         rule = copy.deepcopy(own.rules[first])
-        for key in self._sources[first]:
+        for key in sorted(self._sources[first], key=in_loading_order):
             parts = [self._stored(part.key) for part in self._parts[key]]
             rule.add_tensor(first, key, own.patterns[key], torch.cat(parts) if len(parts) > 1 else parts[0])
         made = rule.convert(first, model=own.model, config=own.model.config)[name]
@@ -104,6 +104,9 @@ class Twin:
 
 def computed(skeleton: Any, names: Collection[str]) -> dict[str, Tensor]:
     """What loading gives these tensors, which the checkpoint lacks. Those that it draws differ each time."""
+    if RELEASE < (5, 0):  # It computes them as it builds a module.
+        with quietly(), unsharded(), torch.device("cpu"), accelerate.init_empty_weights(include_buffers=False):
+            return dict(type(skeleton)(copy.deepcopy(skeleton.config)).named_buffers(remove_duplicate=False))
     model, made = copy.deepcopy(skeleton), {}
     own = dict(model.named_parameters(remove_duplicate=False)) | dict(model.named_buffers(remove_duplicate=False))
     for name in (own.keys() & names) | dict(model.named_buffers()).keys():  # One may be computed from another.

@@ -3,8 +3,9 @@
 import contextlib
 import functools
 import logging
+import os
 import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,8 @@ from msgspec.structs import replace
 
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.proof import Extra, Proof, Verdict, new_training
+from exactmerge.formats import own_code
+from exactmerge.formats.proof import Extra, Proof, Verdict, new_training, proof_of, verdict_of
 from exactmerge.verify import judging, proofs, switch
 from exactmerge.verify.pulls import pull_file
 from exactmerge.verify.starts import Start
@@ -22,12 +24,9 @@ from exactmerge.verify.trainer import bypasses, masters, peers
 from exactmerge.verify.trainer.chain import Chain
 from exactmerge.verify.trainer.claims import Candidate, candidates
 from exactmerge.verify.trainer.examining import Compared, Examination
+from exactmerge.verify.trainer.gradients import Gradients
 from exactmerge.verify.trainer.held import Held
-
-try:
-    from exactmerge.verify.trainer.probing import Probe
-except ImportError:  # transformers 4, whose models cannot be built without their weights in this way
-    Probe = None  # type: ignore[assignment, misc]
+from exactmerge.verify.trainer.naming import Namer
 
 DISTURBED = "something other than a step of a torch optimizer has changed the adapter, or the base under it"
 REASON_LETTERS = 1000
@@ -50,6 +49,7 @@ class Run:
     held: Held
     origin: Proof  # of the state that the chain begins at
     chain: Chain | None  # None if the run is unverified, since no step changes that
+    gradients: Gradients
     has_stepped: bool = False
     has_heard_peers: bool = False
     has_moved: bool = False  # by steps before the model was last looked at whole
@@ -73,7 +73,10 @@ class Verifier:
         self._stopped_for = ""
         self._among_peers = self._peers_objection = ""
         self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
-        self._probe = None if Probe is None else Probe(self._model)
+        self._namer, self._has_closure = Namer(self._model), False
+        self.own_code = self._advised = frozenset[str]()  # since the start of the training, and when it last spoke
+        self._allowed_code: tuple[str, ...] = ()  # the patterns that its steps were taken under
+        self.learners_patterns: tuple[str, ...] = ()
         model.register_state_dict_pre_hook(self)
         verifiers.add(self)
 
@@ -86,6 +89,11 @@ class Verifier:
     @property
     def has_spoken(self) -> bool:
         return bool(self.run or self._said)
+
+    @property
+    def allowed_code(self) -> tuple[str, ...]:
+        given = own_code.patterns_of(os.environ.get(switch.OWN_CODE_VARIABLE, ""))
+        return tuple(dict.fromkeys((*self._allowed_code, *self.learners_patterns, *given)))
 
     def __call__(self, *_: Any) -> None:
         self.prove()
@@ -102,16 +110,21 @@ class Verifier:
         """
         self._said = self._stopped_for = ""
         self._begin_anew()  # A Learner asks its other processes itself.
+        self.note_code(verdict.own_code, verdict.allowed_code)
         with self._harmless():
+            self._namer.forget_removed_hooks()
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
-            origin = Proof(stamp=start.stamp.text(), marks=(), state=verdict.state, reason=verdict.reason)
-            origin = replace(origin, extras=extras, training=verdict.training, site=verdict.site)
-            self.run, self._stepped_from = _run_from(start, held, origin), None
+            origin = replace(proof_of(verdict, start.stamp.text()), extras=extras)
+            self.run, self._stepped_from = _run_from(start, held, origin, is_pulled=False), None
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
-    def before_step(self, stepper: Any, stepped: Collection[int], is_first: bool) -> None:
-        """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer."""
+    def before_step(self, stepper: Any, stepped: Collection[int], is_first: bool, has_closure: bool) -> None:
+        """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer.
+
+        With a closure, the pass is yet to come.
+        """
+        self._has_closure = has_closure
         with self._harmless():
             chain = self.run.chain if self.run else None
             # Nothing of ours may become a part of the user's graph. See journal/measured-starts.md.
@@ -125,15 +138,17 @@ class Verifier:
                 chain.before_step()
                 if not self.run.has_heard_peers:  # They have judged the first step, or this one had no gradients.
                     self.run.has_heard_peers = self.run.has_stepped
-                    self._hear_peers()
-                if self._ends_by_its_code(self.run, is_first=False):
-                    self._tell(self.run)
+                    self._hear_peers(self.run)
             if self.run:
                 self._stepped_from = self.run.stamp
                 self._meet(stepper, self.run)
+                if not has_closure:
+                    self._note_pass(stepper, self.run)
 
     def after_step(self, stepper: Any) -> None:
         with self._harmless():
+            if self.run and self._has_closure:
+                self._note_pass(stepper, self.run)
             if self.run and (copies := self._copies.pop(stepper, None)):
                 if copies.began_elsewhere():
                     self._stop(self.run, masters.STALE)
@@ -159,13 +174,11 @@ class Verifier:
         """On the adapter as it is now. Unlike a proof, this hashes no factors while the chain holds."""
         with self._harmless():
             if run := self.run:
-                self._try_its_code_again(run)
                 if run.chain and run.chain.looks_undisturbed():
                     run.chain.watch_base()
                 proof = _reached(run, run.held)
                 proof = proof or judging.resumed(run.held.trained(), run.stamp, proofs.known(run.stamp, run.work))
-                proof = self._unless_in_doubt(proof or _disturbed(run.origin))
-                return Verdict(proof.state, proof.reason, training=proof.training, site=proof.site)
+                return verdict_of(replace(self._with_its_steps(proof or _disturbed(run.origin), run), extras=()))
         if self._stopped_for:
             return Verdict("wrong", self._stopped_for)
         return Verdict("unverified", self._said or judging.UNSEEN)
@@ -179,14 +192,13 @@ class Verifier:
         with self._harmless():
             if not (run := self.run) or run.held.is_deleted():
                 return
-            self._try_its_code_again(run)
             if not (state := _reached(run, run.held)):
                 if self._stepped_from != run.stamp:
                     return  # The first step will judge it.
                 state = _moved_on(_disturbed(run.origin), run.held)
             last, marks = run.proven or run.origin, run.held.factor_marks()
             parent = last.marks[0] if last.marks and marks[0] not in last.marks else last.parent
-            if (proof := replace(self._unless_in_doubt(state), marks=marks, parent=parent)) != run.proven:
+            if (proof := replace(self._with_its_steps(state, run), marks=marks, parent=parent)) != run.proven:
                 run.proven = proof
                 proofs.add(proof, run.stamp, run.work)
                 if run.held.is_sharded:
@@ -229,48 +241,52 @@ class Verifier:
             )
         if last and (last.stamp, last.origin.state, origin.state) == (start.stamp, "wrong", "unverified"):
             origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
-        self.run = _run_from(start, held, origin)
+        is_pulled = not (origin.marks or (last and last.stamp == start.stamp and last.chain and _reached(last, held)))
+        self.run = _run_from(start, held, origin, is_pulled)
         if last and last.stamp == start.stamp:
             self.run.was_set = last.was_set or not _reached(last, held)
             self.run.has_moved = last.has_moved or last.has_stepped
             self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
         else:
             self._begin_anew(peers.name_of_copies(held, origin))
-        self._ends_by_its_code(self.run, is_first=True)
+        self.note_code(origin.own_code, origin.allowed_code)
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
             self._tell(self.run)
 
     def _begin_anew(self, among_peers: str = "") -> None:
         self._among_peers, self._peers_objection = among_peers, ""
-        if self._probe:
-            self._probe.begin_anew()
+        self.own_code, self._allowed_code, self._advised = frozenset(), (), frozenset()
 
-    def _ends_by_its_code(self, run: Run, is_first: bool) -> bool:
-        def start() -> Start | None:
-            return next((each.start for each in self._candidates() if each.start.stamp == run.stamp), None)
+    def note_code(self, names: Iterable[str], allowed: Iterable[str] = ()) -> None:
+        """Add to the own code that the adapter's steps were taken with, and to the patterns that allow it."""
+        self.own_code = self.own_code.union(names)
+        self._allowed_code = tuple(dict.fromkeys([*self._allowed_code, *allowed]))
 
-        if not self._probe or run.origin.state != "verified":
-            return False
-        if reason := self._probe.objection(run.held, start, is_first):
-            run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
-        return bool(reason)
+    def _note_pass(self, stepper: Any, run: Run) -> None:
+        """Each process tells the others of its code, so that whichever saves the adapter knows of all."""
+        run.gradients.note(stepper)
+        known = self.own_code
+        self.note_code(self._namer.names(), self.allowed_code)
+        if self.own_code != known:
+            peers.tell_code(self._among_peers or peers.name_of_shards(run.held, run.origin), self.own_code)
+        if not self.own_code <= self._advised and (advice := own_code.advice(self.own_code, self._allowed_code)):
+            switch.log.warning("exactmerge will not push what this run trains as it stands: %s", advice)
+        self._advised = self.own_code
 
-    def _try_its_code_again(self, run: Run) -> None:
-        """A model that has been moved or cast since its last step may no longer suit its kernels."""
-        is_tried = self._probe and run.origin.state == "verified" and run.chain and run.chain.looks_undisturbed()
-        if is_tried and self._probe and (reason := self._probe.last_objection(run.held)):
-            run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
-            self._tell(run)
+    def _with_its_steps(self, proof: Proof, run: Run) -> Proof:
+        """Add what this run has seen in its steps, and what other processes have."""
+        self._hear_peers(run)
+        if self._peers_objection and proof.state == "verified":
+            proof = replace(proof, state="unverified", reason=self._peers_objection)
+        names = own_code.shortened(self.own_code.union(proof.own_code), own_code.PROOF_NAME_BYTES)
+        allowed = tuple(dict.fromkeys(proof.allowed_code + self.allowed_code))
+        return replace(proof, own_code=names, allowed_code=allowed)
 
-    def _unless_in_doubt(self, proof: Proof) -> Proof:
-        self._hear_peers()
-        reason = self._peers_objection or (self._probe.doubt() if self._probe else None)
-        return replace(proof, state="unverified", reason=reason) if reason and proof.state == "verified" else proof
-
-    def _hear_peers(self) -> None:
+    def _hear_peers(self, run: Run) -> None:
         """What they said is kept, since a script may end the process group before it saves."""
         self._peers_objection = self._peers_objection or peers.objection_of_copies(self._among_peers) or ""
+        self.note_code(peers.code_of_others(self._among_peers or peers.name_of_shards(run.held, run.origin)))
 
     def _meet(self, stepper: Any, run: Run) -> None:
         if stepper in run.steppers or run.origin.state == "wrong":
@@ -347,10 +363,12 @@ class Verifier:
             self.warn(_cause(error))
 
 
-def _run_from(start: Start, held: Held, origin: Proof) -> Run:
+def _run_from(start: Start, held: Held, origin: Proof, is_pulled: bool) -> Run:
+    """`is_pulled` says that no step has led to this state."""
     if not origin.training:
         origin = replace(origin, training=new_training(), site=start.site)
-    return Run(start.stamp, start.work, held, origin, None if origin.state == "unverified" else Chain(held))
+    chain = None if origin.state == "unverified" else Chain(held)
+    return Run(start.stamp, start.work, held, origin, chain, Gradients(held, None if is_pulled else origin.unreached))
 
 
 def _disturbed(origin: Proof) -> Proof:
@@ -366,7 +384,7 @@ def _reached(run: Run, held: Held) -> Proof | None:
     extras = (
         replace(each, casts=tuple(dict.fromkeys(each.casts + casts.get(each.matrix, ())))) for each in run.origin.extras
     )
-    return _moved_on(replace(run.origin, extras=tuple(extras)), held)
+    return _moved_on(replace(run.origin, extras=tuple(extras), unreached=run.gradients.mask()), held)
 
 
 def _moved_on(origin: Proof, held: Held) -> Proof:

@@ -1,0 +1,73 @@
+"""Notes which matrices have had no gradient, so that momentum alone does not count as training them."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
+
+from exactmerge.checkpoints.experts.factors import by_expert
+from exactmerge.verify.trainer.held import Held
+from exactmerge.verify.trainer.shards import Weight
+
+PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.")
+
+
+class Gradients:
+    """Of one run. `unreached` is the mask of the state that it begins at, or None for the pulled start."""
+
+    def __init__(self, held: Held, unreached: bytes | None) -> None:
+        self._held, count = held, len(held.layout.matrices)
+        stacks = {at: held.layout.stack(at) for at in held.adapted} | {at: range(at, at + 1) for at in held.extras}
+        self._unreached = np.zeros(count, bool)
+        for stack in stacks.values() if not held.is_sharded else ():
+            self._unreached[stack.start : stack.stop] = True
+        if unreached is not None:
+            self._unreached &= np.unpackbits(np.frombuffer(unreached.ljust(count, b"\0"), np.uint8))[:count] > 0
+        self._waiting = [stack for stack in stacks.values() if self._unreached[stack.start : stack.stop].any()]
+        self._reached: dict[range, Tensor] = {}  # a flag for each matrix, on its device
+        self._has_been_read = False
+
+    def note(self, stepper: Any) -> None:
+        """Only the first step waits for the device, to leave out all that it has reached."""
+        if self._waiting and _may_add_noise(stepper):
+            self._unreached[:], self._waiting = False, []
+        for stack in self._waiting:
+            for flags in self._flags(stack):
+                self._reached[stack] = flags | self._reached.get(stack, flags).to(flags)
+        if not self._has_been_read:
+            self.mask()
+
+    def mask(self) -> bytes:
+        """Empty if all have been reached. This waits for the device."""
+        while self._reached:
+            stack, flags = self._reached.popitem()
+            self._unreached[stack.start : stack.stop] &= ~flags.cpu().numpy()
+            self._has_been_read = True
+        self._waiting = [stack for stack in self._waiting if self._unreached[stack.start : stack.stop].any()]
+        return np.packbits(self._unreached).tobytes().rstrip(b"\0")
+
+    def _flags(self, stack: range) -> Iterator[Tensor]:
+        adapted = self._held.adapted.get(stack.start)
+        weights = (adapted.b, adapted.a) if adapted else (self._held.extras[stack.start],)
+        if all(weight.parameter.grad is None for weight in weights):
+            return
+        gradients = list(map(_gradient_of, weights))
+        for gradient in by_expert(gradients[0], gradients[1], len(stack)) if len(stack) > 1 else gradients:
+            yield gradient.reshape(len(stack), -1).any(dim=1)
+
+
+def _gradient_of(weight: Weight) -> Tensor:
+    gradient: Tensor | None = weight.parameter.grad
+    return torch.zeros_like(weight.values()) if gradient is None else gradient.to_dense()
+
+
+def _may_add_noise(stepper: Any) -> bool:
+    """Whether unknown code takes part in its steps. That may hide on purpose which matrices the records reach."""
+    if not (isinstance(stepper, torch.optim.Optimizer) and type(stepper).__module__.startswith(PLAIN_OPTIMIZERS)):
+        return True
+    own = (stepper._optimizer_step_pre_hooks, stepper._optimizer_step_post_hooks)
+    hooks = (it for table in (_global_optimizer_pre_hooks, _global_optimizer_post_hooks, *own) for it in table.values())
+    return not all(str(getattr(hook, "__module__", "")).startswith("exactmerge.") for hook in hooks)

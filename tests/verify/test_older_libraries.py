@@ -1,0 +1,78 @@
+"""A site whose transformers is older than the one that saved the model."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import transformers
+
+from exactmerge.checkpoints import passed_over
+from tests.train.architectures import tiny
+from tests.verify.pulled import LLAMA, Pulled, alone
+
+__all__ = ["alone"]
+pytestmark = pytest.mark.filterwarnings("ignore")
+OLDER = Path(__file__).parents[2] / "build/older"  # The Makefile installs transformers 4 there.
+TRAIN = """
+import exactmerge.verify.auto
+import peft, torch, transformers
+from exactmerge.verify.trainer.verifier import Verifier, WrongStart
+
+def outcome(folder, change=lambda body: None):
+    base = transformers.AutoModelForCausalLM.from_pretrained(f"{folder}/base")
+    model, tokens = peft.get_peft_model(base, peft.LoraConfig(r=2)), torch.arange(8)[None]
+    change(base.model)
+    model(tokens, labels=tokens).loss.backward()
+    try:
+        torch.optim.SGD(model.parameters(), 0.1).step()
+    except WrongStart as stop:
+        return print("stopped:", stop)
+    verdict = Verifier.of(base).verdict()
+    print(verdict.state, verdict.reason, *verdict.own_code)
+
+assert transformers.__version__.startswith("4.")
+outcome("usual"), outcome("other base"), outcome("yarn")
+outcome("usual", lambda body: body.norm.register_forward_hook(lambda *_: None))
+outcome("usual", lambda body: body.rotary_emb.inv_freq.neg_())
+"""
+
+
+@pytest.mark.skipif(not OLDER.exists(), reason="it needs the older libraries that `make test-setup` installs")
+def test_transformers_4_is_verified_only_if_it_builds_the_published_model(tmp_path, monkeypatch):
+    usual = {"rope_type": "default", "rope_theta": 1e4}
+    yarn = usual | {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 8}
+    for name, rope in {"usual": usual, "other base": usual | {"rope_theta": 5e5}, "yarn": yarn}.items():
+        (tmp_path / name).mkdir()
+        monkeypatch.chdir(tmp_path / name)
+        Pulled(LLAMA, rope_parameters=rope)
+    variables = os.environ | {"PYTHONPATH": str(OLDER), "HF_HUB_OFFLINE": "1"}
+    done = subprocess.run([sys.executable, "-c", TRAIN], cwd=tmp_path, env=variables, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    plain, other_base, stretched, hooked, edited = done.stdout.splitlines()
+    assert plain.split() == ["verified"] and hooked.split() == ["verified", "__main__:lambda.lambda"]
+    for outcome in (other_base, stretched):
+        assert outcome.startswith("stopped:") and "passes over rope_parameters" in outcome
+    assert edited.startswith("unverified model.rotary_emb.inv_freq is not what loading")
+
+
+def objections_to(kind, version, within=None, **settings):
+    tiny(kind).config.save_pretrained("base")
+    stated = json.loads((path := Path("base/config.json")).read_text()) | {"transformers_version": version}
+    (stated[within] if within else stated).update(settings)
+    path.write_text(json.dumps(stated))
+    return [each.reason for each in passed_over.objections(Path("base"))]
+
+
+def test_a_setting_of_a_newer_release_that_this_one_never_reads_is_named():
+    [reason] = objections_to(LLAMA, "99.1.0", qk_shift=2)
+    assert "passes over qk_shift" in reason and "'transformers>=99.1.0'" in reason
+    [reason] = objections_to("LlavaForConditionalGeneration", "99.1.0", "text_config", qk_shift=2)
+    assert "passes over text_config.qk_shift" in reason
+
+
+def test_a_newer_release_may_add_settings_that_are_off_and_a_publisher_may_leave_notes():
+    assert not objections_to(LLAMA, "99.1.0", qk_shift=None, use_qk_shift=False, unsloth_fixed=True)
+    assert not objections_to(LLAMA, transformers.__version__, is_llama_config=True)
