@@ -210,7 +210,7 @@ def test_work_for_a_model_of_other_shapes_is_dropped_after_a_take_over(federatio
 def test_work_that_began_after_a_restore_is_carried(federation):
     back_up(admin := federation.admin, federation.folder / "backup")
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, federation.folder / "backup", [federation.model])
+    restore(admin, federation.folder / "backup", [federation.model], accept_exposure=True)
     (site := federation.site()).pull(4)
     late = step(site, 0)
     close(federation)
@@ -266,7 +266,7 @@ def test_an_upload_that_a_restore_lost_is_sent_again_or_its_site_is_told(federat
         admin.exclude(federation.model, ["a"])
         assert site.latest().set_aside
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, federation.folder / "backup", [federation.model])
+    restore(admin, federation.folder / "backup", [federation.model], accept_exposure=True)
     if event == "closed":
         close(federation)
     for _ in range(2):
@@ -291,7 +291,7 @@ def test_a_sealed_upload_is_sent_again_only_under_the_seal(federation, site, cap
         site.latest()
     admin.set_policy(federation.model, seal_uploads=False)
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, federation.folder / "backup", [federation.model])
+    restore(admin, federation.folder / "backup", [federation.model], accept_exposure=True)
     assert bool(site.latest().receipt) == steps.startswith("push")
     with pytest.raises(Unavailable, match="--seal-uploads"):
         site.push(trained, 1)

@@ -181,7 +181,7 @@ def lost(federation, command, tmp_path):
     back_up(admin := federation.admin, tmp_path / "backup")
     command("--rounds", 1)
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, tmp_path / "backup", [federation.model])
+    restore(admin, tmp_path / "backup", [federation.model], accept_exposure=True)
     admin.set_policy(federation.model, close_at=1)
     with Site(federation.url, token, tmp_path / "site") as site:
         yield site

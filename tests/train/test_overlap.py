@@ -279,7 +279,7 @@ def test_a_round_whose_upload_a_restore_lost_is_taken_again(federation, tmp_path
     step(ahead := next(turns), 1)
     assert first.receipt
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, tmp_path / "backup", [federation.model])
+    restore(admin, tmp_path / "backup", [federation.model], accept_exposure=True)
     learner.site.workspace.outbox.discard(1, first.receipt.upload)  # Or the same bytes would go again.
     restored.set()
     assert ahead.push(7) is None
