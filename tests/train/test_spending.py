@@ -277,7 +277,7 @@ def test_a_sites_own_marks_outrank_a_restored_cluster(federation, command, tmp_p
     back_up(admin := federation.admin, tmp_path / "backup")
     assert command(*PRIVATE, "--until", 1, "--budget", tmp_path / "shared.json")[0] == 0
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
-    restore(admin, tmp_path / "backup", [federation.model])
+    restore(admin, tmp_path / "backup", [federation.model], accept_exposure=True)
     assert "has pushed before" in command(*PRIVATE, "--until", 1, folder="second")[2]
     assert "trained privately" in command("--rounds", 1, folder="third")[2]
     with pytest.raises(Refused, match="private"):
