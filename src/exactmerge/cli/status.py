@@ -90,6 +90,7 @@ def model_text(model: "ModelStatus") -> str:
             from exactmerge.formats.scores import uncompared_text
 
             lines.append(f"  The newer {uncompared_text(model.best, model.uncompared)}.")
+        lines += [f"  {doubt}" for doubt in model.best_doubts]
     elif model.unranked:
         lines.append("  The best version is not known just now, since the scores could not be read in time.")
     elif model.policy.best:

@@ -325,6 +325,7 @@ class ModelStatus(Struct, frozen=True):
     best: int | None = None  # the best version so far, by the policy
     unimproved: int = 0  # scored versions since then, which count towards the policy's `plateau`
     uncompared: tuple[int, ...] = ()  # kept versions since then that too few of its sites have scored
+    best_doubts: tuple[str, ...] = ()  # in words, why an older version may be better than `best`
     unranked: bool = False  # The scores could not be read in time, so `best` names no version.
     returned: bool = False  # The round has come back with a restore or a recovery, and only an admin can publish it.
     missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it

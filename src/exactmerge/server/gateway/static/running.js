@@ -16,13 +16,13 @@ function roundNotes({ policy, ended, late }, lateCount) {
   return ended ? [] : notes.filter(Boolean).map((note) => element("p", {}, ...note));
 }
 
-function bestNotes({ best, policy, unimproved, uncompared, unranked }) {
+function bestNotes({ best, policy, unimproved, uncompared, unranked, best_doubts: doubts }) {
   if (unranked) return ["The best version is not known just now, since the scores could not be read in time."];
   if (best === null) return policy.best ? [`No version is the best yet, since no site has scored a kept one by ${policy.best}.`] : [];
   const plateau = policy.plateau && !policy.ended ? ` Versions since then that are no better: ${unimproved} of ${policy.plateau}.` : "";
   const newer = `${uncompared.length > 1 ? `${uncompared.length} versions up to ` : ""}version ${uncompared.at(-1)}`;
   const doubt = `The newer ${newer} may be better than version ${best}, but too few sites have scored both; ask with \`scores request\`.`;
-  return [`Version ${best} is the best by ${policy.best}.${plateau}`, ...(uncompared.length ? [doubt] : [])];
+  return [`Version ${best} is the best by ${policy.best}.${plateau}`, ...(uncompared.length ? [doubt] : []), ...doubts];
 }
 
 export function showRound({ model, overview, current }) {
