@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # Cached image features lose the proof
 
 **Found by:** a model-run test of the verifier's last fixes. It is still open.

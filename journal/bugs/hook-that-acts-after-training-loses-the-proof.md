@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A hook that acts after training loses the proof
 
 **Found by:** a model-run test of the verifier's try at a save, and of its watched hooks.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A hook that removed itself crashed the run
 
 **Found by:** a model-run test of the probe's later tries.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe misjudged two hooks
 
 **Found by:** a model-run test of the probe's fixes.

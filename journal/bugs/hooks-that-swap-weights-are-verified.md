@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # Hooks that swap weights were verified
 
 **Found by:** a model-run test of the verifier's try at a save, and of its watched hooks.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A logger on each layer stalled the run
 
 **Found by:** a model-run test of the probe's later tries.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A noise hook lost its proof by a variable's name
 
 **Found by:** a model-run test of the probe's fixes.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # Padding in a hook lost the proof
 
 **Found by:** a model-run test of the probe's later tries.

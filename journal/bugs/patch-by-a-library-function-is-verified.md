@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A patch by a library's own function was verified
 
 **Found by:** a model-run test of the probe's fixes.

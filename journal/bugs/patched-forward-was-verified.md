@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A run on a patched model was verified
 
 **Found by:** the journal, which admitted it.

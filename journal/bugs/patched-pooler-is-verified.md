@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A patched pooler was verified
 
 **Found by:** a model-run test of the verifier's last fixes.

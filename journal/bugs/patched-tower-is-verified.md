@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A patched image tower was verified
 
 **Found by:** a reading of the probe.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe's limits misjudged pretrained models
 
 **Found by:** a measurement of 13 pretrained models.

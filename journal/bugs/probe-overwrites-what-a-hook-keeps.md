@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe overwrote what a script's hook keeps
 
 **Found by:** a model-run test of the probe's fixes.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe's pass stayed in a running mean
 
 **Found by:** a model-run test of the probe's later tries.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe undid a signal handler's write
 
 **Found by:** a lead from a model-run test of the probe's fixes.

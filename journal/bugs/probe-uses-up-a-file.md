@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # The probe read and closed a script's files
 
 **Found by:** a model-run test of the verifier's last fixes.

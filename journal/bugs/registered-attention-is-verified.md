@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A script's own attention was verified
 
 **Found by:** a model-run test of the clients.

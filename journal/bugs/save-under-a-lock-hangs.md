@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A save under a lock hung
 
 **Found by:** a model-run test of the verifier's last fixes.

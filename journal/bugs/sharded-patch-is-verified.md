@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A patch of a sharded model was verified
 
 **Found by:** the probe's own design, which left such models out.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A soft prompt was verified
 
 **Found by:** a lead from a model-run test of the probe's fixes.

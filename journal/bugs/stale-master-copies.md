@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # An optimizer's stale copies undid earlier rounds in a verified run
 
 **Found by:** a model-run test of the clients and connectors.

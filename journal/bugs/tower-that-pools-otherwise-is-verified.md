@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A tower that pools otherwise was verified
 
 **Found by:** a model-run test of the verifier's fixes for locks, files, poolers and Ulysses.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # DeepSpeed's Ulysses lost the proof
 
 **Found by:** a model-run test of the verifier's last fixes. It is still open.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A watched hook was judged by one call
 
 **Found by:** a model-run test of the verifier's fixes for locks, files, poolers and Ulysses.

@@ -1,3 +1,5 @@
+Superseded by [naming a script's own code](../naming-own-code.md).
+
 # A factor of zero hid a hook
 
 **Found by:** a model-run test of the clients.
