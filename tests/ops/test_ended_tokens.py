@@ -68,15 +68,14 @@ def test_a_revocation_after_the_restore_of_an_older_snapshot_holds_for_a_later(f
     assert valid(new, model) == ["leaver", "stayer"]
 
 
-def test_a_snapshot_from_before_a_lifetime_comes_back_locked(federation, caplog):
+def test_a_snapshot_from_before_a_lifetime_comes_back_with_it(federation, caplog):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
-    before = back_up(admin, folder).snapshot
+    back_up(admin, folder)
     admin.set_policy(model, token_lifetime="1d")
-    after = back_up(admin, folder).snapshot
-    for snapshot, locked in ((after, ()), (before, (model,))):
-        delete(admin, model)
-        assert restore(admin, folder, snapshot=snapshot).locked == locked
-        assert ("had another lifetime" in caplog.text) == bool(locked)
+    ends = [site.expires_at for site in admin.sites(model)]
+    delete(admin, model)
+    assert restore(admin, folder).locked == () and "token_lifetime_s=86400" in caplog.text
+    assert all(ends) and [site.expires_at for site in admin.sites(model)] == ends
 
 
 def test_a_revocation_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_cluster):
@@ -115,7 +114,6 @@ def test_an_erasure_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_
     assert valid(new, model) == ["stayer"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the admin can say which of those had been renewed")
 def test_a_token_that_expired_under_a_later_lifetime_stays_dead_though_the_list_is_confirmed(start_cluster, tmp_path):
     programme = Programme(start_cluster, tmp_path)
     admin, model, _ = programme.admin, programme.model, programme.site("a")
@@ -144,10 +142,6 @@ def test_a_rotation_at_a_later_heir_from_before_the_snapshot_ends_none_of_its_to
     assert valid(admin, "new") == ["stayer"]
 
 
-UNLINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells that site from a revoked one")
-
-
-@UNLINKED
 @pytest.mark.parametrize("rotated", [["before"], ["after"], ["before", "after"]], ids=str)
 def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(federation, rotated):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
@@ -167,7 +161,6 @@ def test_a_restored_model_knows_where_a_site_with_a_rotated_token_has_gone(feder
     assert (valid(admin, model), valid(admin, "heir")) == (["leaver", "stayer"], [])
 
 
-@UNLINKED
 def test_also_on_a_new_cluster_that_has_the_heir(federation, start_cluster):
     old, model, folder = federation.admin, federation.model, federation.folder / "backup"
     first = back_up(old, folder).snapshot
@@ -208,10 +201,7 @@ def test_but_it_takes_no_namesake_for_that_site(federation, namesake):
     assert admin.take_over_sites(model, "heir", accept_differences=True).stayed == ["leaver"]
 
 
-UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="revoking a moved site leaves no mark")
-
-
-@pytest.mark.parametrize("has_moved", [False, pytest.param(True, marks=UNMARKED)])
+@pytest.mark.parametrize("has_moved", [False, True])
 def test_a_restore_turns_no_revocation_into_a_move(federation, has_moved):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
     back_up(admin, folder)

@@ -66,7 +66,8 @@ class Programme(Federation):
         return request(self.cluster.url, "GET", "/v1/me", token)
 
     def _key_in_backup(self):
-        return json.loads(facts_of(Admin(self.cluster.url, self.cluster.admin_token)).models[0].expiry["terms"])["key"]
+        taken = facts_of(Admin(self.cluster.url, self.cluster.admin_token))
+        return json.loads(taken.lasting[expiry.key(taken.models[0].id, expiry.TERMS)])["key"]
 
     def forged(self, token, day):
         key, now = self._key_in_backup(), int(self.began) + day * DAY
@@ -131,8 +132,8 @@ def test_a_site_that_runs_keeps_its_token_through_restarts_and_a_restore_and_a_c
 
 def test_a_lifetime_that_is_set_later_begins_then_and_renewals_do_not_grow_the_ledger(start_cluster, tmp_path):
     def facts():
-        [model] = request(programme.cluster.url, "GET", "/v1/backup", programme.cluster.admin_token).json["models"]
-        return len(model["expiry"]), len(model["ended"])
+        keys = request(programme.cluster.url, "GET", "/v1/backup", programme.cluster.admin_token).json["lasting"]
+        return tuple(sum(key.startswith(table) for key in keys) for table in ("dates/", "token/"))
 
     programme = Programme(start_cluster, tmp_path)
     site, off = programme.site("a"), programme.site("b")
@@ -157,7 +158,9 @@ def test_a_lifetime_that_is_set_later_begins_then_and_renewals_do_not_grow_the_l
 def test_sites_that_were_enrolled_together_renew_apart():
     policy, hashes = Policy(token_lifetime_s=32 * DAY), [token_hash(str(number)) for number in range(6229)]
     sites = [Put(f"site/m/{each}", encode(Enrolment(each, expires_at=32 * DAY))) for each in hashes]
-    view = as_view([], [Put("policy/m", encode(policy)), Put("expiry/m/terms", encode(expiry.Terms("k"))), *sites])
+    view = as_view(
+        [], [Put("policy/m", encode(policy)), Put(expiry.key("", expiry.TERMS), encode(expiry.Terms("k"))), *sites]
+    )
 
     def day_of(site):
         return next(day for day in range(32) if expiry.renewal_due(view, view.models["m"], site, 32 * DAY, day * DAY))
@@ -269,7 +272,7 @@ def test_a_renewal_moves_with_its_model_to_a_cluster_that_has_long_had_its_own_k
 
 
 def test_a_renewal_of_an_earlier_release_keeps_its_end():
-    hashed, terms = token_hash("t"), Put("expiry/m/terms", encode(expiry.Terms("k")))
+    hashed, terms = token_hash("t"), Put(expiry.key("", expiry.TERMS), encode(expiry.Terms("k")))
     facts = [Put("policy/m", encode(Policy(token_lifetime_s=DAY))), terms, Put("site/m/a", encode(Enrolment(hashed)))]
     view = as_view([], [*facts, *expiry.heed_other_seals(as_view([], facts), 50).writes])
     old = Renewal(40, 140, hmac.digest(b"k", f"{hashed}~40~140".encode(), "sha256").hex()[:32])

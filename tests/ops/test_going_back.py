@@ -120,20 +120,23 @@ def test_so_does_one_that_is_erased_on_a_rebuilt_cluster_without_its_model(start
 
 
 def test_a_revocation_at_the_old_model_reaches_a_deleted_one_on_a_rebuilt_cluster(federation, start_cluster):
-    old, new, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
-    old.add_sites(model, ["erased", "forgiven", "namesake", "revoked", "rotated"])
-    old.revoke_token(model, "forgiven"), old.rotate_token(model, "forgiven")
+    old, new, model = federation.admin, admin_of(cluster := start_cluster(nodes=1)), federation.model
+    tokens = old.add_sites(model, ["erased", "forgiven", "namesake", "revoked", "rotated"])
+    old.revoke_token(model, "forgiven")
+    tokens["forgiven"] = old.rotate_token(model, "forgiven")
     heir = old.create_model("heir", federation.base)
     old.take_over_sites("heir", model)
     back_up(old, folder := federation.folder / "backup")
     old.delete_model("heir", heir.id)
     back_up(old, folder)
     restore(new, folder)
-    new.revoke_token(model, "revoked"), new.erase_site(model, "erased"), new.rotate_token(model, "rotated")
+    new.revoke_token(model, "revoked"), new.erase_site(model, "erased")
+    tokens["its new one"] = new.rotate_token(model, "rotated")
     new.delete_model(model, new.model_status(model).id)
     new.create_model(model, federation.base), new.add_site(model, "namesake"), new.revoke_token(model, "namesake")
     restore(new, folder, ["heir"])
-    assert [site.name for site in new.sites("heir") if site.revoked] == ["erased", "revoked", "rotated"]
+    new.confirm_sites("heir")
+    assert [site for site in tokens if status_of(cluster, tokens[site]) != 200] == ["erased", "revoked", "rotated"]
 
 
 @pytest.mark.parametrize("is_rebuilt", [False, True])

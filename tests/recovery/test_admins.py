@@ -248,7 +248,6 @@ def test_changes_that_an_erasure_has_moved_out_of_the_ledger_are_named_as_given_
         assert "create_model" not in said and "add_site" not in said and "admin's actions" not in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two ledgers' revisions do not show which came first")
 def test_a_restore_after_one_keeps_a_token_that_was_rotated_at_a_later_heir_before_the_snapshot(one_machine):
     def delete(*models):
         for model in models:

@@ -10,7 +10,7 @@ from exactmerge.formats.renewals import Renewal
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, ended_tokens, expiry, lineage, retention, tokens, trail
+from exactmerge.rounds import admin, expiry, lineage, retention, tokens, trail
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -186,7 +186,7 @@ def test_tokens_that_ended_in_any_candidate_stay_ended(is_deleted):
         assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
     survey = survey_of(older, toy.view())
     view = first_view(survey, by_word(survey, survey.candidates[0]), NEW, 0)
-    assert view.models["m"].valid_tokens == 1 and ended_tokens.marks(view) >= ended_tokens.marks(toy.view())
+    assert view.models["m"].valid_tokens == 1 and view.ended >= toy.view().ended
 
 
 async def test_the_new_ledger_has_the_same_facts_in_the_same_order_and_the_round_gets_its_time_again(tmp_path):
@@ -350,7 +350,7 @@ def test_a_deletion_reaches_a_node_that_was_away_for_a_later_recovery_unless_tha
 def test_a_renewal_with_another_seal_works_only_after_a_history_is_given_up(is_undo):
     toy = Toy()
     toy.put("policy/m", replace(toy.view().models["m"].policy, token_lifetime_s=86400))
-    toy.put("expiry/m/terms", expiry.Terms("the model's"))
+    toy.put("dates/m1/terms", expiry.Terms("the model's", lifetime_s=86400))
     toy.put("site/m/renewed", Enrolment("0" * 64))
     toy.put(expiry.SEALING, expiry.Sealing("this history's", 0, 0))
     earlier = toy.view()

@@ -1,18 +1,14 @@
 """What a recovery must pass on of the safeguards and erasures that it gives up."""
 
-import sqlite3
-from contextlib import closing
-
 import pytest
 
-from exactmerge import Refused, Site
+from exactmerge import Site
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
-from exactmerge.deploy.local import down, up
 from exactmerge.recovery.founding import first_view
 from exactmerge.recovery.survey import Candidate
 from exactmerge.rounds import admin, safeguards
-from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.safeguards import Limits
 from exactmerge.rounds.saved_view import as_view
 from tests.client.roles import auditor
 from tests.recovery.test_choosing import NEW, survey_of
@@ -51,16 +47,7 @@ def test_a_ledger_from_before_the_snapshot_passes_no_safeguard_on(is_rolled_back
     survey = survey_of(toy.view())
     survey.add(chosen := Candidate("snapshot:s", as_view(taken.models, []), taken_in=taken.lineage))
     view = first_view(survey, chosen, NEW, 0)
-    assert safeguards.as_the_ledger_knows(view, "m1", taken.models[0].policy, {})[0].hold != is_rolled_back
-
-
-def test_a_new_ledger_has_no_cap_of_a_sites_namesake():
-    toy = Toy()
-    assert toy.commit(admin.set_cap(toy.view(), "m", "x", 5, 0))
-    toy.put("site/m/x", Enrolment("the namesake's", 5000))
-    survey, model = survey_of(toy.view()), toy.model()
-    view = first_view(survey, survey.choose(None), NEW, 0)
-    assert safeguards.as_the_ledger_knows(view, "m1", model.policy, model.sites)[1] == model.sites
+    assert safeguards.as_the_ledger_knows(view, "m1", taken.models[0].policy).hold != is_rolled_back
 
 
 @pytest.mark.parametrize("way_back", ["copy", "deletion"])
@@ -136,22 +123,7 @@ def test_a_recovery_from_too_old_a_copy_brings_back_no_exemption(one_machine, is
     scene.recover("--backup", folder, "--from", f"snapshot:{name}")
     restore(scene.admin, folder, snapshot=name)
     (now,) = facts_of(scene.admin, look=True).models
-    assert safeguards.Limits.of(now.sites["a"]).over(safeguards.Limits.of(now.policy)) == safeguards.Limits(50, 2)
-
-
-def test_the_limits_of_enrolled_sites_are_recorded_at_the_deletion_and_not_at_a_start(one_machine):
-    def recorded():
-        with closing(sqlite3.connect(scene.copy_ledger())) as ledger:
-            keys = [bytes(key).decode() for (key,) in ledger.execute("SELECT key FROM entries")]
-        return sum(key.startswith(f"{safeguards.TABLE}/{model_id}/") for key in keys)
-
-    scene = one_machine()
-    model, model_id = scene.model, scene.admin.model_status(scene.model).id
-    scene.admin.add_sites(model, {f"clinic-{number}": 100 + number for number in range(250)})
-    down(scene.cluster.dir), up(scene.cluster.dir)
-    assert recorded() == 0
-    scene.admin.delete_model(model, model_id)
-    assert recorded() == 250
+    assert [Limits.of(each) for each in (now.sites["a"], now.policy)] == [Limits(), Limits(50, 2)]
 
 
 def restore_after_an_erasure(scene):
@@ -178,7 +150,6 @@ def test_an_ended_programme_is_no_obstacle_to_erasing_a_site_again(one_machine):
     assert "leaver" not in [site.name for site in scene.admin.sites(scene.model)]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/restore-ends-a-token-at-the-heir.md")
 def test_a_restore_takes_no_token_from_the_heir_after_an_erasure_at_the_deleted_model(one_machine):
     scene = one_machine()
     model, folder = scene.model, scene.folder / "backup"
@@ -191,9 +162,6 @@ def test_a_restore_takes_no_token_from_the_heir_after_an_erasure_at_the_deleted_
     assert Site(scene.urls, token, scene.folder / "north").pull(rank=2).version == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A deletion takes a restored cap for the admin's last word"
-)
 def test_a_raised_cap_outlasts_the_restore_of_too_old_a_snapshot(one_machine):
     scene = one_machine()
     model, folder = scene.model, scene.folder / "backup"

@@ -167,7 +167,6 @@ def test_after_going_back_a_revocation_still_names_the_model_beyond_a_deleted_on
         scene.admin.revoke_token(model, "a")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark by name does not say whose token it means")
 def test_a_recovery_spares_a_namesake_at_a_model_that_a_take_over_links(one_machine, tmp_path):
     scene, folder = one_machine(), tmp_path / "saved"
     admin, models = scene.admin, (scene.model, scene.admin.create_model("heir", scene.base).name)
@@ -183,8 +182,7 @@ def test_a_recovery_spares_a_namesake_at_a_model_that_a_take_over_links(one_mach
     assert statuses(scene, tokens) == [200, 401]
 
 
-SHUT_OUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a deleted heir's mark ends a valid token")
-OLD_OR_ROTATED = pytest.mark.parametrize("is_rotated", [pytest.param(False, marks=SHUT_OUT), True])
+OLD_OR_ROTATED = pytest.mark.parametrize("is_rotated", [False, True])
 
 
 @OLD_OR_ROTATED

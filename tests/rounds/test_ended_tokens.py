@@ -1,112 +1,154 @@
-"""A token that has ended in the history that a recovery gives up."""
+"""What two histories of one site come to, where the walks cannot say what is right."""
+
+from itertools import count
 
 import pytest
 
-from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, ended_tokens, erasure, lineage, takeover
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Put, Transaction
-from tests.rounds.toy import Toy
+from exactmerge.errors import Refused
+from exactmerge.formats.names import new_site_token
+from exactmerge.rounds import going_back
+from exactmerge.rounds.lasting import Lasting
+from tests.rounds.fleet_rules import Fleet
 
+clock = count(1000)
 ENDINGS = {
-    "revoked": lambda view: admin.set_token(view, "m", "x", None, 0),
-    "rotated": lambda view: admin.set_token(view, "m", "x", "a new token", 0),
-    "erased": lambda view: erasure.begin(view, "m", "x", 0),
+    "revoked": lambda fleet, name: fleet.set_token(name, "x", None, next(clock)),
+    "rotated": lambda fleet, name: rotate(fleet, name),
+    "erased": lambda fleet, name: fleet.erase(name, "x", next(clock)),
 }
 
 
-def add_model(toy, name):
-    """Another with the same facts, but for its id and its sites."""
-    view = toy.view()
-    facts = {key: view.raw[key].value for key in ("model/m", "policy/m", "version/m/0")}
-    model_id = encode(toy.model().round.model_id)
-    writes = (Put(key.replace("/m", f"/{name}"), value.replace(model_id, encode(name))) for key, value in facts.items())
-    assert toy.commit(Transaction((), tuple(writes)))
+def add(fleet, name="m", site="x"):
+    fleet.add(name, site, token := new_site_token(name, site), next(clock))
+    return token
 
 
-def go_back(toy, keys):
-    left, toy.keys = toy.view(), dict(keys)
-    for step in ended_tokens.carry_over(toy.view(), [left, toy.view()], 0):
-        if transaction := step(toy.view()):
-            assert toy.act(transaction)
-    models = toy.view().models.items()
-    return {(name, site) for name, model in models for site, each in model.sites.items() if each.token_hash}
+def rotate(fleet, name="m"):
+    fleet.set_token(name, "x", token := new_site_token(name, "x"), next(clock))
+    return token
+
+
+def go_back(fleet, copy, *others):
+    """Returns the ledger that is given up. The recovery can read only the `others`."""
+    left = fleet.copy()
+    fleet.recover(copy, others, next(clock))
+    return left
+
+
+def places(fleet, *tokens):
+    for name in fleet.view.models:
+        fleet.confirm(name, next(clock))
+    found = (fleet.place_of(token, None, next(clock)) for token in tokens)
+    return [each if each in fleet.view.models else None for each in found]
+
+
+@pytest.fixture
+def fleet():
+    fleet = Fleet()
+    for name in ("m", "other", "heir", "last"):
+        fleet.create(name, f"{name}1")
+    return fleet
 
 
 @pytest.mark.parametrize("heirs", [["heir"], ["heir", "last"]])
 @pytest.mark.parametrize("ending", ENDINGS)
-def test_it_stays_ended_though_a_deleted_model_had_taken_it_over(ending, heirs):
-    toy = Toy()
-    add_model(toy, "other")
-    toy.put("site/other/x", Enrolment("a namesake's token"))
-    before = dict(toy.keys)
+def test_a_token_stays_ended_though_a_deleted_model_had_taken_it_over(fleet, ending, heirs):
+    tokens, before = (add(fleet), add(fleet, site="y"), add(fleet, "other")), fleet.copy()
     for source, heir in zip(["m", *heirs], heirs, strict=False):
-        add_model(toy, heir)
-        assert toy.act(takeover.move(toy.view(), source, heir, "xyz", 0))
+        fleet.take_over(heir, source, next(clock))
     for heir in heirs:
-        assert toy.act(admin.delete_model(toy.view(), heir, heir, 0))
-    assert toy.act(ENDINGS[ending](toy.view()))
-    after = dict(toy.keys)
-    assert toy.act(admin.set_token(toy.view(), "m", "y", None, 0))
-    latest = dict(toy.keys)
-    assert go_back(toy, before) == {("m", "z"), ("other", "x")}
-    toy.keys = latest
-    assert (("m", "x") in go_back(toy, after)) == (ending == "rotated")
+        fleet.delete(heir, next(clock))
+    ENDINGS[ending](fleet, "m")
+    go_back(fleet, before, fleet.view)
+    assert places(fleet, *tokens) == [None, "m", "other"]
 
 
+@pytest.mark.parametrize("way", ["an undo", "a node that returns"])
 @pytest.mark.parametrize("ending", [None, *ENDINGS])
-def test_an_undo_ends_the_later_token_only_of_a_site_that_was_shut_out_meanwhile(ending):
-    toy = Toy()
-    toy.put("site/m/x", Enrolment("its own token", number=1))
-    toy.put("model/m", lineage.forked(toy.model().round, 1))
-    copy = dict(toy.keys)
-    assert toy.act(admin.set_token(toy.view(), "m", "x", "the later token", 0))
-    later = dict(toy.keys)
-    assert go_back(toy, copy) == {("m", "y"), ("m", "z")}
-    toy.put("model/m", lineage.forked(toy.model().round, 2))
-    assert not ending or toy.act(ENDINGS[ending](toy.view()))
-    assert (("m", "x") in go_back(toy, later)) == (ending is None)
+@pytest.mark.parametrize("was_enrolled", [True, False], ids=["rotated", "enrolled in both"])
+def test_a_later_word_on_a_site_ends_a_token_that_its_history_has_never_heard_of(fleet, ending, way, was_enrolled):
+    first, copy = add(fleet) if was_enrolled else None, fleet.copy()
+    lost = rotate(fleet) if was_enrolled else add(fleet)
+    away = go_back(fleet, copy)
+    if ending:
+        first = first or add(fleet)
+    own = ending and ENDINGS[ending](fleet, "m")
+    if way == "an undo":
+        go_back(fleet, away, fleet.view)
+    else:
+        fleet.hear(away, next(clock))
+    works = not ending and (was_enrolled or way == "an undo")
+    assert places(fleet, lost) == ["m" if works else None]
+    assert places(fleet, *filter(None, [first, own])) == [None] * bool(first) + ["m"] * bool(own)
 
 
-@pytest.mark.parametrize("is_rotated", [True, False])
-def test_a_returning_node_ends_no_token_that_was_given_after_the_recovery(is_rotated):
-    toy = Toy()
-    toy.put("model/m", lineage.forked(toy.model().round, 1))
-    copy = dict(toy.keys)
-    assert toy.act(admin.set_token(toy.view(), "m", "x", "a token that is lost", 0))
-    away, toy.keys = dict(toy.keys), copy
-    toy.put("model/m", lineage.forked(toy.model().round, 2))
-    assert not is_rotated or toy.act(admin.set_token(toy.view(), "m", "x", "the one in its place", 0))
-    recovered, toy.keys = dict(toy.keys), away
-    assert (("m", "x") in go_back(toy, recovered)) == is_rotated
+def test_a_revocation_holds_against_a_later_rotation_that_has_not_seen_it(fleet):
+    add(fleet)
+    copy = fleet.copy()
+    ENDINGS["revoked"](fleet, "m")
+    away = go_back(fleet, copy)
+    token = rotate(fleet)
+    fleet.hear(away, next(clock))
+    assert places(fleet, token) == [None] and places(fleet, rotate(fleet)) == ["m"]
 
 
-def test_a_later_history_ends_a_rotated_token_that_it_has_never_heard_of():
-    toy = Toy()
-    toy.put("model/m", lineage.forked(toy.model().round, 1))
-    copy = dict(toy.keys)
-    assert toy.act(admin.set_token(toy.view(), "m", "x", "a token that is lost", 0))
-    away, toy.keys = dict(toy.keys), copy
-    toy.put("model/m", lineage.forked(toy.model().round, 2))
-    assert toy.act(admin.set_token(toy.view(), "m", "x", None, 0))
-    assert ("m", "x") not in go_back(toy, away)
+def test_revoking_a_site_that_came_back_revoked_holds_against_the_history_that_let_it_in(fleet):
+    add(fleet), ENDINGS["revoked"](fleet, "m")
+    copy, token = fleet.copy(), rotate(fleet)
+    away = go_back(fleet, copy)
+    ENDINGS["revoked"](fleet, "m")
+    revision = fleet.view.revision
+    ENDINGS["revoked"](fleet, "m")
+    assert fleet.view.revision == revision
+    fleet.hear(away, next(clock))
+    assert places(fleet, token) == [None]
 
 
-def test_a_returning_node_spares_only_the_site_that_was_enrolled_after_the_recovery():
-    def enrol(site, token):
-        assert toy.act(admin.add_sites(toy.view(), "m", {site: Enrolment(token)}, 0))
+def test_a_cap_in_one_history_and_a_rotation_in_the_other_both_hold(fleet):
+    add(fleet)
+    copy, token = fleet.copy(), rotate(fleet)
+    away = go_back(fleet, copy)
+    fleet.cap("m", "x", 5, next(clock))
+    fleet.hear(away, next(clock))
+    assert places(fleet, token) == ["m"] and fleet.view.models["m"].sites["x"].max_examples == 5
 
-    toy = Toy()
-    toy.put("model/m", lineage.forked(toy.model().round, 1))
-    enrol("before", "an old token")
-    copy = dict(toy.keys)
-    enrol("anew", "a token that is lost")
-    for site in ("before", "anew"):
-        assert toy.act(admin.set_token(toy.view(), "m", site, f"{site}, rotated", 0))
-    lost, toy.keys = dict(toy.keys), copy
-    toy.put("model/m", lineage.forked(toy.model().round, 2))
-    enrol("anew", "the one in its place"), enrol("last", "another")
-    # Only the marks by name: the absent node may never have seen the token that this history has.
-    away = {key: fact for key, fact in lost.items() if not key.endswith("/an old token")}
-    recovered, toy.keys = dict(toy.keys), away
-    assert {site for _, site in go_back(toy, recovered)} - set("xyz") == {"anew", "last"}
+
+def test_a_step_that_was_planned_before_a_revocation_does_not_undo_it(fleet):
+    add(fleet)
+    copy, token = fleet.copy(), rotate(fleet)
+    away = go_back(fleet, copy)
+    steps = going_back.steps(fleet.view, [Lasting.of(away)], next(clock))
+    ENDINGS["revoked"](fleet, "m")
+    for step in steps:
+        fleet.commit(step(fleet.view))
+    assert steps and places(fleet, token) == [None]
+
+
+def test_a_site_that_was_shut_out_of_one_model_can_get_a_token_there_and_keep_its_other(fleet):
+    add(fleet), fleet.take_over("heir", "m", next(clock))
+    ENDINGS["revoked"](fleet, "heir")
+    tokens = rotate(fleet), rotate(fleet, "heir")
+    assert places(fleet, *tokens) == ["m", "heir"]
+    ENDINGS["revoked"](fleet, "heir")
+    assert places(fleet, *tokens) == ["m", None]
+
+
+def test_a_fleet_is_restored_and_moved_within_the_ledgers_limits():
+    fleet, sites = Fleet(), [f"site {number}" for number in range(200)]
+    fleet.create("m", "m1", 86400.0)
+    tokens = [add(fleet, site=site) for site in sites]
+    taken, standby = fleet.back_up(next(clock)), Fleet()
+    standby.restore(taken, "m", [], next(clock))
+    fleet.create("heir", "heir1", 1e6)
+    fleet.take_over("heir", "m", next(clock))
+    for site in sites[:100]:
+        fleet.set_token("heir", site, None, next(clock))
+    standby.delete("m", next(clock))
+    standby.restore(taken, "m", [fleet.back_up(next(clock))], next(clock))
+    assert places(standby, *tokens) == [None] * 100 + ["m"] * 100
+
+
+@pytest.mark.parametrize("facts", [{"admin/mallory": b"{}"}, {"identity/a-b": b"{}"}, {"token/m1/x": b"1"}])
+def test_a_restore_takes_no_other_facts_for_those_of_sites(facts):
+    with pytest.raises(Refused, match=r"no fact about sites|not valid"):
+        Lasting.read(facts)

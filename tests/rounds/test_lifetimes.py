@@ -1,4 +1,4 @@
-"""Changes of the tokens' lifetime, among facts that 0.7.0 writes."""
+"""Changes of the tokens' lifetime."""
 
 import json
 
@@ -13,10 +13,6 @@ from exactmerge.rounds.ledger import Transaction
 from tests.rounds.toy import Toy
 
 DAY = 86400
-FIELDS_OF_0_7_0 = {
-    *("token_hash", "max_examples", "unused", "first_round", "expires_at", "number", "moved", "moved_to"),
-    *("made_for", "times", "renewal_key", "key", "grace_until", "graces"),
-}
 
 
 class Dated(Toy):
@@ -36,53 +32,43 @@ class Dated(Toy):
     def add_heir(self, days):
         for key, fact in Toy(sites="x", token_lifetime_s=days * DAY).keys.items():
             table, *rest = key.split("/")
-            if rest[:1] == ["m"]:
-                self.put("/".join((table, "heir", *rest[1:])), json.loads(fact.value.replace(b'"m1"', b'"h1"')))
+            if table != "site" and (owner := {"m": "heir", "m1": "h1"}.get("".join(rest[:1]))):
+                self.put("/".join((table, owner, *rest[1:])), json.loads(fact.value.replace(b'"m1"', b'"h1"')))
 
     def move(self, day, site):
         assert self.commit(takeover.move(self.view(), "m", "heir", [site], day * DAY, accepts_differences=True))
-
-    def rewrite_as_0_7_0(self, key):
-        def known(fields):
-            return {name: value for name, value in fields.items() if name in FIELDS_OF_0_7_0}
-
-        self.put(key, json.loads(self.keys[key].value, object_hook=known))
 
     def end(self, site, name="m", renewal=None):
         return round(expiry.end_of(view := self.view(), view.model(name), site, renewal) / DAY)
 
 
 @pytest.mark.parametrize("before, after", [(365, 30), (30, 365)])
-def test_a_change_meets_only_earlier_tokens_whoever_wrote_their_enrolments(before, after):
+def test_a_change_meets_only_earlier_tokens(before, after):
     toy = Dated(before)
     toy.enrol(5, "earlier")
     toy.change(10, after)
     toy.enrol(50, "later")
-    toy.rewrite_as_0_7_0("site/m/earlier")
-    toy.rewrite_as_0_7_0("site/m/later")
-    toy.put("site/m/x", Enrolment("rotated by 0.7.0", expires_at=(60 + after) * DAY))
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", "rotated", 60 * DAY))
     assert [toy.end(site) - after for site in ("earlier", "later", "x")] == [10, 50, 60]
 
 
-def test_terms_that_0_7_0_rewrites_lose_no_change():
+def test_a_second_change_revives_no_token_that_expired_under_the_first():
     toy = Dated(365)
     toy.change(10, 30)
     toy.enrol(50, "later")
-    toy.rewrite_as_0_7_0("expiry/m/terms")
     toy.change(60, 1)
     assert (toy.end("x"), toy.end("later")) == (40, 61)
 
 
-def test_a_renewal_that_a_takeover_shortened_stays_so_when_0_7_0_rewrites_the_enrolment():
+def test_a_renewal_that_a_takeover_shortened_stays_so():
     toy = Dated(365)
     toy.enrol(0, "a")
-    renewal = Renewal.sealed(expiry.terms_of(toy.view(), "m").key, token_hash("a"), 100 * DAY, 465 * DAY)
+    renewal = Renewal.sealed(expiry.terms_of(toy.view(), "m1").key, token_hash("a"), 100 * DAY, 465 * DAY)
     toy.add_heir(10)
     toy.move(110, "a")
-    toy.rewrite_as_0_7_0("site/heir/a")
     assert toy.end("a", "heir", renewal) == 120
     assert toy.commit(admin.set_token(toy.view(), "heir", "a", None, 111 * DAY))
-    assert [key for key in toy.keys if key.startswith("expiry/heir/")] == ["expiry/heir/terms"]
+    assert [key for key in toy.keys if key.startswith("dates/h1/")] == ["dates/h1/terms"]
 
 
 def test_a_token_that_comes_after_a_change_is_not_taken_for_an_earlier_one_with_the_same_end():

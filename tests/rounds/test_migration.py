@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
-from exactmerge.rounds import admin, backup, ended_tokens, migration, tokens
+from exactmerge.rounds import admin, backup, migration
 from exactmerge.rounds.facts import Cluster
 from exactmerge.server.files import Files
 from exactmerge.server.store.folder import CURRENT, OLD_NOTE, WITNESS, Folder
@@ -92,7 +92,7 @@ def test_an_old_note_is_a_candidate_and_what_it_spared_is_kept(folder, tmp_path)
     folder.save(OLD_NOTE, {"time": 0, "log": [], "models": older, "left": left, "ended": [[["m1", "y", "old"], True]]})
     view = folder.note(CURRENT).view()
     assert view.models["m"].versions == toy.model().versions
-    assert ended_tokens.marks(view) == {tokens.ended("m1", "old").key}
+    assert view.ended == {"old"}
     (tmp_path / "blobs").mkdir()
     (tmp_path / "blobs/m1.1.result0").touch()
     folder.retire_old_note(folder.load(OLD_NOTE, migration.OldNote), ["m1.1.result0"])

@@ -7,9 +7,8 @@ from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, books, tokens, trail
+from exactmerge.rounds import admin, backup, books, erasure, trail
 from exactmerge.rounds.facts import Copies, Enrolment, Volume
-from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.lineage import Lineage
 from exactmerge.rounds.seals import sealed
 from exactmerge.server.ledger.bounds import check_transaction
@@ -23,8 +22,13 @@ def snapshot(toy):
 
 
 def as_of_an_earlier_release(taken, name="earlier"):
-    models = [replace(model, format=5, lives=(), ended=frozenset()) for model in taken.models]
-    return backup.with_lives(replace(taken, models=models, lineage=Lineage()), name)
+    def without_ids(sites):
+        return {site: replace(each, id="") for site, each in sites.items()}
+
+    models = [
+        replace(each, format=5, lives=(), ended=frozenset(), sites=without_ids(each.sites)) for each in taken.models
+    ]
+    return backup.with_lives(replace(taken, models=models, lineage=Lineage(), lasting={}), name)
 
 
 def roll_back(toy, disks):
@@ -34,7 +38,8 @@ def roll_back(toy, disks):
 
 def restore_in_place(toy, taken):
     delete(toy)
-    restore(toy, taken.models[0])
+    known = backup.lasting_of(snapshot(toy))
+    restore(toy, *backup.with_all_that_lasts(taken.models, backup.lasting_of(taken), [known]))
 
 
 def check_against_restored_head(lines, head):
@@ -57,12 +62,11 @@ def test_a_request_that_sleeps_through_a_deletion_writes_nothing_into_the_next_r
     (saved,) = snapshot(toy).models
     delete(toy)
     sleeper, begun = begin(toy, saved), backup.restoring(toy.view(), "m", "m1")
-    for facts in sleeper.batches[:-1]:
-        assert toy.commit(sleeper.add(toy.view(), facts))
+    toy.take(sleeper.steps[:-1])
     delete(toy)
     begin(toy, saved)
     for step in (
-        lambda view: sleeper.add(view, sleeper.batches[-1]),
+        sleeper.steps[-1],
         lambda view: sleeper.end(view, 0),
         lambda view: backup.add_blob(view, "m", begun, toy.placed("late"), "version"),
     ):
@@ -75,8 +79,7 @@ def test_a_restore_does_not_end_while_a_fact_is_missing():
     (saved,) = snapshot(toy).models
     delete(toy)
     finishing = begin(toy, saved)
-    for facts in finishing.batches[:-1]:
-        assert toy.commit(finishing.add(toy.view(), facts))
+    toy.take(finishing.steps[:-1])
     with pytest.raises(Unavailable, match="not written yet"):
         finishing.end(toy.view(), 0)
 
@@ -88,10 +91,9 @@ def test_a_restore_starts_over_unless_the_cut_one_wrote_the_same_facts(cut):
     delete(toy)
     other = replace(saved, sites={**saved.sites, "stranger": Enrolment("hash")})
     finishing = begin(toy, saved if cut == "by an earlier release" else other)
+    toy.take(finishing.steps)
     if cut == "by an earlier release":
         toy.put("model/m", replace(toy.model().round, opened_at=float(saved.revision)))
-    for facts in finishing.batches:
-        assert toy.commit(backup.put_new(toy.view(), facts))
     assert toy.commit(backup.begin(toy.view(), saved))
     assert not (toy.model().entries or toy.model().sites)
     assert backup.begin(toy.view(), saved) is None
@@ -102,9 +104,9 @@ def valid_tokens(toy):
 
 
 def with_tokens(sites):
-    toy = Toy(sites=sites)
-    for site in sites:
-        toy.put(f"site/m/{site}", Enrolment(site))
+    toy = Toy(sites=["spare"])
+    toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith(("site/", "identity/"))}
+    assert toy.commit(admin.add_sites(toy.view(), "m", {site: Enrolment(site) for site in sites}, 0))
     return toy
 
 
@@ -115,16 +117,16 @@ def test_a_token_that_this_cluster_has_ended_stays_dead_through_any_restore():
     for number in range(40):
         assert toy.commit(admin.set_token(toy.view(), "m", "y", f"new{number}", 0))
     late = snapshot(toy)
-    for taken, valid in ((early, "z"), (late, "yz"), (early, "z")):
+    for taken in (early, late, early):
         restore_in_place(toy, taken)
-        assert valid_tokens(toy) == valid and not toy.view().locked
+        assert [toy.model().sites[site].token_hash for site in "xyz"] == [None, "new39", "z"] and not toy.view().locked
 
 
 @pytest.mark.parametrize("token_hash", [None, "new"])
 def test_an_earlier_releases_snapshot_locks_the_sites_since_that_release_kept_no_ended_tokens(token_hash):
     toy = with_tokens("xyz")
     early = as_of_an_earlier_release(snapshot(toy))
-    toy.put("site/m/x", Enrolment(token_hash))
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 0))
     for _ in range(2):
         restore_in_place(toy, early)
         assert toy.view().locked == {"m1"}
@@ -132,20 +134,20 @@ def test_an_earlier_releases_snapshot_locks_the_sites_since_that_release_kept_no
 
 
 @pytest.mark.parametrize("token_hash", [None, "third"])
-def test_a_revocation_or_rotation_also_ends_a_token_that_a_restore_had_taken_away(token_hash):
+def test_a_revocation_or_rotation_after_a_restore_holds_for_a_later_snapshot(token_hash):
     toy = with_tokens("xy")
     weekly = snapshot(toy)
     assert toy.commit(admin.set_token(toy.view(), "m", "x", "second", 0))
     nightly = snapshot(toy)
     restore_in_place(toy, weekly)
-    assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 1))
-    assert admin.set_token(toy.view(), "m", "x", token_hash, 2) is None
+    assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 1000))
+    assert admin.set_token(toy.view(), "m", "x", token_hash, 2000) is None
     restore_in_place(toy, nightly)
-    assert valid_tokens(toy) == "y"
+    assert [toy.model().sites[site].token_hash for site in "xy"] == [token_hash, "y"]
 
 
 def test_a_token_that_another_cluster_gave_in_the_place_of_this_ones_works():
-    toy, standby = with_tokens("xy"), Toy()
+    toy, standby = with_tokens("xy"), with_tokens("xy")
     assert toy.commit(admin.set_token(toy.view(), "m", "x", "second", 0))
     restore_in_place(standby, snapshot(toy))
     assert standby.commit(admin.set_token(standby.view(), "m", "x", "third", 1))
@@ -154,13 +156,13 @@ def test_a_token_that_another_cluster_gave_in_the_place_of_this_ones_works():
 
 
 def test_a_standby_takes_the_tokens_of_each_newer_backup_and_revives_none_with_an_older():
-    toy, standby, taken = with_tokens("xy"), Toy(), []
+    toy, standby, taken = with_tokens("xy"), with_tokens("xy"), []
     for token_hash in ("second", None, "third"):
         assert toy.commit(admin.set_token(toy.view(), "m", "x", token_hash, 0))
         taken.append(snapshot(toy))
-    for each, valid in zip([*taken, taken[0]], ("xy", "y", "xy", "y"), strict=True):
+    for each, token_hash in zip([*taken, taken[0]], ("second", None, "third", "third"), strict=True):
         restore_in_place(standby, each)
-        assert valid_tokens(standby) == valid
+        assert [standby.model().sites[site].token_hash for site in "xy"] == [token_hash, "y"]
 
 
 def test_a_site_that_was_added_anew_keeps_its_token_through_a_restore():
@@ -175,7 +177,7 @@ def test_a_site_that_was_added_anew_keeps_its_token_through_a_restore():
 
 
 def test_a_restore_on_empty_disks_locks_the_sites_until_the_admin_confirms_them():
-    first, second = with_tokens("xy"), Toy()
+    first, second = with_tokens("xy"), with_tokens("xy")
     taken = snapshot(first)
     assert first.commit(admin.set_token(first.view(), "m", "x", None, 0))
     restore_in_place(second, taken)
@@ -216,8 +218,8 @@ def test_a_snapshot_that_was_taken_while_a_fleet_sent_scores_fits_the_ledgers_tr
     (saved,) = snapshot(toy).models
     delete(toy)
     finishing = begin(toy, saved)
-    for facts in finishing.batches:
-        if adding := finishing.add(toy.view(), facts):
+    for step in finishing.steps:
+        if adding := step(toy.view()):
             check_transaction(sealed(adding))
             assert toy.commit(adding)
     assert toy.commit(finishing.end(toy.view(), 0))
@@ -254,19 +256,21 @@ def test_a_client_that_would_drop_the_newer_facts_refuses_the_snapshot(monkeypat
         backup.SavedModel(**asdict(saved))
 
 
-def test_a_restore_does_not_end_with_a_token_that_was_ended_while_it_ran():
-    toy = with_uploads()
+@pytest.mark.parametrize("after_steps", range(3))
+def test_a_restore_does_not_end_with_a_token_that_was_ended_while_it_ran(after_steps):
+    toy = with_tokens("xy")
     (saved,) = snapshot(toy).models
     delete(toy)
     finishing = begin(toy, saved)
-    assert toy.commit(Transaction((), tuple(tokens.erased_after_deletion(toy.view(), "m1", "x"))))
-    for facts in finishing.batches:
-        assert (adding := finishing.add(toy.view(), facts)) is None or toy.commit(adding)
-    with pytest.raises(Unavailable, match="run the restore again"):
-        finishing.end(toy.view(), 0)
+    toy.take(finishing.steps[:after_steps])
+    assert toy.commit(erasure.leave_earlier_models(toy.view(), "m", "x", (), 0))
+    toy.take(finishing.steps[after_steps:])
+    ending = finishing.end(toy.view(), 0)
+    assert valid_tokens(toy) == "y"
+    assert toy.commit(erasure.leave_earlier_models(toy.view(), "m", "y", (), 0)) and not toy.commit(ending)
 
 
-def test_a_new_cluster_counts_a_models_deletions_on_from_its_snapshot():
+def test_a_rotated_token_outlasts_restores_on_two_clusters():
     old, new = Toy(), Toy()
     for _ in range(2):
         restore_in_place(old, snapshot(old))

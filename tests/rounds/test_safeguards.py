@@ -4,10 +4,9 @@ from itertools import product
 
 import pytest
 
-from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.review import SETTINGS
+from exactmerge.formats.review import SETTINGS, Settings
 from exactmerge.rounds import admin, settings
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.safeguards import Limits, tightened
@@ -25,29 +24,25 @@ POLICIES = [
 
 def test_the_stricter_of_any_two_is_valid_and_a_policy_is_as_strict_as_itself():
     for was, later in product(POLICIES, repeat=2):
-        policy, _ = tightened(was, {}, later, {})
+        policy = tightened(was, later)
         admin.check_policy(decode(encode(policy), Policy, "a policy"))
-        assert tightened(policy, {}, later, {})[0] == policy
+        assert tightened(policy, later) == policy
         assert was is not later or policy == was
         assert Limits.of(policy).epsilon or not (Limits.of(was).epsilon or Limits.of(later).epsilon)
 
 
-@pytest.mark.parametrize(
-    ("was", "later", "kept"), [(900, None, 100), (None, 900, None), (50, 900, 50), (900, 500, 500)]
-)
-def test_a_sites_own_cap_is_judged_by_what_it_may_claim(was, later, kept):
-    policy = Policy(max_examples=100)
-    _, sites = tightened(policy, {"x": Enrolment("token", was)}, policy, {"x": Limits(later)})
-    assert sites["x"].max_examples == kept
+@pytest.mark.parametrize(("was", "later"), [(900, None), (None, 900), (50, 900), (900, 500)])
+def test_a_sites_own_limits_are_the_last_that_it_was_given_and_its_other_settings_go_back(was, later):
+    def give(limit, rate):
+        toy.take([lambda view: admin.set_cap(view, "m", "x", limit, 0)])
+        assert toy.commit(admin.set_site_settings(toy.view(), "m", "x", {"epsilon": limit, "lr": rate}, 0))
 
-
-@pytest.mark.parametrize(("was", "later", "kept"), [(None, 9000, 9000), (8000, 9000, 8000), (8000, 700, 700)])
-def test_a_stricter_model_puts_no_site_below_what_it_had_both_times(was, later, kept):
-    def policy(limit):
-        return Policy(max_examples=limit, settings={"epsilon": limit} if limit else {})
-
-    _, sites = tightened(policy(was), {"x": Enrolment("token")}, policy(500), {"x": Limits(later, later)})
-    assert Limits.of(sites["x"]) == Limits(kept, kept)
+    toy = Toy(max_examples=100)
+    give(was, 1)
+    early = snapshot(toy)
+    give(later, 2)
+    restore_in_place(toy, early)
+    assert (Limits.of(toy.model().sites["x"]), toy.model().sites["x"].settings["lr"]) == (Limits(later, later), 1)
 
 
 def test_a_restore_gives_no_site_the_cap_of_its_namesake():
@@ -63,8 +58,16 @@ def test_a_restore_gives_no_site_the_cap_of_its_namesake():
     assert toy.model().sites["north"].max_examples == 5000
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/leads-of-backups.md")
-def test_a_later_epsilon_takes_no_site_over_the_limit_of_settings():
-    site = Enrolment("token", settings=POLICIES[-1].settings)
-    policy, sites = tightened(Policy(), {"x": site}, Policy(settings={"epsilon": 3}), {})
-    settings.check_count(policy.settings, "x", sites["x"].settings)
+@pytest.mark.parametrize("whose", ["the model's", "its own"])
+def test_a_later_epsilon_takes_no_site_over_the_limit_of_settings(whose):
+    toy, own = Toy(), POLICIES[-1].settings
+    assert toy.commit(admin.set_site_settings(toy.view(), "m", "x", own, 0))
+    early = snapshot(toy)
+    assert toy.commit(admin.set_site_settings(toy.view(), "m", "x", {"s0": None}, 0))
+    if whose == "its own":
+        assert toy.commit(admin.set_site_settings(toy.view(), "m", "x", {"epsilon": 3}, 0))
+    else:
+        assert toy.commit(admin.set_policy(toy.view(), "m", {"settings": {"epsilon": 3}}, 0))
+    restore_in_place(toy, early)
+    settings.check_count(toy.model().policy.settings, "x", toy.model().sites["x"].settings)
+    assert decode(encode(settings.of(toy.model(), "x")), Settings, "an answer") == own | {"epsilon": 3}

@@ -26,7 +26,7 @@ CHANGES = {
     "a pin": lambda toy: admin.set_pin(toy.view(), "m", 1, True, 0),
     "a hold": lambda toy: admin.set_policy(toy.view(), "m", {"hold": True}, 0),
     "a cap": lambda toy: admin.set_cap(toy.view(), "m", "y", 500, 0),
-    "a rotation": lambda toy: admin.set_token(toy.view(), "m", "z", "new", 0),
+    "a rotation": lambda toy: admin.set_token(toy.view(), "m", "w", "new", 0),
     "an exclusion": lambda toy: admin.exclude(toy.view(), "m", 2, ["z"], 0),
     "a discard": lambda toy: admin.rollback(toy.view(), "m", 2, 1, True, 0),
     "an upload": lambda toy: toy.accepting("y", "y"),
@@ -53,7 +53,7 @@ def advance(toy, rounds):
 @pytest.mark.parametrize("change", CHANGES)
 def test_a_snapshot_with_a_change_that_the_cluster_has_lost_is_never_pruned(change, lost_by, rounds):
     toy = with_uploads("z", keep_versions=1, keep_uploads=0)
-    toy.put("site/m/z", Enrolment("its own"))
+    assert toy.commit(admin.add_sites(toy.view(), "m", {"w": Enrolment("its own")}, 0))
     early, disks = snapshot(toy), dict(toy.keys)
     assert toy.commit(CHANGES[change](toy))
     nightly = snapshot(toy)

@@ -11,7 +11,7 @@ from exactmerge.rounds import admin, backup, books, expiry, history, tables, tok
 from exactmerge.rounds.facts import Asked, Outcome, Person, Ranking, Refusals, Volume
 from exactmerge.rounds.ledger import Delete, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE
-from exactmerge.rounds.tables import KEEP, MODEL, MODEL_ID, NODE, ROLL_BACK, STRICTER, TABLES, UNITE, owned_by
+from exactmerge.rounds.tables import KEEP, MERGE, MODEL, MODEL_ID, NODE, ROLL_BACK, STRICTER, TABLES, UNITE, owned_by
 from tests.rounds.declared import check_fact
 from tests.rounds.toy import Toy
 
@@ -41,6 +41,7 @@ def live_on(toy, n):
         "ranking/m": Ranking(newest=n),
         f"scored/m/{n}": 1,
         "expiry/m/terms": expiry.Terms(f"key{n}"),
+        "dates/m1/terms": expiry.Terms(f"key{n}", set_at=n),
         "restored/m": backup.lives_of(toy.view(), model),
         "enrolled/m": (n, n),
         books.Title("m", "book").rows + str(n): n,
@@ -115,6 +116,8 @@ def test_a_restore_gives_each_table_its_declared_fate(states, table):
         assert restored == (earlier if table.is_saved else {})
     elif table.fate is KEEP:
         assert restored == later
+    elif table.fate is MERGE:  # The later word is the last.
+        assert later and restored == earlier | later
     elif table.fate is UNITE:
         assert restored.keys() >= earlier.keys() | later.keys()
     elif table.owner is MODEL_ID:  # The later word is the stricter here.

@@ -136,10 +136,13 @@ class Toy:
         for blob in saved.blobs:
             placed = Placed(saved.id_of(blob), blob.size, self.holders("abc"))
             assert self.commit(backup.add_blob(self.view(), "m", begun, placed, blob.kind))
-        return backup.Finishing(self.view(), saved)
+        return backup.Finishing(self.view(), saved, self.revision)
 
-    def restore(self, saved):
+    def restore(self, saved, accepts_exposure=True):
         finishing = self.begin_restore(saved)
-        for facts in finishing.batches:
-            assert (adding := finishing.add(self.view(), facts)) is None or self.commit(adding)
-        assert self.commit(finishing.end(self.view(), self.revision))
+        self.take(finishing.steps)
+        assert self.commit(finishing.end(self.view(), self.revision, accepts_exposure))
+
+    def take(self, steps):
+        for step in steps:
+            assert (transaction := step(self.view())) is None or self.commit(transaction)

@@ -16,9 +16,9 @@ from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import (
     admin,
-    ended_tokens,
     erasure,
     expiry,
+    going_back,
     lineage,
     people,
     retention,
@@ -29,6 +29,7 @@ from exactmerge.rounds import (
 )
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import Cluster, Founding
+from exactmerge.rounds.lasting import Lasting
 from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.seals import sealed
@@ -66,16 +67,15 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
             _delete(view, retention.forget_version(model, number))
     for fact in _safeguards(survey, chosen):
         put(fact)
-    views = [candidate.view for candidate in survey.candidates]
-    for step in ended_tokens.carry_over(view, views, now):
+    furthest_first = sorted(survey.candidates, key=lambda each: (each.is_whole, each.view.revision), reverse=True)
+    views = [candidate.view for candidate in furthest_first]
+    for step in going_back.steps(view, list(map(Lasting.of, views)), now):
         apply(step(view))
     for model in [model for model in view.models.values() if model.version >= 0]:
-        seen, ended = (tokens.all_ended(each, model.round.model_id) for each in (old, view))
-        for mark in sorted(tokens.of_erased_since(model, seen, ended)):
-            put(tokens.ended(model.round.model_id, mark))
+        seen = tokens.all_ended(old, model.id)
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
-        current, without = (current, "") if is_lossless else erasure.set_aside_again(view, model, current)
+        current, without = (current, "") if is_lossless else erasure.set_aside_again(view, model, current, seen)
         if without:
             _delete(view, admin.redirect(view, model, model.round).writes)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
@@ -107,7 +107,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
 def _safeguards(survey: Survey, chosen: Candidate) -> list[Put]:
     """A restore keeps what was made stricter. In the new ledger it cannot tell which word is older than a snapshot."""
     if not chosen.is_snapshot:
-        return list(safeguards.mended(chosen.view))
+        return []
 
     def last_word(among: Callable[[Candidate], bool]) -> dict[str, bytes]:
         ordered = sorted(survey.tips(among), key=lambda each: (each.is_quorate, each.view.revision))

@@ -15,7 +15,7 @@ from exactmerge.formats.review import SettingChanges
 from exactmerge.rounds import (
     expiry,
     exposure,
-    given_up,
+    identities,
     last_copies,
     obstacles,
     participation,
@@ -42,7 +42,7 @@ from exactmerge.rounds.facts import (
     blob_prefix,
     tag,
 )
-from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write, joined
 from exactmerge.rounds.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
@@ -137,12 +137,12 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
         Delete(f"model/{name}"),
         Delete(f"policy/{name}"),
         *leftovers(model),
-        Put(f"deleted/{model_id}", encode(tokens.deletions_known(view, model_id) + 1)),
+        Put(f"deleted/{model_id}", encode(view.deletions.get(model_id, 0) + 1)),
     )
     if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
         writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
     if model.version >= 0:
-        writes += (expiry.at_deletion(view, model), safeguards.at_deletion(model))
+        writes += (safeguards.at_deletion(model),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
@@ -200,12 +200,11 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     first_round = model.round.number + (not model.round.open)
     given = {"first_round": first_round, "expires_at": expiry.end_of_new(view, model, now)}
     # Its line in the log fails the write if another has given out a number meanwhile.
-    numbers = enumerate(fresh, first := participation.next_number(model.sites))
-    enrolments = (Put(f"site/{name}/{site}", encode(replace(sites[site], number=n, **given))) for n, site in numbers)
-    writes = (*enrolments, *expiry.first_terms(view, model))
-    guards = (view.not_deleted(model.round.model_id), *(Is(write.key, 0) for write in writes))
-    writes += tuple(given_up.enrolling(view, model, first))
-    return logged(Transaction(guards, writes), now, "add_sites", f"{name}: {_names(fresh)}")
+    numbers = enumerate(fresh, participation.next_number(model.sites))
+    each = (identities.issued(view, model, site, replace(sites[site], number=n, **given), now) for n, site in numbers)
+    terms = tuple(expiry.first_terms(view, model))
+    guards = (view.not_deleted(model.id), *(Is(write.key, 0) for write in terms))
+    return logged(joined([Transaction(guards, terms), *each]), now, "add_sites", f"{name}: {_names(fresh)}")
 
 
 def enrolment_of(view: View, name: str, site: str) -> Enrolment:
@@ -215,47 +214,28 @@ def enrolment_of(view: View, name: str, site: str) -> Enrolment:
     return enrolment
 
 
-def _check_not_moved(view: View, model: Model, site: str) -> None:
-    """An admin who names the wrong model must not believe that the token has ended."""
-    if name := tokens.working_elsewhere(view, model, site):
-        raise Refused(f"model {name} has taken over the token of {quote(site)}; end it there first", "conflict")
-
-
-def _revoked_elsewhere(view: View, name: str, site: str, token_hash: str) -> list[Put]:
-    """A model that 0.7.0 has restored from before a take-over lists the same token."""
-    return [
-        Put(f"site/{other}/{site}", encode(replace(model.sites[site], token_hash=None, moved=None)))
-        for other, model in view.models.items()
-        if other != name and site in model.sites and model.sites[site].token_hash == token_hash
-    ]
-
-
-def set_token(
-    view: View, name: str, site: str, token_hash: str | None, now: float, is_carried: bool = False
-) -> Transaction | None:
-    """`is_carried` says that only this token has ended, in another history. The site's token there is to stay."""
-    key, old = f"site/{name}/{site}", enrolment_of(view, name, site)
+def set_token(view: View, name: str, site: str, token_hash: str | None, now: float) -> Transaction | None:
+    """None revokes the site. An admin who names the wrong model must not believe that the token has ended."""
+    model, old = view.model(name), enrolment_of(view, name, site)
     if old.erased and token_hash:
         raise Refused(
             f"site {quote(site)} is being erased; finish that with `site erase`, and enrol it anew", "conflict"
         )
-    model_id = view.model(name).round.model_id
-    _check_not_moved(view, view.model(name), site)
-    new = replace(old, token_hash=token_hash, moved_to=None)
-    if token_hash != old.token_hash:
-        new = replace(new, expires_at=expiry.end_of_new(view, view.model(name), now), moved=None)
-    facts = [Put(key, encode(new))]
-    forgotten = expiry.forgotten(view, name, old.token_hash or "") if old.token_hash != token_hash else []
-    if old.token_hash and old.token_hash != token_hash:
-        facts += [tokens.ended(model_id, old.token_hash), *_revoked_elsewhere(view, name, site, old.token_hash)]
-    for each in sorted(tokens.heirs(view, model_id)) if old.moved_to else [model_id]:
-        facts += tokens.ended_after_deletion(view, each, site)
-    if not is_carried and (token_hash is None or token_hash != old.token_hash):
-        facts += given_up.ending(view.model(name), site)
-    writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
-    guards = tuple(view.unchanged(fact.key) for fact in facts if fact.key.startswith("site/"))
-    transaction = Transaction(guards, (*writes, *forgotten)) if writes else None
-    return logged(transaction, now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}")
+    if old.erased or (token_hash and token_hash == old.token_hash):
+        return None
+    site_id, record = identities.of(view, model, site)
+    if model.id not in record.barred and (other := identities.elsewhere(view, site, site_id, record, model.id)):
+        raise Refused(f"model {other} has taken over the token of {quote(site)}; end it there first", "conflict")
+    if token_hash:
+        new = replace(old, token_hash=token_hash, expires_at=expiry.end_of_new(view, model, now))
+        change = identities.issued(view, model, site, new, now)
+    else:
+        records = identities.shut_out(view, site, identities.named(view, site) | {site_id: record}, [model.id], now)
+        change = identities.recorded(view, site, records, {name: replace(old, id=site_id)})
+    forgotten = Transaction((), tuple(expiry.forgotten(view, model.id, old.token_hash or "")))
+    return logged(
+        joined([change, forgotten]), now, "rotate_token" if token_hash else "revoke_token", f"{name}: {quote(site)}"
+    )
 
 
 def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
@@ -278,23 +258,28 @@ def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transacti
     return joining
 
 
-def _set_limits(view: View, name: str, site: str, changed: Enrolment, *relied_on: str) -> Transaction | None:
-    change = _set(view, f"site/{name}/{site}", encode(changed), *relied_on)
-    if change is None or safeguards.Limits.of(changed) == safeguards.Limits.of(enrolment_of(view, name, site)):
-        return change
-    return Transaction(change.guards, (*change.writes, safeguards.of_site(view.model(name), site, changed)))
+def _set_limits(view: View, name: str, site: str, changed: Enrolment, now: float) -> Transaction | None:
+    """A model whose site has a token for another sets only its own copy of them."""
+    model = view.model(name)
+    site_id, record = identities.of(view, model, site)
+    is_of_another = identities.elsewhere(view, site, site_id, record, model.id) or model.id in record.barred
+    if changed.erased or (is_of_another and record.token_hash):
+        return _set(view, f"site/{name}/{site}", encode(changed), f"policy/{name}")
+    records = {site_id: identities.limited(record, model.id, changed, now)}
+    change = identities.recorded(view, site, records, {name: replace(changed, id=site_id)})
+    return joined([change, Transaction((view.unchanged(f"policy/{name}"),), ())])
 
 
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
     changed = replace(enrolment_of(view, name, site), max_examples=cap)
-    return logged(_set_limits(view, name, site, changed), now, "cap_site", f"{name}: {quote(site)} at {cap}")
+    return logged(_set_limits(view, name, site, changed, now), now, "cap_site", f"{name}: {quote(site)} at {cap}")
 
 
 def set_site_settings(view: View, name: str, site: str, changes: SettingChanges, now: float) -> Transaction | None:
     old = enrolment_of(view, name, site)
     own = settings.changed(old.settings, changes)
     settings.check_count(view.model(name).policy.settings, site, own)
-    change = _set_limits(view, name, site, replace(old, settings=own), f"policy/{name}")
+    change = _set_limits(view, name, site, replace(old, settings=own), now)
     detail = ", ".join(f"{key}={value}" for key, value in changes.items())
     return logged(change, now, "set_site_settings", f"{name}: {quote(site)} with {detail}")
 

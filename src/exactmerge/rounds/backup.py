@@ -5,8 +5,9 @@ no site can use it. The write that ends the restore moves the model to its old r
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
+from functools import partial
 from typing import ClassVar, Literal
 
 import msgspec
@@ -24,11 +25,11 @@ from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import (
     admin,
     books,
-    ended_tokens,
     erasure,
     expiry,
-    given_up,
+    going_back,
     history,
+    identities,
     participation,
     people,
     returning,
@@ -53,8 +54,10 @@ from exactmerge.rounds.facts import (
     Volume,
 )
 from exactmerge.rounds.history import Point
-from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.rounds.lineage import NOWHERE, Lineage, Position, forked
+from exactmerge.rounds.intents import Decide
+from exactmerge.rounds.lasting import Lasting
+from exactmerge.rounds.ledger import Is, NotWritten, Put, Transaction, joined
+from exactmerge.rounds.lineage import Lineage, Position, forked
 from exactmerge.rounds.view import Model, View
 
 Withheld = Literal["role", "sealed"]
@@ -63,6 +66,7 @@ STORED = "backed_up"  # the key of the time of the newest snapshot that a backup
 LAST_SNAPSHOTS = "last_snapshots"  # the id of the last one that was stored in each place
 PLACES = 100  # of which the ledger keeps that
 SOURCE = "source/"  # with a model's id: the position of the snapshot that it was last restored from. It outlives it.
+FIRST_WITH_RECORDS = 8  # of the formats: the first in which each site has an Identity
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
 
@@ -100,10 +104,11 @@ class SavedModel(Document, frozen=True):
     ended: frozenset[str] = frozenset()  # see tokens.py
     locked: bool = False
     withheld: Withheld | None = None  # why it was given no uploads. Their sites are among the `lost`.
-    expiry: dict[str, str] = msgspec.field(default_factory=dict)  # see expiry.py
+    expiry: dict[str, str] = msgspec.field(default_factory=dict)  # up to format 7; see expiry.py
     books: dict[str, str] = {}  # noqa: RUF012 - their facts by key; msgspec copies the default
     asked: Asked = Asked()
     ranking: Ranking = Ranking()
+    lasting: dict[str, str] = msgspec.field(default_factory=dict)  # of all its backup's snapshots; only for a restore
 
     @property
     def id(self) -> str:
@@ -128,21 +133,8 @@ class SavedModel(Document, frozen=True):
         listed = {(blob.round, blob.hash) for blob in self.blobs}
         return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
 
-    def with_ended(self, later: frozenset[str]) -> "SavedModel":
-        return replace(self, ended=self.ended.union(later, tokens.of_erased_since(self, self.ended, later)))
-
-    def with_outlived(self, home: "Backup") -> "SavedModel":
-        """With a note of each mark by name that its tokens have outlived, at the other models of its snapshot."""
-        hashes = {site: each.token_hash for site, each in self.sites.items() if each.token_hash}
-        sets = [(each.id, each.ended, each.lives[-1].deletions if each.lives else 0) for each in home.every_model]
-        sets += [(model_id, marks, 0) for model_id, marks in home.ended.items()]
-        notes = (ended_tokens.outlived_at(*each, hashes) for each in sets if each[0] != self.id)
-        return replace(self, ended=self.ended.union(*notes))
-
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
-        own = {site: safeguards.Limits.of(each) for site, each in later.sites.items() if not each.erased}
-        policy, sites = safeguards.tightened(self.policy, self.sites, later.policy, own)
-        return replace(self, policy=policy, sites=sites)
+        return replace(self, policy=safeguards.tightened(self.policy, later.policy))
 
     def sets_aside(self, site: str) -> bool:
         return self.round.sets_aside(site, self.round.number)
@@ -180,9 +172,8 @@ class Backup(Document, frozen=True):
     sources: dict[str, Position] = msgspec.field(default_factory=dict)  # of those `deleted` that had been restored
     series: str = ""  # the same in all snapshots of one backup
     last_snapshots: dict[str, str] = msgspec.field(default_factory=dict)  # by `place_key`; only in a cluster's answer
-    ended: dict[str, frozenset[str]] = msgspec.field(
-        default_factory=dict
-    )  # by id, the sets of the models that it lacks
+    ended: dict[str, frozenset[str]] = msgspec.field(default_factory=dict)  # in format 7, of the models that it lacks
+    lasting: dict[str, str] = msgspec.field(default_factory=dict)  # by their keys; see lasting.py
 
     @property
     def log_sizes(self) -> dict[BlobId, int]:
@@ -203,6 +194,35 @@ class Backup(Document, frozen=True):
 
 def sizes_of(models: Iterable[SavedModel]) -> dict[BlobId, int]:
     return {model.id_of(blob): blob.size for model in models for blob in model.blobs}
+
+
+def _lasting(facts: Mapping[str, str], models: Sequence[SavedModel]) -> Lasting:
+    dates = dict[str, bytes]()
+    for model in models:
+        dates |= expiry.from_format_7(
+            model.id, model.policy, {key: each.encode() for key, each in model.expiry.items()}
+        )
+    found = Lasting.read(dates | {key: value.encode() for key, value in facts.items()}, models)
+    for model in models:
+        found.ended.setdefault(model.id, set()).update(model.ended)
+    return found
+
+
+def lasting_of(backup: Backup) -> Lasting:
+    found = _lasting(backup.lasting, backup.every_model)
+    found.ended |= {model_id: set(marks) for model_id, marks in backup.ended.items()}
+    return found
+
+
+def with_all_that_lasts(models: Sequence[SavedModel], home: Lasting, others: Sequence[Lasting]) -> list[SavedModel]:
+    """For a restore: with all that is known of sites, and an id for each of theirs. `home` is of their snapshot."""
+    known, (*_, ids) = going_back.united([*others, home])
+    facts = {key: value.decode() for key, value in known.facts()}
+
+    def sites_of(model: SavedModel) -> dict[str, Enrolment]:
+        return {site: replace(each, id=ids.get((model.id, site), each.id)) for site, each in model.sites.items()}
+
+    return [replace(model, sites=sites_of(model), lasting=facts) for model in models]
 
 
 def with_lives(backup: Backup, name: str) -> Backup:
@@ -259,9 +279,8 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         withheld=withheld,
         metrics=tuple(item for _, item in sorted(model.means.items())),
         lives=lives_of(view, model),
-        ended=(ended := tokens.for_snapshot(view, model)).union(given_up.outlived(model, ended)),
+        ended=tokens.all_ended(view, model.id),
         locked=model.round.model_id in view.locked,
-        expiry=expiry.saved(view, model),
         books=books.saved(view, model.name),
         asked=replace(model.asked, shown=model.round.number) if may_be_shown else model.asked,
         ranking=model.ranking,
@@ -307,16 +326,6 @@ def stamp(at: float) -> str:
     return f"{datetime.fromtimestamp(at, UTC):%Y%m%d-%H%M%S}"
 
 
-def _ended_without(view: View, models: Iterable[SavedModel]) -> dict[str, frozenset[str]]:
-    """Of the models that were deleted, or that a recovery has given up. An earlier snapshot can bring them back."""
-    found, others = dict[str, set[str]](), {LOG_ID, *(model.id for model in models)}
-    for key in ended_tokens.marks(view):
-        _, model_id, _, mark = key.split("/")
-        if model_id not in others:
-            found.setdefault(model_id, set()).add(mark)
-    return {model_id: frozenset(marks) for model_id, marks in sorted(found.items())}
-
-
 def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
     models = [_saved(view, model, with_uploads) for _, model in sorted(view.models.items()) if model.version >= 0]
     log = sorted(view.log.values(), key=lambda line: line.number)
@@ -332,7 +341,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
         last_snapshots=_last_snapshots(view),
-        ended=_ended_without(view, models),
+        lasting={key: value.decode() for key, value in Lasting.of(view).facts() if f"/{LOG_ID}/" not in key},
         sources={
             model_id: msgspec.json.decode(fact.value, type=Position)
             for model_id in sorted(view.gone)
@@ -343,7 +352,8 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
 
 def _placeholder(saved: SavedModel) -> Round:
     # Its time tells an interrupted restore of these very facts from one of another backup, or by another release.
-    mark = int(digest(encode(msgspec.to_builtins(saved, str_keys=True, order="deterministic")))[:12], 16)
+    facts = msgspec.to_builtins(replace(saved, lasting={}), str_keys=True, order="deterministic")
+    mark = int(digest(encode(facts))[:12], 16)
     return Round(saved.round.model_id, saved.round.layout, saved.round.version_bytes, 0, False, float(mark))
 
 
@@ -402,41 +412,33 @@ def batches_of_lines(lines: Iterable[Action]) -> Iterator[list[Action]]:
     return cut(lines, lambda line: len(encode(line)))
 
 
-def _token_facts(view: View, saved: SavedModel) -> list[Put]:
-    """The ended tokens of both, and the sites less those. Only a ledger that descends from the snapshot knows all."""
-    ended, life = saved.ended | tokens.all_ended(view, saved.id), saved.lives[-1] if saved.lives else None
-    knows_all = life is not None and view.lineage.includes(life.lineage.position)
-    lives_since = range(life.deletions + 1, tokens.deletions_known(view, saved.id) + 1) if life else ()
-    heeded = ended if knows_all else ended - saved.ended  # A snapshot of 0.7.0 does not say which it has outlived.
-    is_in_doubt = tokens.takers_in(ended) or not knows_all or expiry.changed_since(view, saved.id, saved.expiry)
-    facts = [tokens.still_locked(view, saved.id)] if saved.locked or is_in_doubt else []
-    forks = given_up.forks_in(ended)
-    taken_at = life.lineage.position if life else NOWHERE
-    at_heirs = ended_tokens.ended_at_heirs(view, saved.id, saved.ended, taken_at)
-    facts += [tokens.ended(saved.id, each) for each in sorted(saved.ended)]
-    facts += [tokens.ended(saved.id, each) for each in sorted(tokens.of_erased_since(saved, saved.ended, ended))]
-    _, sites = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, saved.sites, taken_at)
-    for site, enrolment in (sites | dict(participation.numbered(sites, saved.round.number))).items():
-        hashed, earlier = enrolment.token_hash or "", [tokens.all_before(site, n) for n in lives_since]
-        earlier = [mark for mark in earlier if not tokens.any_in(ended, [tokens.outlives(hashed, mark)])]
-        if is_erased := tokens.any_in(heeded, map(tokens.erased, earlier)):
-            facts += [tokens.ended(saved.id, each) for each in tokens.of_erased(saved, site)]
-        is_erased = is_erased or tokens.was_erased_since(site, saved.ended, ended)
-        by_name = hashed and (is_erased or at_heirs(site, hashed) or given_up.has_ended(site, hashed, forks, ended))
-        by_name = by_name or tokens.any_in(heeded, earlier)
-        if by_name or tokens.has_ended(view, hashed) or tokens.any_in(ended, [hashed]):
-            enrolment = replace(enrolment, token_hash=None)
-        elif keeper := tokens.keeper(view, site, hashed):
-            enrolment = replace(enrolment, token_hash=None, moved=None, moved_to=keeper.name)
-            facts.append(tokens.taken_over(saved.id, keeper.round.model_id))
-        facts.append(Put(f"site/{saved.name}/{site}", encode(enrolment)))
-    return list(dict.fromkeys(facts))
+def _site_steps(view: View, saved: SavedModel, now: float) -> list[Decide]:
+    saved = replace(saved, sites=saved.sites | dict(participation.numbered(saved.sites, saved.round.number)))
+    heard = _lasting(saved.lasting, [saved])
+    for site, enrolment in saved.sites.items() if saved.format < FIRST_WITH_RECORDS else ():
+        record, later = heard.records.get(enrolment.id), safeguards.as_format_7_knew(view, saved.id, site, enrolment)
+        if record and later and not record.events:
+            heard.records[enrolment.id] = identities.limited(record, saved.id, later, 0.0)
+    erased = (Put(f"site/{saved.name}/{site}", encode(each)) for site, each in saved.sites.items() if each.erased)
+    return [*going_back.steps(view, [heard], now, saved), *_writing(view, batches(erased))]
 
 
-def _deletions(view: View, saved: SavedModel) -> list[Put]:
-    """The marks of ended tokens name a deletion by its number, so no other may get that number here."""
-    last = max([*(life.deletions for life in saved.lives), tokens.last_deletion(saved.ended)])
-    return [Put(f"deleted/{saved.id}", encode(last))] if last > view.deletions.get(saved.id, 0) else []
+def _writing(view: View, some: Iterable[Sequence[Put]]) -> list[Decide]:
+    return [partial(put_new, facts=facts) for facts in some if put_new(view, facts)]
+
+
+def _policy(view: View, saved: SavedModel) -> Put:
+    policy = safeguards.as_the_ledger_knows(view, saved.id, saved.policy)
+    policy = replace(policy, seal_uploads=policy.seal_uploads or admin.SEALED + saved.id in view.raw)
+    if terms := expiry.terms_of(view, saved.id):
+        policy = replace(policy, token_lifetime_s=terms.lifetime_s)
+    return Put(f"policy/{saved.name}", encode(policy))
+
+
+def _is_in_doubt(view: View, saved: SavedModel) -> bool:
+    """Only a ledger that descends from the snapshot knows each revocation since, and only if its sites had records."""
+    knows_all = bool(saved.lives) and view.lineage.includes(saved.lives[-1].lineage.position)
+    return saved.locked or saved.format < FIRST_WITH_RECORDS or not knows_all
 
 
 def _book_facts(saved: SavedModel) -> Iterator[Put]:
@@ -449,20 +451,17 @@ def _book_facts(saved: SavedModel) -> Iterator[Put]:
 
 
 def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
-    """All but the model's own key. Uploads of the round under way go one by one, as revisions give their order."""
+    """Those that go back. Uploads of the round under way go one by one, as revisions give their order."""
     name = saved.name
     entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
-    policy, _ = safeguards.as_the_ledger_knows(view, saved.id, saved.policy, {})
-    policy = replace(policy, seal_uploads=policy.seal_uploads or admin.SEALED + saved.id in view.raw)
-    yield [Put(f"policy/{name}", encode(policy)), Put(f"history/{name}", encode(saved.history))]
+    yield [Put(f"history/{name}", encode(saved.history))]
+    yield from batches([tokens.still_locked(view, saved.id)] * _is_in_doubt(view, saved))
     yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
     yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
     yield [Put(f"asked/{name}", encode(saved.asked)), Put(f"ranking/{name}", encode(saved.ranking))]
     yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
     yield from batches(Put(SOURCE + saved.id, encode(life.lineage.position)) for life in saved.lives[-1:])
-    yield from batches(_token_facts(view, saved))
-    yield from batches(expiry.restored(name, saved.expiry))
     yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
     yield from batches(_book_facts(saved))
     yield from batches(list(entries.values()))
@@ -478,17 +477,19 @@ def put_new(view: View, facts: Sequence[Put], *relied_on: str) -> Transaction | 
 class Finishing:
     """One request's way through a model's facts."""
 
-    def __init__(self, view: View, saved: SavedModel) -> None:
+    def __init__(self, view: View, saved: SavedModel, now: float) -> None:
         self._saved, self._begun = saved, restoring(view, saved.name, saved.round.model_id)
         if view.models[saved.name].round != _placeholder(saved):
             raise Refused(f"model {saved.name} is not being restored from this backup", "conflict")
-        self.batches = list(_fact_batches(view, saved))
+        self._batches = list(_fact_batches(view, saved))
+        rules = (*_site_steps(view, saved, now), *_writing(view, self._batches))
+        self.steps: list[Decide] = [partial(self._step, rule=rule) for rule in rules]
 
-    def add(self, view: View, facts: Sequence[Put]) -> Transaction | None:
+    def _step(self, view: View, rule: Decide) -> Transaction | None:
         if is_restored(view, self._saved):
             return None
         _check_same(view, self._saved.name, self._saved.round.model_id, self._begun)
-        return put_new(view, facts, self._begun.key)
+        return joined([Transaction((self._begun,), ()), rule(view)])
 
     def end(self, view: View, now: float, accepts_exposure: bool = False) -> Transaction | None:
         saved = self._saved
@@ -496,14 +497,16 @@ class Finishing:
         current = forked(
             replace(saved.round, opened_at=now) if saved.round.open else saved.round, now, accepts_exposure
         )
-        current, without = erasure.set_aside_again(view, view.model(saved.name, unfinished=True), current)
-        if (transaction := self.add(view, [Put(self._begun.key, encode(current)), *_deletions(view, saved)])) is None:
+        current, without = erasure.set_aside_again(view, view.model(saved.name, unfinished=True), current, saved.ended)
+        last = Transaction(
+            (NotWritten("identity/", view.revision),), (Put(self._begun.key, encode(current)), _policy(view, saved))
+        )
+        if (transaction := self._step(view, lambda _: last)) is None:
             return None
         if short := missing(view, saved):
             raise Unavailable(f"{len(short)} blobs of model {saved.name} are short of copies; run the restore again")
-        is_short = any(fact.key not in view.raw for facts in self.batches for fact in facts)
-        sites = [fact for fact in _token_facts(view, saved) if fact.key.startswith("site/")]
-        if is_short or put_new(view, sites):  # A token may have ended meanwhile.
+        is_short = any(fact.key not in view.raw for facts in self._batches for fact in facts)
+        if is_short or saved.sites.keys() - view.models[saved.name].sites.keys():
             raise Unavailable(f"some facts of model {saved.name} are not written yet; run the restore again")
         detail = f"{saved.name}: version {saved.version}" + (f"; {without}" if without else "")
         return admin.logged(transaction, now, "restore", detail + returning.ACCEPTED * accepts_exposure)

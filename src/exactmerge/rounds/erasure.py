@@ -4,6 +4,7 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 """
 
 import ast
+from collections.abc import Collection, Iterable
 from functools import reduce
 
 import msgspec
@@ -14,10 +15,20 @@ from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
-from exactmerge.rounds import admin, books, exposure, obstacles, participation, rules, safeguards, tokens, trail
+from exactmerge.rounds import (
+    admin,
+    books,
+    exposure,
+    identities,
+    obstacles,
+    participation,
+    rules,
+    tokens,
+    trail,
+)
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
-from exactmerge.rounds.ledger import Delete, Put, Transaction, Write
+from exactmerge.rounds.ledger import Delete, Put, Transaction, Write, joined
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
 from exactmerge.rounds.view import Model, View
@@ -48,7 +59,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     writes: list[Write] = [write for write in revoking.writes if write.key != key and not trail.line_in(write)]
     writes += [Put(key, encode(replace(left, unused=True))), *map(Delete, _own_keys(name, site))]
     mark = tokens.next_erasure(site, () if old.erased else tokens.all_ended(view, current.model_id))
-    writes += [tokens.ended(current.model_id, mark), Delete(safeguards.site_key(current.model_id, site))]
+    writes.append(tokens.ended(current.model_id, mark))
     if not old.erased:
         writes.append(
             Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
@@ -66,13 +77,32 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         dropped = current.dropped - {site, tag(site)} | {tag(alias)}
         current = replace(current, dropped=dropped, erased=(*current.erased, *doomed))
         writes += [Put(f"entry/{name}/{alias}", encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
-        writes.append(tokens.ended(current.model_id, tokens.erased(entry.upload)))
         writes += admin.redirect(view, model, current).writes
         detail += f"; its upload to round {entry.round} is set aside"
     elif current != model.round:
         writes.append(Put(f"model/{name}", encode(current)))
     guards = tuple(map(view.unchanged, (f"model/{name}", f"asked/{name}", key, *_own_keys(name, site))))
-    return admin.logged(Transaction(guards, tuple(writes)), now, "erase_site", detail)
+    return admin.logged(
+        Transaction(tuple(dict.fromkeys((*guards, *revoking.guards))), tuple(writes)), now, "erase_site", detail
+    )
+
+
+def leave_earlier_models(view: View, name: str, site: str, logged: Iterable[str], now: float) -> Transaction | None:
+    """Keeps the site out of each model of this name that a restore could bring back with it.
+
+    `logged` are the ids of those that the log shows as deleted, which may have been before sites had records.
+    """
+    records = identities.named(view, site)
+    known = (model_id for each in records.values() for model_id in each.models if each.models[model_id] == name)
+    model_ids = sorted({*logged, *known})
+    living = view.models[name].id if name in view.models and site in view.models[name].sites else ""
+    marks = (
+        tokens.ended(each, tokens.next_erasure(site, tokens.all_ended(view, each)))
+        for each in model_ids
+        if each and each != living
+    )
+    change = identities.recorded(view, site, identities.shut_out(view, site, records, model_ids, now))
+    return joined([change, Transaction(tuple(map(view.not_deleted, model_ids)), tuple(marks))])
 
 
 def name_mark(name: str, site: str) -> Put:
@@ -140,18 +170,21 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
     return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
 
 
-def set_aside_again(view: View, model: Model, current: Round) -> tuple[Round, str]:
+def set_aside_again(view: View, model: Model, current: Round, seen: Collection[str]) -> tuple[Round, str]:
     """A round that comes back, less the uploads of sites that were erased since, and words for the log if it had any.
 
-    An erasure ends the token. So a site that still has one was let in after it, and has sent that upload anew.
+    `seen` is the model's set of ended tokens as it was then. Format 7 could put an erased upload itself into that.
     """
     ended = tokens.all_ended(view, current.model_id)
     sites = [
         site
         for site, entry in model.entries.items()
         if entry.round == current.number and not current.sets_aside(site, entry.round)
-        if not tokens.in_force(view, model, site)
-        if entry.upload in current.erased or tokens.any_in(ended, [tokens.erased(entry.upload)])
+        if tokens.was_erased_since(site, seen, ended)
+        or (
+            not tokens.in_force(view, model, site)
+            and (entry.upload in current.erased or tokens.any_in(ended, [tokens.erased(entry.upload)]))
+        )
     ]
     words = f"round {current.number} goes on without the erased {obstacles.listed(sites, 100)}" if sites else ""
     return replace(current, dropped=current.dropped.union(map(tag, sites))), words

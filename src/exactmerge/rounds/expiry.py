@@ -1,12 +1,12 @@
 """When a site's token expires, and when it is renewed. See journal/expiring-tokens.md.
 
-`expiry/MODEL/terms` has the key that seals renewals. A seal is all that makes one valid, so renewing ends no token and
-waits for no write. `expiry/MODEL/DIGEST` is only for the admin's list: the end of the last renewal seen with a token.
+`dates/MODELID/terms` has the key that seals renewals. A seal is all that makes one valid, so renewing ends no token and
+waits for no write. `dates/MODELID/DIGEST` is only for the admin's list: the end of the last renewal seen with a token.
 A backup has that key, so half of a seal is by the key in `sealing`, which stays in the ledger.
 
 A change of the lifetime is one write, so every stored end is read through the changes since. The key of a seen end has
-the number of those before it, as `DIGEST.NUMBER`. `expiry/MODEL/changes` has the changes with the ends they met, and
-`DIGEST.met` those that a token met before a take-over.
+the number of those before it, as `DIGEST.NUMBER`. `dates/MODELID/changes` has the changes with the ends they met, and
+`DIGEST.met` those that a token met before a take-over. All of these outlive the model, and no restore puts them back.
 """
 
 import math
@@ -22,10 +22,10 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy, SiteStatus
-from exactmerge.formats.documents import encode
+from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import CLUSTERS_HALF, Renewal
-from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.facts import Enrolment, Identity, Moved
 from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
 from exactmerge.rounds.view import Model, View
@@ -33,13 +33,16 @@ from exactmerge.rounds.view import Model, View
 # Of a lifetime. A token is renewed at an age between these that follows from its hash, so the sites spread out.
 EARLIEST, LATEST = 1 / 8, 1 / 4
 UNHEARD_S = 120.0  # A renewal that is dated so long after a change may be from a node that had not heard of it.
-SEALING, LIFETIME = "sealing", "lifetime"
+SEALING, TABLE = "sealing", "dates"
+OF_MODEL = TERMS, CHANGES = "terms", "changes"  # Any other item is of one token.
 
 
 class Terms(Struct, frozen=True):
     key: str
     grace_until: float = 0.0  # No token expires before, so those that were in use without a lifetime can be renewed.
     graces: int = 0  # how often one was given
+    lifetime_s: float | None = None  # the policy's
+    set_at: float = 0.0  # when that last changed
 
 
 class Sealing(Struct, frozen=True):
@@ -62,40 +65,38 @@ class Changes(Struct, frozen=True):
     # Each `Enrolment.expires_at` at the last change, with the number of changes before it was set.
     ends: dict[float, int] = {}
 
-    def before(self, enrolment: Enrolment) -> int:
+    def before(self, enrolment: Enrolment | Identity) -> int:
         return self.ends.get(enrolment.expires_at, len(self.lifetimes))
 
-    def since(self, enrolment: Enrolment) -> tuple[Lifetime, ...]:
+    def since(self, enrolment: Enrolment | Identity) -> tuple[Lifetime, ...]:
         return self.lifetimes[self.before(enrolment) :]
 
 
-class Moving(Struct, frozen=True):
-    """Of a token that is being taken over."""
-
-    lifetimes: tuple[Lifetime, ...]  # that it has met, the new model's too
-    expires_at: float  # without a renewal
-    seen_until: int
+def key(model_id: str, item: str) -> str:
+    return f"{TABLE}/{model_id}/{item}"
 
 
-def _terms_key(name: str) -> str:
-    return f"expiry/{name}/terms"
+def _met_key(model_id: str, token_hash: str) -> str:
+    return key(model_id, f"{token_hash[:DIGITS]}.met")
 
 
-def _changes_key(name: str) -> str:
-    return f"expiry/{name}/changes"
+def _seen_key(model_id: str, token_hash: str, lifetimes: int) -> str:
+    return key(model_id, token_hash[:DIGITS] + (f".{lifetimes}" if lifetimes else ""))
 
 
-def _met_key(name: str, token_hash: str) -> str:
-    return f"expiry/{name}/{token_hash[:DIGITS]}.met"
+@lru_cache(maxsize=64)
+def decode_terms(terms: bytes) -> Terms:
+    return decode(terms, Terms, "the terms of a model's tokens")
 
 
-def _seen_key(name: str, token_hash: str, lifetimes: int) -> str:
-    return f"expiry/{name}/{token_hash[:DIGITS]}" + (f".{lifetimes}" if lifetimes else "")
+def terms_of(view: View, model_id: str) -> Terms | None:
+    fact = view.raw.get(key(model_id, TERMS))
+    return decode_terms(fact.value) if fact and fact.value else None
 
 
-def terms_of(view: View, name: str) -> Terms | None:
-    fact = view.raw.get(_terms_key(name))
-    return msgspec.json.decode(fact.value, type=Terms) if fact and fact.value else None
+def lifetime_of(view: View, model_id: str) -> float | None:
+    """Also of a model that is deleted."""
+    return terms.lifetime_s if (terms := terms_of(view, model_id)) else None
 
 
 def _sealing(view: View) -> Sealing | None:
@@ -107,10 +108,13 @@ def lacks_own_key(view: View) -> bool:
     return SEALING not in view.raw and any(model.policy.token_lifetime_s for model in view.models.values())
 
 
-def heed_other_seals(view: View, now: float) -> Transaction:
-    """Lets the renewals that were sealed elsewhere up to now run their time. The first call makes the key."""
+def heed_other_seals(view: View, now: float, lifetime_s: float = 0) -> Transaction:
+    """Lets the renewals that were sealed elsewhere up to now run their time. The first call makes the key.
+
+    `lifetime_s` is that of a model that is being restored.
+    """
     old = _sealing(view) or Sealing(secrets.token_hex(32), now, now)
-    longest = max((model.policy.token_lifetime_s or 0 for model in view.models.values()), default=0)
+    longest = max([lifetime_s, *(model.policy.token_lifetime_s or 0 for model in view.models.values())])
     new = replace(old, since=max(old.since, now), until=max(old.until, now + longest))
     return Transaction((view.unchanged(SEALING),), (Put(SEALING, encode(new)),))
 
@@ -120,28 +124,27 @@ def _decoded(changes: bytes) -> Changes:
     return msgspec.json.decode(changes, type=Changes)
 
 
-def _changes(view: View, name: str) -> Changes:
-    fact = view.raw.get(_changes_key(name))
+def _changes(view: View, model_id: str) -> Changes:
+    fact = view.raw.get(key(model_id, CHANGES))
     return _decoded(fact.value) if fact and fact.value else Changes()
 
 
-def _unlisted(view: View, name: str, end: float) -> float:
+def _unlisted(view: View, model_id: str, end: float) -> float:
     """An end that is set now must not pass for one that a change has met."""
-    while end and end in _changes(view, name).ends:
+    while end and end in _changes(view, model_id).ends:
         end = math.nextafter(end, 0)
     return end
 
 
-def lifetimes(view: View, name: str) -> tuple[Lifetime, ...]:
-    return _changes(view, name).lifetimes
+def lifetimes(view: View, model_id: str) -> tuple[Lifetime, ...]:
+    return _changes(view, model_id).lifetimes
 
 
-def lifetimes_met(view: View, model: Model, site: str) -> tuple[Lifetime, ...]:
+def lifetimes_met(view: View, model_id: str, enrolment: Enrolment | Identity) -> tuple[Lifetime, ...]:
     """By the site's token, at whichever models."""
-    enrolment = model.sites[site]
-    fact = view.raw.get(_met_key(model.name, enrolment.token_hash or ""))
+    fact = view.raw.get(_met_key(model_id, enrolment.token_hash or ""))
     earlier = msgspec.json.decode(fact.value, type=tuple[Lifetime, ...]) if fact and fact.value else ()
-    return (*earlier, *_changes(view, model.name).since(enrolment))
+    return (*earlier, *_changes(view, model_id).since(enrolment))
 
 
 def _after(end: float, changes: Iterable[Lifetime]) -> float:
@@ -151,94 +154,108 @@ def _after(end: float, changes: Iterable[Lifetime]) -> float:
     return end
 
 
-def on_moving(view: View, old: Model, new: Model, site: str, now: float) -> Moving:
-    before, after = old.policy.token_lifetime_s, new.policy.token_lifetime_s
+def moved(view: View, record: Identity, model_id: str, after: float | None, now: float) -> tuple[Identity, list[Put]]:
+    """The record at another model, whose tokens have the lifetime `after`, and the facts that its token has there."""
+    old, new, hashed = terms_of(view, record.home), terms_of(view, model_id), record.token_hash
+    before = old.lifetime_s if old else None
+    end = _end(view, record.home, record) if hashed and before else now + (after or math.inf)
+    seen = seen_until(view, record.home, hashed or "")
+    if hashed is None or (not after and max(end, seen) <= now):  # There it would work again.
+        return replace(record, home=model_id, token_hash=None, moved=None), []
     change = (Lifetime(now, after),) if after and after != before else ()
-    end = _after(end_of(view, old, site) or end_of_new(view, new, now), change)
-    seen = _after(seen_until(view, old.name, old.sites[site].token_hash or ""), change)
-    return Moving((*lifetimes_met(view, old, site), *change), _unlisted(view, new.name, end), int(seen))
+    met, seen = (*lifetimes_met(view, record.home, record), *change), int(_after(seen, change))
+    facts = [Put(_met_key(model_id, hashed), encode(met))] if met else []
+    facts += [seen_now(view, model_id, hashed, seen)] if seen else []
+    was = record.moved or Moved(record.models[record.home], 0, None)
+    move = Moved(was.made_for, was.times + 1, was.renewal_key or (old.key if old else None), new.graces if new else 0)
+    end = _unlisted(view, model_id, _after(end, change)) if after else 0.0
+    return replace(record, home=model_id, expires_at=end, moved=move), facts
 
 
-def brought(view: View, old: Model, new: Model, site: str, now: float) -> list[Put]:
-    """What a token that is being taken over has beside its enrolment."""
-    moving, hashed = on_moving(view, old, new, site, now), old.sites[site].token_hash or ""
-    met = [Put(_met_key(new.name, hashed), encode(moving.lifetimes))] if moving.lifetimes else []
-    return [*met, seen_now(view, new.name, hashed, moving.seen_until)] if moving.seen_until else met
+def forgotten(view: View, model_id: str, token_hash: str) -> list[Delete]:
+    return [
+        Delete(key)
+        for key in (*seen_keys(view, model_id, token_hash), _met_key(model_id, token_hash))
+        if key in view.raw
+    ]
 
 
-def forgotten(view: View, name: str, token_hash: str) -> list[Delete]:
-    return [Delete(key) for key in (*seen_keys(view, name, token_hash), _met_key(name, token_hash)) if key in view.raw]
-
-
-def seen_keys(view: View, name: str, token_hash: str) -> dict[str, int]:
+def seen_keys(view: View, model_id: str, token_hash: str) -> dict[str, int]:
     """Those that exist, each with the number of the lifetime's changes before it."""
-    keys = {_seen_key(name, token_hash, count): count for count in range(len(lifetimes(view, name)) + 1)}
+    keys = {_seen_key(model_id, token_hash, count): count for count in range(len(lifetimes(view, model_id)) + 1)}
     return {key: count for key, count in keys.items() if key in view.raw}
 
 
-def seen_until(view: View, name: str, token_hash: str) -> int:
-    ends = ((int(view.raw[key].value or 0), count) for key, count in seen_keys(view, name, token_hash).items())
-    return max((int(_after(end, lifetimes(view, name)[count:])) for end, count in ends), default=0)
+def seen_until(view: View, model_id: str, token_hash: str) -> int:
+    ends = ((int(view.raw[key].value or 0), count) for key, count in seen_keys(view, model_id, token_hash).items())
+    return max((int(_after(end, lifetimes(view, model_id)[count:])) for end, count in ends), default=0)
 
 
-def seen_now(view: View, name: str, token_hash: str, end: int) -> Put:
-    return Put(_seen_key(name, token_hash, len(lifetimes(view, name))), encode(end))
+def seen_now(view: View, model_id: str, token_hash: str, end: int) -> Put:
+    return Put(_seen_key(model_id, token_hash, len(lifetimes(view, model_id))), encode(end))
 
 
 def first_terms(view: View, model: Model) -> list[Put]:
     """For the first sites of a model that was created with a lifetime."""
-    is_lacking = model.policy.token_lifetime_s and not terms_of(view, model.name)
-    return [Put(_terms_key(model.name), encode(Terms(secrets.token_hex(32))))] if is_lacking else []
+    terms = Terms(secrets.token_hex(32), lifetime_s=model.policy.token_lifetime_s)
+    is_lacking = model.policy.token_lifetime_s and not terms_of(view, model.id)
+    return [Put(key(model.id, TERMS), encode(terms))] if is_lacking else []
 
 
 def new_terms(view: View, model: Model, policy: Policy, now: float) -> list[Put]:
-    """For a change to this policy."""
+    """For a change to this policy. It also meets the tokens of sites that a restore has left out."""
     before, after = model.policy.token_lifetime_s, policy.token_lifetime_s
-    if after is None or after == before:
+    if after == before:
         return []
-    old = terms_of(view, model.name) or Terms(secrets.token_hex(32))
-    earlier, change = _changes(view, model.name), Lifetime(now, after)
-    if before is None and model.sites:
-        terms = replace(old, grace_until=now + after, graces=old.graces + 1)
-    else:
-        terms = replace(old, grace_until=_after(old.grace_until, [change]))
+    old = terms_of(view, model.id) or Terms(secrets.token_hex(32))
+    terms = replace(old, lifetime_s=after, set_at=max(now, math.nextafter(old.set_at, math.inf)))
+    if after is None:
+        return [Put(key(model.id, TERMS), encode(terms))]
+    earlier, change = _changes(view, model.id), Lifetime(now, after)
     # The change's line in the log fails the write if a token has been given out meanwhile.
-    ends = {each.expires_at: earlier.before(each) for each in model.sites.values() if each.token_hash}
-    changes = Changes((*earlier.lifetimes, change), ends)
-    return [Put(_terms_key(model.name), encode(terms)), Put(_changes_key(model.name), msgspec.json.encode(changes))]
+    own = (each for each in view.identities.values() if each.home == model.id and each.token_hash)
+    changes = Changes((*earlier.lifetimes, change), {each.expires_at: earlier.before(each) for each in own})
+    if before is None and changes.ends:
+        terms = replace(terms, grace_until=now + after, graces=old.graces + 1)
+    else:
+        terms = replace(terms, grace_until=_after(old.grace_until, [change]))
+    return [Put(key(model.id, TERMS), encode(terms)), Put(key(model.id, CHANGES), msgspec.json.encode(changes))]
 
 
 def end_of_new(view: View, model: Model, now: float) -> float:
     """For the enrolment of a token that is given out now."""
-    return _unlisted(view, model.name, now + model.policy.token_lifetime_s) if model.policy.token_lifetime_s else 0.0
+    return _unlisted(view, model.id, now + model.policy.token_lifetime_s) if model.policy.token_lifetime_s else 0.0
 
 
-def _key(terms: Terms, enrolment: Enrolment) -> str:
+def _key(terms: Terms, enrolment: Enrolment | Identity) -> str:
     return (enrolment.moved and enrolment.moved.renewal_key) or terms.key
 
 
 def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) -> float | None:
     """Of the site's token with this renewal. None if it has no token, or one that does not expire."""
     enrolment = model.sites[site]
-    if not (model.policy.token_lifetime_s and enrolment.token_hash and (terms := terms_of(view, model.name))):
-        return None
-    key = _key(terms, enrolment)
+    expires = model.policy.token_lifetime_s and enrolment.token_hash and terms_of(view, model.id)
+    return _end(view, model.id, enrolment, renewal) if expires else None
+
+
+def _end(view: View, model_id: str, enrolment: Enrolment | Identity, renewal: Renewal | None = None) -> float:
+    terms, hashed = decode_terms(view.raw[key(model_id, TERMS)].value or b""), enrolment.token_hash or ""
     renewed_until = 0.0
-    if renewal and renewal.is_sealed(key, enrolment.token_hash):
+    if renewal and renewal.is_sealed(_key(terms, enrolment), hashed):
         issued_at, expires_at = map(float, renewal[:2])
-        if (own := _sealing(view)) and not renewal.is_sealed(own.key, enrolment.token_hash, CLUSTERS_HALF):
+        if (own := _sealing(view)) and not renewal.is_sealed(own.key, hashed, CLUSTERS_HALF):
             issued_at, expires_at = min(issued_at, own.since), min(expires_at, own.until)
-        since = (each for each in lifetimes_met(view, model, site) if each.at > issued_at - UNHEARD_S)
+        since = (each for each in lifetimes_met(view, model_id, enrolment) if each.at > issued_at - UNHEARD_S)
         renewed_until = _after(expires_at, since)
     came_later = enrolment.moved is not None and enrolment.moved.graces == terms.graces
-    own_end = _after(enrolment.expires_at, _changes(view, model.name).since(enrolment))
+    own_end = _after(enrolment.expires_at, _changes(view, model_id).since(enrolment))
     return max(own_end, 0.0 if came_later else terms.grace_until, renewed_until)
 
 
 def known_end(view: View, model: Model, site: str) -> float | None:
     """With the last renewal that the site was seen to have."""
     end = end_of(view, model, site)
-    return None if end is None else max(end, seen_until(view, model.name, model.sites[site].token_hash or ""))
+    return None if end is None else max(end, seen_until(view, model.id, model.sites[site].token_hash or ""))
 
 
 def with_ends(view: View, model: Model, sites: Iterable[SiteStatus], now: float) -> list[SiteStatus]:
@@ -258,8 +275,8 @@ def check(named: SiteName, end: float, now: float) -> None:
 
 def surely_past(view: View, model: Model, site: str, shown: Renewal | None) -> float:
     """A new renewal's date must be past this, or its site would drop it, or an earlier change would apply to it."""
-    enrolment, terms = model.sites[site], terms_of(view, model.name)
-    times = [each.at + UNHEARD_S for each in lifetimes_met(view, model, site)]
+    enrolment, terms = model.sites[site], terms_of(view, model.id)
+    times = [each.at + UNHEARD_S for each in lifetimes_met(view, model.id, enrolment)]
     if shown and terms and shown.is_sealed(_key(terms, enrolment), enrolment.token_hash or ""):
         times.append(shown.issued_at)
     return max(times, default=0.0) + 1
@@ -269,7 +286,7 @@ def renewal_due(
     view: View, model: Model, site: str, end: float, now: float, dated: float | None = None
 ) -> Renewal | None:
     """`dated` is earlier than `now` while the clocks are split, so that no later change of the lifetime misses it."""
-    lifetime_s, hashed, terms = model.policy.token_lifetime_s, model.sites[site].token_hash, terms_of(view, model.name)
+    lifetime_s, hashed, terms = model.policy.token_lifetime_s, model.sites[site].token_hash, terms_of(view, model.id)
     if not (lifetime_s and hashed and terms):
         return None
     age = EARLIEST + (LATEST - EARLIEST) * int(hashed[:8], 16) / 16**8
@@ -286,32 +303,26 @@ def note_seen(view: View, seen: Mapping[SiteName, Renewal]) -> Transaction | Non
         if not (model and site in model.sites and (hashed := model.sites[site].token_hash)):
             continue
         if (end := int(end_of(view, model, site, renewal) or 0)) > (known_end(view, model, site) or 0):
-            guards.append(view.unchanged(_terms_key(name)))
+            guards.append(view.unchanged(key(model.id, TERMS)))
             guards.append(view.unchanged(f"site/{name}/{site}"))
-            noting = seen_now(view, name, hashed, end)
-            writes += [noting, *(Delete(key) for key in seen_keys(view, name, hashed) if key != noting.key)]
+            noting = seen_now(view, model.id, hashed, end)
+            writes += [noting, *(Delete(each) for each in seen_keys(view, model.id, hashed) if each != noting.key)]
     return Transaction(tuple(dict.fromkeys(guards)), tuple(writes)) if writes else None
 
 
-def saved(view: View, model: Model) -> dict[str, str]:
-    """For a backup, by the last part of each key."""
-    changes = range(len(lifetimes(view, model.name)) + 1)
-    seen = (_seen_key(model.name, each.token_hash or "", count) for each in model.sites.values() for count in changes)
-    met = (_met_key(model.name, each.token_hash or "") for each in model.sites.values())
-    keys = (_terms_key(model.name), _changes_key(model.name), *seen, *met)
-    return {key.rpartition("/")[2]: (view.raw[key].value or b"").decode() for key in keys if key in view.raw}
+def merged(own: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Two histories' items of one model. The later lifetime holds, and for each token the later end or longer list."""
+    own_at, other_at = (decode_terms(each[TERMS]).set_at if TERMS in each else -1 for each in (own, other))
+    kept = {**own, **other} if other_at > own_at else {**other, **own}
+    both = (own.keys() & other.keys()).difference(OF_MODEL)
+    return kept | {item: max(own[item], other[item], key=lambda value: (len(value), value)) for item in both}
 
 
-def at_deletion(view: View, model: Model) -> Write:
-    key, changes = f"{LIFETIME}/{model.round.model_id}", lifetimes(view, model.name)
-    return Put(key, encode(changes[-1])) if changes else Delete(key)
-
-
-def changed_since(view: View, model_id: str, facts: Mapping[str, str]) -> bool:
-    """Whether the deleted model had a lifetime that its snapshot has not seen, under which tokens may have expired."""
-    last, seen = view.raw.get(f"{LIFETIME}/{model_id}"), _decoded(facts.get("changes", "{}").encode()).lifetimes
-    return last is not None and msgspec.json.decode(last.value or b"", type=Lifetime) not in seen
-
-
-def restored(name: str, facts: Mapping[str, str]) -> list[Put]:
-    return [Put(f"expiry/{name}/{item}", value.encode()) for item, value in facts.items()]
+def from_format_7(model_id: str, policy: Policy, items: Mapping[str, bytes]) -> dict[str, bytes]:
+    """By their keys, the facts that it had under `expiry/MODEL/`."""
+    facts = {key(model_id, item): value for item, value in items.items()}
+    if TERMS in items:
+        set_at = max((each.at for each in _decoded(items.get(CHANGES, b"{}")).lifetimes), default=0.0)
+        terms = replace(decode_terms(items[TERMS]), lifetime_s=policy.token_lifetime_s, set_at=set_at)
+        facts[key(model_id, TERMS)] = encode(terms)
+    return facts

@@ -13,7 +13,7 @@ from exactmerge.formats.charges import Charge
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.manifest import Fixed, Piece, Result
 from exactmerge.formats.pack import digest
-from exactmerge.formats.review import Measures, Refusal, Settings
+from exactmerge.formats.review import Measures, Refusal, Setting, Settings
 
 BlobKind = Literal["upload", "version", "records"]
 LOG_ID = "log"  # in the place of a model's id, in the names of the log's blobs
@@ -179,7 +179,37 @@ class Moved(Struct, frozen=True):
     graces: int = 0  # that this model gave before the token came, and that are not for it; see expiry.py
 
 
+EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon"]
+
+
+class Event(Struct, frozen=True, order=True, array_like=True):
+    """A change of an Identity. By these, two histories can tell which of them has missed what."""
+
+    at: float
+    number: int  # of the events before it
+    kind: EventKind
+    model_id: str
+
+
+class Identity(Struct, frozen=True, omit_defaults=True):
+    """A site's lasting record, which has no name; see identities.py."""
+
+    token_hash: str | None
+    home: str  # the id of the model that the token is for
+    models: dict[str, str]  # the names of all that have had the site, by their ids
+    expires_at: float = 0.0
+    moved: Moved | None = None
+    max_examples: int | None = None
+    epsilon: Setting | None = None
+    barred: frozenset[str] = frozenset()  # the ids of the models whose last word on it is a revocation or an erasure
+    events: tuple[Event, ...] = ()  # none if nothing has changed since a release before 0.8.0
+    withdrawals: int = 0  # how often the site has withdrawn records
+    withdrawn: dict[str, int] = {}  # by model id, the newest version from which none of its work may count
+
+
 class Enrolment(Struct, frozen=True):
+    """A site at one model. Its token and its limits are copies of what its Identity says."""
+
     token_hash: str | None  # None once revoked
     max_examples: int | None = None
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
@@ -193,6 +223,7 @@ class Enrolment(Struct, frozen=True):
     moved_to: str | None = None  # the model that has taken its token over
     paid_before: int | None = None  # private rounds at the model that it came from; None if it never pushed there
     settings: Settings = {}  # that it gets in place of the model's
+    id: str = ""  # of its Identity; none for what is left of an erased site
 
 
 class Entry(Struct, frozen=True):

@@ -4,7 +4,7 @@ Every change has a revision, and revisions only grow. A call that fails or times
 a write may have landed all the same.
 """
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -57,6 +57,14 @@ class Transaction:
 
     guards: tuple[Guard, ...]
     writes: tuple[Write, ...]
+
+
+def joined(parts: Iterable[Transaction | None]) -> Transaction | None:
+    """As one, or None if they write nothing."""
+    whole = list(filter(None, parts))
+    guards = dict.fromkeys(guard for each in whole for guard in each.guards)
+    writes = dict.fromkeys(write for each in whole for write in each.writes)
+    return Transaction(tuple(guards), tuple(writes)) if writes else None
 
 
 class Change(Struct, frozen=True, gc=False):

@@ -47,12 +47,12 @@ def _past(model: SavedModel, snapshots: Sequence[Snapshot]) -> Iterator[SavedMod
 
 
 def _standing_in(was: SavedModel, model: SavedModel) -> SavedModel:
-    """With the revocations, erasures and safeguards that came since, which a restore looks for in later snapshots."""
+    """With the safeguards that came since, and without the uploads of sites that were erased since."""
     erased = {
         entry.upload for site, entry in was.uploads.items() if tokens.was_erased_since(site, was.ended, model.ended)
     }
     blobs = [blob for blob in was.blobs if blob.kind != "upload" or blob.hash not in erased]
-    return replace(was.with_ended(model.ended).as_strict_as(model), blobs=blobs)
+    return replace(was.as_strict_as(model), blobs=blobs)
 
 
 def home_of(model: SavedModel, taken: Snapshot, snapshots: Sequence[Snapshot]) -> Snapshot:

@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import expiry
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Copies
 from exactmerge.rounds.ledger import Change, Put, Snapshot
@@ -25,6 +24,5 @@ def _facts(saved: SavedModel) -> Iterator[Put]:
     yield from (Put(f"pin/{name}/{number}", b"1") for number in saved.pins)
     yield from (Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics)
     yield from (Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items())
-    yield from expiry.restored(name, saved.expiry)
     yield from (Put(f"entry/{name}/{site}", encode(item)) for site, item in saved.entries.items())
     yield from (Put(saved.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in saved.blobs)

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.review import SETTINGS, Setting, Settings, plain
+from exactmerge.formats.review import SETTINGS, Setting, Settings, plain, with_epsilon
 from exactmerge.rounds.view import Model
 
 
@@ -21,7 +21,7 @@ def of(model: Model, site: str | None) -> Settings:
 
 
 def check_count(central: Settings, site: str | None = None, own: Settings | None = None) -> None:
-    """A client takes no answer that has more."""
-    if (count := len(changed(central, own or {}))) > SETTINGS:
+    """A client takes no answer that has more. `epsilon` does not count, since a restore may have to add it."""
+    if (count := len(with_epsilon(changed(central, own or {}), None))) > SETTINGS:
         whose = f"site {quote(site)}, with its own," if site else "the model"
         raise Refused(f"{whose} would have {count} settings, and the limit is {SETTINGS}; remove some")

@@ -28,10 +28,11 @@ class Fate(Enum):
     KEEP = "the later facts"
     UNITE = "the facts of both"
     STRICTER = "the earlier facts, each made as strict as the later one"
+    MERGE = "what all histories know, merged by going_back.py"
 
 
 CLUSTER, NODE, MODEL, MODEL_ID = Owner
-ROLL_BACK, KEEP, UNITE, STRICTER = Fate
+ROLL_BACK, KEEP, UNITE, STRICTER, MERGE = Fate
 Mark = Literal[1]  # of a key that speaks by being there, or by its revision
 
 
@@ -90,18 +91,20 @@ _DECLARED = (
     Table("asked/MODEL", facts.Asked, MODEL, ROLL_BACK, "asked"),
     Table("ranking/MODEL", facts.Ranking, MODEL, ROLL_BACK, "ranking"),
     Table("scored/MODEL/NUMBER", Mark, MODEL, ROLL_BACK, is_saved=False),  # written with each score of that site
-    Table("expiry/MODEL/ITEM", "expiry.Terms | expiry.Changes | list[expiry.Lifetime] | int", MODEL, ROLL_BACK),
+    Table("expiry/MODEL/ITEM", object, MODEL, ROLL_BACK, is_saved=False),  # `dates` up to format 7, until it is moved
     Table("restored/MODEL", "list[backup.Life]", MODEL, ROLL_BACK),  # the lives that it was restored from
-    Table("enrolled/MODEL", tuple[int, int], MODEL, ROLL_BACK, is_saved=False),  # see given_up.py
+    Table("enrolled/MODEL", tuple[int, int], MODEL, ROLL_BACK, is_saved=False),  # left by format 7
     Table("row/MODEL/BOOK/PATH", object, MODEL, ROLL_BACK),  # a record that has yet to move into a volume; see books.py
     Table("volume/MODEL/BOOK/NUMBER", facts.Volume, MODEL, ROLL_BACK),  # The log's have no MODEL, and share its fate.
     Table("blob/MODELID.ROUND/KIND/HASH", facts.Copies, MODEL, ROLL_BACK),  # So do the log's blobs.
     Table("deleted/MODELID", int, MODEL_ID, STRICTER, "deletions"),  # how often, since a restore can bring it back
     Table("source/MODELID", "lineage.Position", MODEL_ID, ROLL_BACK),  # of the snapshot that it was last restored from
     Table("sealed/MODELID", Mark, MODEL_ID, KEEP),  # Its uploads were sealed when it was last deleted.
-    Table("lifetime/MODELID", "expiry.Lifetime", MODEL_ID, KEEP),  # its tokens' when it was last deleted
-    Table("safeguards/PATH", "Policy | safeguards.Limits", MODEL_ID, STRICTER),  # MODELID, or MODELID/DIGEST for a site
-    Table("token/MODELID/ended/DIGEST", Mark, MODEL_ID, UNITE),  # one that no restore may revive; see tokens.py
+    Table("lifetime/MODELID", object, MODEL_ID, KEEP),  # left by format 7
+    Table("safeguards/PATH", "Policy | safeguards.Limits", MODEL_ID, STRICTER),  # MODELID; format 7 added /DIGEST
+    Table("token/MODELID/ended/DIGEST", Mark, MODEL_ID, MERGE),  # of a token that has ended, or an erased name
+    Table("dates/MODELID/ITEM", "expiry.Terms | expiry.Changes | list[expiry.Lifetime] | int", MODEL_ID, MERGE),
+    Table("identity/ID", facts.Identity, CLUSTER, MERGE, "identities"),
     Table("locked/MODELID", "Mark | str | list[str]", MODEL_ID, UNITE, "locked"),  # until the admin confirms its sites
 )
 TABLES = {table.name: table for table in _DECLARED}

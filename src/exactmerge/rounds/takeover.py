@@ -1,6 +1,6 @@
 """A model takes over another's sites, whose tokens then work for it alone. See journal/taking-over-sites.md.
 
-A token still names the model that it was made for. The enrolment that has it now records that name, so it is found
+A token still names the model that it was made for. The site's record keeps that name, so it is found
 after that model is deleted, and in a restored backup.
 """
 
@@ -15,29 +15,28 @@ from exactmerge.rounds import (
     admin,
     charges,
     expiry,
+    identities,
     obstacles,
     participation,
     refusals,
-    safeguards,
     tokens,
 )
-from exactmerge.rounds.facts import Enrolment, Moved
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.ledger import Put, Transaction, joined
 from exactmerge.rounds.view import Model, View
 
 AT_ONCE = 16  # sites in one transaction, to stay within etcd's limit
 
 
 def holder(view: View, claimed: SiteName, token: str) -> SiteName:
-    """Whom the token stands for now, if it was taken over. A restored model may still list it, with fewer moves."""
-    found, most = claimed, 0
+    """Whom the token stands for now, if it was taken over."""
     for name, model in view.models.items():
         enrolment = model.sites.get(claimed.site)
         if not (enrolment and (moved := enrolment.moved) and moved.made_for == claimed.model):
             continue
-        if moved.times > most and token_matches(token, enrolment.token_hash or ""):
-            found, most = SiteName(name, claimed.site), moved.times
-    return found
+        if token_matches(token, enrolment.token_hash or ""):
+            return SiteName(name, claimed.site)
+    return claimed
 
 
 def moved_to(name: str) -> Refused:
@@ -66,10 +65,11 @@ def check(old: Model, new: Model) -> None:
         )
 
 
-def can_move(old: Model, new: Model, site: str) -> bool:
-    """A site that the new model has enrolled or revoked itself stays as it is."""
-    there = new.sites.get(site)
-    return site in old.sites and bool(old.sites[site].token_hash) and (there is None or there.moved_to is not None)
+def can_move(view: View, old: Model, new: Model, site: str) -> bool:
+    """A site that the new model has enrolled, revoked or erased itself stays as it is."""
+    if site not in old.sites or not old.sites[site].token_hash or new.id in identities.of(view, old, site)[1].barred:
+        return False
+    return site not in new.sites or new.sites[site].moved_to is not None
 
 
 def move(
@@ -77,14 +77,16 @@ def move(
 ) -> Transaction | None:
     old, new = view.model(source), view.model(name)
     check(old, new)
-    if not (moving := [site for site in sites if can_move(old, new, site)]):
+    if not (moving := [site for site in sites if can_move(view, old, new, site)]):
         return None
-    writes = expiry.first_terms(view, new)
+    writes, changes = expiry.first_terms(view, new), list[Transaction]()
     # Its line in the log fails the write if another has given out a number meanwhile.
     for number, site in enumerate(moving, participation.next_number(new.sites)):
-        was = old.sites[site]
-        writes.append(Put(f"site/{name}/{site}", encode(_arrived(view, old, new, site, number, now))))
-        writes.append(Put(f"site/{source}/{site}", encode(replace(was, token_hash=None, moved=None, moved_to=name))))
+        site_id, record = identities.of(view, old, site)
+        record, dates = expiry.moved(view, record, new.id, new.policy.token_lifetime_s, now)
+        record = identities.after(record, "moved", new.id, now, models=record.models | {new.id: name})
+        enrolments = {source: replace(old.sites[site], id=site_id), name: _arrived(old, new, site, site_id, number)}
+        changes += [identities.recorded(view, site, {site_id: record}, enrolments), Transaction((), tuple(dates))]
         known = charges.taken_over(old, new, site)
         if site in new.sites:
             known = refusals.of_all_so_far(new, known)
@@ -92,29 +94,20 @@ def move(
             writes.append(Put(refusals.key(new, site), encode(known)))
     policies = (f"policy/{name}", f"policy/{source}")
     relied_on = (*policies, *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
-    mark = tokens.taken_over(old.round.model_id, new.round.model_id)
-    brought = (write for site in moving for write in expiry.brought(view, old, new, site, now))
-    limited = (site for site in moving if safeguards.Limits.of(old.sites[site]) != safeguards.Limits())
-    limits = (safeguards.of_site(new, site, old.sites[site]) for site in limited)
-    transaction = Transaction(tuple(map(view.unchanged, relied_on)), (*writes, *brought, *limits, mark))
+    transaction = joined([Transaction(tuple(map(view.unchanged, relied_on)), tuple(writes)), *changes])
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
 
 
-def _arrived(view: View, old: Model, new: Model, site: str, number: int, now: float) -> Enrolment:
-    was, terms = old.sites[site], expiry.terms_of(view, old.name)
-    earlier = was.moved or Moved(old.name, 0, None)
-    key, new_terms = earlier.renewal_key or (terms.key if terms else None), expiry.terms_of(view, new.name)
-    moving = expiry.on_moving(view, old, new, site, now)
+def _arrived(old: Model, new: Model, site: str, site_id: str, number: int) -> Enrolment:
     there = new.sites.get(site) or Enrolment(
         None, unused=True, first_round=new.round.number + (not new.round.open), number=number
     )
     return replace(
-        was,
+        old.sites[site],
+        id=site_id,
         unused=there.unused,
         number=there.number,
         numbered_in=there.numbered_in,
         first_round=there.first_round,
-        expires_at=moving.expires_at,
-        moved=Moved(earlier.made_for, earlier.times + 1, key, new_terms.graces if new_terms else 0),
         paid_before=charges.paid_on_last_records(old, site),
     )

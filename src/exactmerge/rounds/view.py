@@ -24,6 +24,7 @@ from exactmerge.rounds.facts import (
     Entry,
     Founding,
     Generation,
+    Identity,
     Member,
     Outcome,
     Person,
@@ -106,6 +107,10 @@ class Model:
     roll: Roll = field(default_factory=Roll, compare=False)
     turnout: Turnout = field(default_factory=Turnout, compare=False)  # brought up to date by sampling.py
     earlier_uploads: Sizes | None = field(default=None, compare=False)  # those that entries name; made by room.py
+
+    @property
+    def id(self) -> str:
+        return self.round.model_id
 
     @property
     def version(self) -> int:
@@ -320,6 +325,8 @@ class View:
     gone: frozenset[str] = frozenset()  # ids of the models that are deleted and not restored
     locked: set[str] = field(default_factory=set)  # ids of the models whose sites the admin has yet to confirm
     ended: set[str] = field(default_factory=set)  # the digests of all models' ended tokens; see tokens.py
+    identities: dict[str, Identity] = field(default_factory=dict)
+    namesakes: dict[str, frozenset[str]] = field(default_factory=dict)  # their ids, by the digest of the site's name
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
     log: dict[str, Action] = field(default_factory=dict)
     rows: dict[str, bytes] = field(default_factory=dict)  # of all books, the log too, by their whole keys
@@ -485,6 +492,9 @@ class View:
             held.update(self, rest, value)
             if table == "log":
                 _put(self.rows, f"log/{rest}", value)
+            elif table == "identity":
+                name = rest.partition("-")[0]
+                self.namesakes[name] = self.namesakes.get(name, frozenset()) | {rest}
         elif table == "token" and value and "/ended/" in rest:
             self.ended.add(rest.rpartition("/")[2])
         elif table == "cluster":

@@ -12,7 +12,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.people import AdminStatus
-from exactmerge.rounds import backup, people, trail
+from exactmerge.rounds import backup, expiry, people, trail
 from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel
 from exactmerge.rounds.facts import Placed
 from exactmerge.server import host
@@ -141,12 +141,12 @@ async def finish_restore(call: Call) -> None:
     saved.check()
     if backup.is_restored(mirror.view, saved):
         return
-    finishing = backup.Finishing(mirror.view, saved)
-    for facts in finishing.batches:
-        if finishing.add(mirror.view, facts):
-            await mirror.transact(partial(finishing.add, facts=facts))
-    if saved.policy.token_lifetime_s:
-        await renewing.heed_other_seals(call.services)
+    finishing = backup.Finishing(mirror.view, saved, host.wall())
+    for step in finishing.steps:
+        if step(mirror.view):
+            await mirror.transact(step)
+    if lifetime_s := expiry.lifetime_of(mirror.view, saved.id):
+        await renewing.heed_other_seals(call.services, lifetime_s)
     await mirror.transact(lambda view: finishing.end(view, host.wall(), accepts))
 
 

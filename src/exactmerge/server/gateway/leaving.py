@@ -10,10 +10,10 @@ from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, receipts, tokens
+from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, receipts
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.intents import Decide, Intent
-from exactmerge.rounds.ledger import Guard, Transaction
+from exactmerge.rounds.ledger import Guard, Transaction, joined
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.view import View
 from exactmerge.server import host
@@ -79,7 +79,7 @@ async def erase_site(call: Call) -> None:
             await binding.amend_all(store, Title(name, filing.BOOK), partial(erasure.leave_batch, number=number))
             await binding.amend_all(store, Title(name, receipts.BOOK), partial(receipts.without, site=number))
         if alias or is_known:
-            await _leave_deleted_models(store, intent, name, site)
+            await _leave_earlier_models(store, intent, name, site)
             await _leave_log(store, intent, name, site, alias or "a site of the deleted model")
         ending = partial(erasure_requests.next_write, intent=intent, name=name, site=site, alias=alias)
         while not erasure_requests.has_ended(store.mirror.view, intent):
@@ -103,18 +103,17 @@ async def _is_in_log(store: Store, name: str, site: str) -> bool:
     return False
 
 
-async def _leave_deleted_models(store: Store, intent: Intent, name: str, site: str) -> None:
-    """Only the log knows which ids this name has had. One that is back may have been restored without the site."""
+async def _leave_earlier_models(store: Store, intent: Intent, name: str, site: str) -> None:
+    def leave(view: View) -> Transaction | None:
+        guards = Transaction((_no_namesake(view, name, site),), ())
+        return joined([guards, erasure.leave_earlier_models(view, name, site, logged, host.wall())])
 
-    def mark(model_id: str, view: View) -> Transaction:
-        guards = view.not_deleted(model_id), _no_namesake(view, name, site)
-        return Transaction(guards, tuple(tokens.erased_after_deletion(view, model_id, site)))
-
+    logged = list[str]()
     if by_detail := {f"{name}: id {model_id}": model_id for model_id in store.mirror.view.deletions}:
         lines = binding.rows(store, books.LOG, Action)
         details = {line.detail.partition(",")[0] async for line in lines if line.action == "delete_model"}
-        for detail in sorted(details & by_detail.keys()):
-            await _write(store, intent, partial(mark, by_detail[detail]))
+        logged = [by_detail[detail] for detail in details & by_detail.keys()]
+    await _write(store, intent, leave)
 
 
 async def _leave_log(store: Store, intent: Intent, name: str, site: str, whose: str) -> None:

@@ -12,7 +12,7 @@ from exactmerge.checkpoints import targets
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin, intents, safeguards, status, tokens
+from exactmerge.rounds import admin, intents, status, tokens
 from exactmerge.rounds.facts import BlobId, Enrolment
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -36,7 +36,7 @@ from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
 from exactmerge.server.store.waiting import all_of
 
-SITES_AT_ONCE = 100  # in one transaction, to stay within etcd's limit
+SITES_AT_ONCE = 40  # in one transaction, to stay within etcd's limit
 CHECK_S = 120.0
 CHECK_PASSES = 3
 CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
@@ -72,10 +72,6 @@ async def delete_model(call: Call) -> None:
     `id` is the one in the model's status. So a repeat is safe, even once another model has the name.
     """
     name, model_id = call.path("model"), call.query(DeleteQuery).id
-    mirror = call.services.mirror
-    await mirror.sync()
-    for sites in safeguards.to_record(mirror.view, name, model_id):
-        await mirror.transact(partial(safeguards.record, name=name, sites=sites))
     await change(
         call, about(NAMES, name), lambda view: admin.delete_model(view, name, model_id, host.wall()), model_id, "delete"
     )

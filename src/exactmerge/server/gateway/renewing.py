@@ -53,9 +53,9 @@ def renew(call: Call) -> float | None:
     return end
 
 
-async def heed_other_seals(services: Services) -> None:
+async def heed_other_seals(services: Services, lifetime_s: float = 0) -> None:
     now = (await services.clock.read()).latest
-    await services.mirror.transact(lambda view: expiry.heed_other_seals(view, now))
+    await services.mirror.transact(lambda view: expiry.heed_other_seals(view, now, lifetime_s))
 
 
 async def note_seen(services: Services) -> None:

@@ -36,14 +36,19 @@ async def take_over_sites(call: Call) -> TakenOver:
         changing.check_granted(call, intent)
     old = view.models.get(source)
     with_tokens = (site for site, enrolment in old.sites.items() if enrolment.token_hash) if old else ()
-    stayed = sorted(site for site in with_tokens if old and not takeover.can_move(old, call.model, site))
+    stayed = sorted(
+        site for site in with_tokens if old and not takeover.can_move(call.services.view, old, call.model, site)
+    )
     return TakenOver(view.outcomes[both[0].name].moved or 0, stayed)
 
 
 async def _move_all(call: Call, asked: TakeOver, both: list[Intent]) -> None:
     source, accepts = asked.source, asked.accept_differences
     name, old = call.model.name, call.services.view.model(source)
-    sites, done = [site for site in sorted(old.sites) if takeover.can_move(old, call.model, site)], 0
+    sites, done = (
+        [site for site in sorted(old.sites) if takeover.can_move(call.services.view, old, call.model, site)],
+        0,
+    )
     now = await dating(call, call.model.policy.token_lifetime_s)
     deletions = (changing.deletions_of(about(changing.NAMES, each)) for each in (name, source))
     at_stake = (*deletions, *(intent.prefix + TAKING_OVER for intent in both))
@@ -52,7 +57,7 @@ async def _move_all(call: Call, asked: TakeOver, both: list[Intent]) -> None:
         if both[0].name in view.outcomes:
             return None
         old, end = view.model(source), first + takeover.AT_ONCE
-        batch = [site for site in sites[first:end] if takeover.can_move(old, call.model, site)]
+        batch = [site for site in sites[first:end] if takeover.can_move(call.services.view, old, call.model, site)]
         if batch and changing.stated_revision(call) is None:
             intents.check_undoes_nothing(view, at_stake, both[0].request)
         last = None

@@ -15,9 +15,10 @@ from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import head_bytes, plan_for
 from exactmerge.formats.names import token_hash
-from exactmerge.rounds import migration, participation, trail
+from exactmerge.rounds import going_back, migration, participation, trail
 from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.view import Model
+from exactmerge.server import host
 from exactmerge.server.gateway import renewing
 from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
@@ -180,6 +181,8 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
     for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")
+    for step in going_back.steps(tools.store.mirror.view, [], host.wall()):
+        await persist(partial(tools.store.mirror.transact, step), "migrating the ledger")
     await services.presence.load()
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.limits import MIB
-from exactmerge.rounds import ended_tokens, retention
+from exactmerge.rounds import going_back, retention
+from exactmerge.rounds.lasting import Lasting
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.migration import OldNote
 from exactmerge.rounds.view import View
@@ -113,7 +114,7 @@ class Memory:
 
     async def _end_tokens(self, left: View) -> None:
         """The recovery may not have reached this node."""
-        for step in ended_tokens.carry_over(self._mirror.view, [left], host.wall()):
+        for step in going_back.steps(self._mirror.view, [Lasting.of(left)], host.wall()):
             if step(self._mirror.view):
                 await self._mirror.transact(step)
 

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
-from exactmerge.client.admin.backup.afterwards import Afterwards
 from exactmerge.client.admin.backup.archive import Archive, Blobs, archive_in
 from exactmerge.client.admin.backup.lanes import each_blob
+from exactmerge.client.admin.backup.old_logs import ended_in_logs
 from exactmerge.client.admin.backup.restoring_log import WORK_S, lines_of, put_back_log
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
@@ -23,7 +23,15 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedBlob, SavedModel, sizes_of
+from exactmerge.rounds.backup import (
+    FIRST_WITH_RECORDS,
+    Backup,
+    SavedBlob,
+    SavedModel,
+    lasting_of,
+    sizes_of,
+    with_all_that_lasts,
+)
 from exactmerge.rounds.obstacles import listed
 from exactmerge.rounds.safeguards import Limits
 from exactmerge.rounds.snapshots import Snapshot
@@ -84,7 +92,7 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
         )
     if ended := [site.name for site in without_token if not site.moved_to]:
         log.warning(
-            "the backup's tokens of %s were revoked or rotated since, and stay dead; `site rotate` lets a site back in",
+            "the tokens of %s have ended since the snapshot, and stay dead; `site rotate` lets a site back in",
             listed(ended, 100),
         )
 
@@ -102,9 +110,7 @@ def _warn_of_hold(restored: SavedModel) -> None:
 
 
 def _warn_of_erased(saved: SavedModel, restored: SavedModel) -> None:
-    revoked = (site for site, each in restored.sites.items() if site in saved.sites and not each.token_hash)
-    marks = {site: tokens.brought_back(site, saved.sites[site].number) for site in revoked}
-    if erased := [site for site, mark in marks.items() if tokens.any_in(restored.ended, [mark])]:
+    if erased := [site for site in saved.sites if tokens.was_erased_since(site, saved.ended, restored.ended)]:
         log.warning(
             "the restore has brought back %s, whom an admin had erased; repeat `exactmerge site erase %s SITE`",
             listed(erased, 100),
@@ -118,40 +124,19 @@ def _newest_states(model: SavedModel, every: Sequence[Snapshot]) -> list[SavedMo
     return [state for each in tips if (state := each.backup.model(model.id))]
 
 
-def _warn_of_lifetime(model: SavedModel, every: Sequence[Snapshot]) -> None:
-    last = _newest_states(model, every)
-    if any(each.policy.token_lifetime_s not in (None, model.policy.token_lifetime_s) for each in last):
-        log.warning(
-            "the tokens of %s had another lifetime after this snapshot, and those that expired under it are back; "
-            "revoke them before `site confirm`, and set --token-lifetime again",
-            model.name,
-        )
-
-
-def _with_ended_tokens(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
-    """Those that any snapshot knows of, also at a model that has taken them over, or that the snapshot lacks."""
-    others = (other.ended for each in every if (other := each.backup.model(model.id)))
-    own = {enrolment.token_hash[: tokens.DIGITS] for enrolment in model.sites.values() if enrolment.token_hash}
-    elsewhere = (other.ended & own for each in every for other in each.backup.every_model)
-    erasures = {tokens.next_erasure(site, model.ended)[: tokens.DIGITS] for site in model.sites}
-    absent = (
-        marks & (own | erasures if model_id == model.id else own)
-        for each in every
-        for model_id, marks in each.backup.ended.items()
-    )
-    return model.with_ended(frozenset[str]().union(*others, *elsewhere, *absent))
-
-
-def _as_later_logs_say(
-    admin: Oversight, blobs: Blobs, models: list[SavedModel], homes: dict[str, Snapshot], every: Sequence[Snapshot]
+def _with_later_sites(
+    admin: Oversight, blobs: Blobs, models: list[SavedModel], home: Backup, every: Sequence[Snapshot], cluster: Backup
 ) -> list[SavedModel]:
-    """`homes` has each model's snapshot, by the model's id."""
-    afterwards = Afterwards([admin.log_lines(), *(lines_of(blobs, [tip.backup], []) for tip in snapshots.tips(every))])
-    found = dict[str, SavedModel]()
-    for name, backup in dict(homes.values()).items():
-        own = (model for model in models if homes[model.id].id == name)
-        found |= {each.id: each for each in afterwards.heeded(own, backup, list(lines_of(blobs, [backup], [])))}
-    return [found[model.id] for model in models]
+    """These models of one snapshot, with all that the cluster and the other snapshots know of sites."""
+    tips = [each.backup for each in reversed(snapshots.tips(every))]
+    # Before sites had records, a later snapshot did not have all that an earlier one knew.
+    older = [each.backup for each in reversed(every) if not each.backup.lasting]
+    own, others = lasting_of(home), [lasting_of(each) for each in (cluster, *tips, *older)]
+    own.models = [*models, *(each for each in own.models if all(each.id != model.id for model in models))]
+    if any(model.format < FIRST_WITH_RECORDS for model in models):
+        logs = [list(admin.log_lines()), *(list(lines_of(blobs, [tip], [])) for tip in tips)]
+        others.append(ended_in_logs(models, list(lines_of(blobs, [home], [])), logs, cluster))
+    return with_all_that_lasts(models, own, others)
 
 
 def _with_later_safeguards(model: SavedModel, every: Sequence[Snapshot]) -> SavedModel:
@@ -169,7 +154,7 @@ def _warn_of_safeguards(saved: SavedModel, restored: SavedModel) -> None:
     if sites := [site for site in both if Limits.of(saved.sites[site]) != Limits.of(restored.sites[site])]:
         kept.append(f"the cap or epsilon of {listed(sites, 100)}")
     if kept:
-        log.warning("%s keeps what was made stricter after the snapshot: %s", restored.name, ", ".join(kept))
+        log.warning("%s keeps what was set after the snapshot: %s", restored.name, ", ".join(kept))
 
 
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
@@ -193,7 +178,9 @@ def _put_back(
     transport, moved_bytes = admin.transport, 0
 
     def begin(model: SavedModel) -> list[SavedBlob]:
-        return admin.run(change(transport, "POST", route("restore", "models"), list[SavedBlob], model))
+        return admin.run(
+            change(transport, "POST", route("restore", "models"), list[SavedBlob], replace(model, lasting={}))
+        )
 
     check_blobs(archive, sizes_of(models))
     if models:
@@ -243,7 +230,7 @@ def restore(
         picked = list({model.id: model for _, model in picks}.values()) or taken.backup.models
         blobs = archive.blobs()
         whole = [each for each in found.snapshots if blobs.has_all(each.backup)]
-        chosen = [_with_ended_tokens(salvage.with_earlier_records(model, whole), found.snapshots) for model in picked]
+        chosen = [salvage.with_earlier_records(model, whole) for model in picked]
         chosen = [_with_later_safeguards(model, found.snapshots) for model in chosen]
         for cause in found.unreadable.values():
             log.warning("%s, so the restore cannot heed the revocations and erasures in it", cause)
@@ -257,8 +244,11 @@ def restore(
         lacking = [model for model in chosen if not _is_there(cluster, model)]
         sources = {model.id: each for each, model in picks}
         homes = {model.id: salvage.home_of(model, sources.get(model.id, taken), found.snapshots) for model in lacking}
-        lacking = [model.with_outlived(homes[model.id].backup) for model in lacking]
-        lacking = lacking and _as_later_logs_say(admin, blobs, lacking, homes, found.snapshots)
+        ready = dict[str, SavedModel]()
+        for name, home in dict(homes.values()).items():
+            own = [model for model in lacking if homes[model.id].id == name]
+            ready |= {each.id: each for each in _with_later_sites(admin, blobs, own, home, found.snapshots, cluster)}
+        lacking = [ready[model.id] for model in lacking]
         moved_bytes, unread = _put_back(
             admin, archive, lacking, taken.backup, found.snapshots, cluster, accept_exposure
         )
@@ -270,7 +260,6 @@ def restore(
             _warn_of_hold(model)
             _warn_of_erased(saved, model)
             _warn_of_safeguards(saved, model)
-            _warn_of_lifetime(model, found.snapshots)
     return replace(
         Summary.of(place, taken, chosen),
         moved_bytes=moved_bytes,

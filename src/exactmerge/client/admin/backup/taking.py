@@ -22,7 +22,7 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.rounds import salvage, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedModel, place_key, sizes_of
+from exactmerge.rounds.backup import Backup, SavedModel, lasting_of, place_key, sizes_of
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.snapshots import Snapshot
@@ -184,12 +184,10 @@ def _warn_of_withheld(backup: Backup) -> None:
 
 
 def _warn_of_erased(backup: Backup, snapshot: str) -> None:
-    """Only a model that stands in as an earlier snapshot has it lists a site whose token has ended."""
+    """Only a model that stands in as an earlier snapshot has it can have missed an erasure."""
+    ended = lasting_of(backup).ended
     for model in backup.models:
-        valid = ((site, each.token_hash) for site, each in model.sites.items() if each.token_hash)
-        if any(
-            all(tokens.any_in(model.ended, [mark]) for mark in (hashed, tokens.erased(site))) for site, hashed in valid
-        ):
+        if any(tokens.was_erased_since(site, model.ended, ended[model.id]) for site in model.sites):
             log.warning(
                 "snapshot %s has model %s from before a site was erased, and so that site's name and records. Drop it "
                 "too, once a later one has the model",
