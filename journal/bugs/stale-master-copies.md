@@ -1,5 +1,3 @@
-Superseded by [naming a script's own code](../naming-own-code.md).
-
 # An optimizer's stale copies undid earlier rounds in a verified run
 
 **Found by:** a model-run test of the clients and connectors.
@@ -17,6 +15,6 @@ That first fix missed copies in one flat tensor, in an inner optimizer, or writt
 are now sought anywhere in the optimizer's, after each of up to 1,000 steps, until one is found. Copies in a closure, or in another layout, stay unseen.
 
 **Test:** The trials "an optimizer steps copies ...", "a Learner's loop keeps an optimizer that steps copies" and, with DeepSpeed, "ZeRO-2, set after
-the engine was made". `test_an_optimizers_copies_must_be_of_the_start_however_it_keeps_them` in `tests/verify/test_altered_code.py`.
+the engine was made". `test_an_optimizers_copies_must_be_of_the_start_however_it_keeps_them` in `tests/verify/test_optimizers.py`.
 
 **Cost:** What such an optimizer holds before its first step is copied to the host while it is in doubt.

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactmerge.formats import own_code
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
@@ -55,6 +56,7 @@ def tightened(was: Policy, later: Policy) -> Policy:
         ),
         max_update=min(was.max_update, later.max_update),
         allow_unverified=was.allow_unverified and later.allow_unverified,
+        own_code=own_code.stricter(was.own_code, later.own_code),
         hold=was.hold or later.hold,
         refuse_outliers=was.refuse_outliers or later.refuse_outliers,
         seal_uploads=was.seal_uploads or later.seal_uploads,
