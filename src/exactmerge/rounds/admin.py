@@ -16,6 +16,7 @@ from exactmerge.rounds import (
     expiry,
     exposure,
     identities,
+    key_of,
     last_copies,
     obstacles,
     participation,
@@ -110,10 +111,10 @@ def create_model(
     check_not_deleted(view, name, model_id)
     guards, copies = rules.register(view, placed, "version")
     first = Round(model_id, placed.blob.hash, room.version_bytes(layout), 0, False, now, now)
-    writes: list[Write] = [Put(f"model/{name}", encode(first)), Put(f"policy/{name}", encode(policy)), copies]
+    writes: list[Write] = [Put(key_of.model(name), encode(first)), Put(key_of.policy(name), encode(policy)), copies]
     if unfinished := view.models.get(name):
         writes += leftovers(unfinished)
-    transaction = Transaction((view.unchanged(f"model/{name}"), view.not_deleted(model_id), *guards), tuple(writes))
+    transaction = Transaction((view.unchanged(key_of.model(name)), view.not_deleted(model_id), *guards), tuple(writes))
     return logged(transaction, now, "create_model", f"{name}: {len(layout.matrices)} matrices")
 
 
@@ -134,17 +135,17 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     if model.round.model_id != model_id:
         raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
     writes: tuple[Write, ...] = (
-        Delete(f"model/{name}"),
-        Delete(f"policy/{name}"),
+        Delete(key_of.model(name)),
+        Delete(key_of.policy(name)),
         *leftovers(model),
-        Put(f"deleted/{model_id}", encode(view.deletions.get(model_id, 0) + 1)),
+        Put(key_of.deleted(model_id), encode(view.deletions.get(model_id, 0) + 1)),
     )
     if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
         writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
     if model.version >= 0:
         writes += (safeguards.at_deletion(model),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
-    transaction = Transaction((view.unchanged(f"model/{name}"),), writes)
+    transaction = Transaction((view.unchanged(key_of.model(name)),), writes)
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
 
 
@@ -153,35 +154,37 @@ def set_policy(view: View, name: str, changes: Mapping[str, object], now: float)
     model = view.model(name)
     old, policy = model.policy, replace(model.policy, **changes)
     check_policy(policy)
-    if not (change := _set(view, f"policy/{name}", encode(policy))):
+    if not (change := _set(view, key_of.policy(name), encode(policy))):
         return None
     guards, writes = change.guards, change.writes
     if policy.settings.keys() - old.settings.keys():
         settings.check_count(policy.settings)
         for site in (site for site, enrolment in model.sites.items() if enrolment.settings):
             settings.check_count(policy.settings, site, model.sites[site].settings)
-        guards += (NotWritten(f"site/{name}/", view.revision),)
+        guards += (NotWritten(key_of.site(name, ""), view.revision),)
     if old.paused and not policy.paused:  # The open round gets its whole time from now.
-        guards += (view.unchanged(f"model/{name}"),)
-        writes += (Put(f"model/{name}", encode(replace(model.round, opened_at=now))),) if model.round.open else ()
+        guards += (view.unchanged(key_of.model(name)),)
+        writes += (Put(key_of.model(name), encode(replace(model.round, opened_at=now))),) if model.round.open else ()
     detail = ", ".join(f"{key}={value}" for key, value in asdict(policy).items() if value != getattr(old, key))
     if old.ended and not policy.ended:
         reopening = _reopen(view, model, now)
         guards, writes = (*guards, *reopening.guards), tuple(dict.fromkeys((*writes, *reopening.writes)))
     if old.seal_uploads and not policy.seal_uploads:  # Sites may be sending in the belief that it holds.
-        others = tuple(write for write in writes if write.key != f"model/{name}")
+        others = tuple(write for write in writes if write.key != key_of.model(name))
         current = model.round if others == writes else replace(model.round, opened_at=now)
-        guards += (view.unchanged(f"model/{name}"),)
-        writes = (*others, Put(f"model/{name}", encode(replace(current, sealed_until=current.number))))
+        guards += (view.unchanged(key_of.model(name)),)
+        writes = (*others, Put(key_of.model(name), encode(replace(current, sealed_until=current.number))))
     writes += tuple(expiry.new_terms(view, model, policy, now))
     return logged(Transaction(guards, writes), now, "set_policy", f"{name}: {detail}")
 
 
 def _reopen(view: View, model: Model, now: float) -> Transaction:
     """After an end, the plateau is counted afresh, and the open round gets its whole time."""
-    writes = [Put(f"ranking/{model.name}", encode(replace(model.ranking, stale=(), counts_after=model.version)))]
-    writes += [Put(f"model/{model.name}", encode(replace(model.round, opened_at=now)))] if model.has_ended else []
-    return Transaction((view.unchanged(f"ranking/{model.name}"), view.unchanged(f"model/{model.name}")), tuple(writes))
+    writes = [Put(key_of.ranking(model.name), encode(replace(model.ranking, stale=(), counts_after=model.version)))]
+    writes += [Put(key_of.model(model.name), encode(replace(model.round, opened_at=now)))] if model.has_ended else []
+    return Transaction(
+        (view.unchanged(key_of.ranking(model.name)), view.unchanged(key_of.model(model.name))), tuple(writes)
+    )
 
 
 def new_sites(model: Model, sites: Mapping[str, Enrolment]) -> list[str]:
@@ -241,9 +244,9 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
 def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
     """The open round gets its whole time from now, since no site could upload to it."""
     model = view.model(name)
-    unlocking = _set(view, tokens.lock(model.round.model_id).key, None, f"model/{name}")
+    unlocking = _set(view, tokens.lock(model.round.model_id).key, None, key_of.model(name))
     if unlocking and model.round.open:
-        opening = Put(f"model/{name}", encode(replace(model.round, opened_at=now)))
+        opening = Put(key_of.model(name), encode(replace(model.round, opened_at=now)))
         unlocking = Transaction(unlocking.guards, (*unlocking.writes, opening))
     return logged(unlocking, now, "confirm_sites", f"{name}: {model.valid_tokens:,} valid tokens")
 
@@ -252,7 +255,7 @@ def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transacti
     """Puts on record that a site has used its token, so that revoking it will not lower the default minimum."""
     if not obstacles.is_to_join(view.model(name), site):
         return None
-    joining = _set(view, f"site/{name}/{site}", encode(replace(enrolment_of(view, name, site), unused=False)))
+    joining = _set(view, key_of.site(name, site), encode(replace(enrolment_of(view, name, site), unused=False)))
     if joining and (drawing := sampling.first_draw(view, view.model(name), open_for_s)):
         return Transaction((*joining.guards, *drawing.guards), (*joining.writes, *drawing.writes))
     return joining
@@ -264,10 +267,10 @@ def _set_limits(view: View, name: str, site: str, changed: Enrolment, now: float
     site_id, record = identities.of(view, model, site)
     is_of_another = identities.elsewhere(view, site, site_id, record, model.id) or model.id in record.barred
     if changed.erased or (is_of_another and record.token_hash):
-        return _set(view, f"site/{name}/{site}", encode(changed), f"policy/{name}")
+        return _set(view, key_of.site(name, site), encode(changed), key_of.policy(name))
     records = {site_id: identities.limited(record, model.id, changed, now)}
     change = identities.recorded(view, site, records, {name: replace(changed, id=site_id)})
-    return joined([change, Transaction((view.unchanged(f"policy/{name}"),), ())])
+    return joined([change, Transaction((view.unchanged(key_of.policy(name)),), ())])
 
 
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
@@ -288,18 +291,18 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
     model = view.model(name)
     if pinned or number > model.version:  # An unpinned version may have expired by the time of a repeat.
         model.kept(number)
-    transaction = _set(view, f"pin/{name}/{number}", b"1" if pinned else None, f"version/{name}/{number}")
+    transaction = _set(view, key_of.pin(name, number), b"1" if pinned else None, key_of.version(name, number))
     return logged(transaction, now, "pin" if pinned else "unpin", f"{name}: version {number}")
 
 
 def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Transaction:
     """Change what the round under way is made from. Results made so far no longer apply, nor does a held version."""
     name = model.name
-    results = (f"result/{name}/", blob_prefix(changed.model_id, changed.number, "version"))
-    deletes = (Delete(f"held/{name}"), *(Delete(prefix, prefix=True) for prefix in results))
-    guards = (view.unchanged(f"model/{name}"), view.unchanged(f"asked/{name}"), *relied_on)
+    results = (key_of.result(name, ""), blob_prefix(changed.model_id, changed.number, "version"))
+    deletes = (Delete(key_of.held(name)), *(Delete(prefix, prefix=True) for prefix in results))
+    guards = (view.unchanged(key_of.model(name)), view.unchanged(key_of.asked(name)), *relied_on)
     changed = replace(changed, shown=exposure.withdrawn(model))
-    return Transaction(guards, (Put(f"model/{name}", encode(changed)), *deletes))
+    return Transaction(guards, (Put(key_of.model(name), encode(changed)), *deletes))
 
 
 def _without(model: Model, sites: Sequence[str]) -> Round:
@@ -477,7 +480,7 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
         )
     changed = replace(model.round, open=False, closed_at=now, dropped=frozenset(), restores=version)
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
-    relied_on = (view.unchanged(f"version/{name}/{version}"), NotWritten(f"entry/{name}/", view.revision))
+    relied_on = (view.unchanged(key_of.version(name, version)), NotWritten(key_of.entry(name, ""), view.revision))
     action = "discard" if version == model.version else "rollback"
     return logged(redirect(view, model, changed, *relied_on), now, action, detail)
 
@@ -488,7 +491,7 @@ def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction 
     others = len(view.members.keys() - view.draining - {node})
     if draining and others < (copies := view.copies_with(others)):
         raise Refused(f"the other nodes are too few to hold {copies} copies; add a node first", "conflict")
-    transaction = _set(view, f"drain/{node}", b"1" if draining else None, f"node/{node}")
+    transaction = _set(view, key_of.drain(node), b"1" if draining else None, key_of.node(node))
     if transaction and draining:  # The other nodes were counted.
         transaction = Transaction((*transaction.guards, NotWritten("drain/", view.revision)), transaction.writes)
     return logged(transaction, now, "drain" if draining else "undrain", node)
@@ -517,7 +520,7 @@ def forget_node(view: View, node: str, now: float, disk_lost: bool = False) -> T
         )
     writes = tuple(table.deletion(NODE=node) for table in tables.owned_by(tables.NODE))
     # The other holders were counted. One that is forgotten meanwhile leaves no key to guard, but a line in the log.
-    guards = (view.unchanged(f"node/{node}"), view.unchanged(f"left/{node}"), NotWritten("log/", view.revision))
+    guards = (view.unchanged(key_of.node(node)), view.unchanged(key_of.left(node)), NotWritten("log/", view.revision))
     detail = f"{node}, with the only copy of: {lost}" if lost else node
     return logged(Transaction(guards, writes), now, "forget_node", detail)
 
@@ -526,7 +529,7 @@ def start_node(view: View, node: str, member: Member) -> Transaction:
     """Gives the node a new incarnation. It is later than the last, even if the node's clock has gone back."""
     if last := view.members.get(node):
         member = replace(member, joined_at=max(member.joined_at, math.nextafter(last.joined_at, math.inf)))
-    return Transaction((view.unchanged(f"node/{node}"),), (Put(f"node/{node}", encode(member)),))
+    return Transaction((view.unchanged(key_of.node(node)),), (Put(key_of.node(node), encode(member)),))
 
 
 def older_nodes(view: View, own: str) -> list[str]:

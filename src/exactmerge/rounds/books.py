@@ -16,6 +16,7 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import LOG_ID, BlobId, Volume
 from exactmerge.rounds.ledger import Delete, Guard, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.view import View
@@ -114,7 +115,7 @@ def bind(view: View, title: Title, index: int, old: Volume | None, new: Volume, 
     is_same = all(view.rows.get(title.rows + name) == bytes(value) for name, value in moved)
     if view.volumes.get(key) != old or place(view, title)[1] != new.round or not is_same:
         raise Unavailable("the records changed while they were being stored", "busy")
-    guards: list[Guard] = [NotWritten(title.volumes, view.revision), view.unchanged(f"model/{title.model}")]
+    guards: list[Guard] = [NotWritten(title.volumes, view.revision), view.unchanged(key_of.model(title.model))]
     guards += map(view.unchanged, keys)  # An erasure may change a row.
     writes: list[Write] = [Put(key, encode(new)), *map(Delete, keys)]
     if old:

@@ -9,7 +9,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import PRIVATE_ROUNDS
-from exactmerge.rounds import obstacles, refusals
+from exactmerge.rounds import key_of, obstacles, refusals
 from exactmerge.rounds.facts import Refusals
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -62,5 +62,5 @@ def note(view: View, model: Model, site: str, charge: Charge) -> Transaction | N
         )
     noted = replace(known, charge=charge, earlier=tuple(paid.items())[-EARLIER_KEPT:])
     key = refusals.key(model, site)
-    relied_on = (view.unchanged(key), view.unchanged(f"site/{model.name}/{site}"))
+    relied_on = (view.unchanged(key), view.unchanged(key_of.site(model.name, site)))
     return Transaction(relied_on, (Put(key, encode(noted)),))

@@ -25,6 +25,7 @@ from exactmerge.formats.api import Policy, SiteStatus
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import CLUSTERS_HALF, Renewal
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import Enrolment, Identity, Moved
 from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
@@ -304,7 +305,7 @@ def note_seen(view: View, seen: Mapping[SiteName, Renewal]) -> Transaction | Non
             continue
         if (end := int(end_of(view, model, site, renewal) or 0)) > (known_end(view, model, site) or 0):
             guards.append(view.unchanged(key(model.id, TERMS)))
-            guards.append(view.unchanged(f"site/{name}/{site}"))
+            guards.append(view.unchanged(key_of.site(name, site)))
             noting = seen_now(view, model.id, hashed, end)
             writes += [noting, *(Delete(each) for each in seen_keys(view, model.id, hashed) if each != noting.key)]
     return Transaction(tuple(dict.fromkeys(guards)), tuple(writes)) if writes else None

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, erasure, lineage, retention, tokens
+from exactmerge.rounds import admin, erasure, key_of, lineage, retention, tokens
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
@@ -47,7 +47,7 @@ class _Seen(Struct, frozen=True):
         if has_forked and self.last_site:
             entry, revision = (
                 model.entries.get(self.last_site),
-                view.revision_of(f"entry/{model.name}/{self.last_site}"),
+                view.revision_of(key_of.entry(model.name, self.last_site)),
             )
             return entry is not None and (entry.upload, revision) == (self.last_upload, self.last_revision)
         if model.version == self.version:
@@ -66,7 +66,7 @@ class _Mark(Struct, frozen=True):
 
     def is_lost_in(self, view: View) -> bool:
         """The key goes when its node is forgotten, and a recovery numbers the revisions afresh."""
-        written = max(view.revision_of(f"beat/{self.node}"), view.incarnation(self.node))
+        written = max(view.revision_of(key_of.beat(self.node)), view.incarnation(self.node))
         return self.node in view.members and not view.founding.replaces and written < self.revision
 
 
@@ -136,7 +136,7 @@ def next_write(view: View) -> Transaction | None:
         if seen is not None and (current := erasure.set_aside_again(view, model, model.round, seen)[0]) != model.round:
             return admin.redirect(view, model, current)
         for fact in _unrecorded(view, model) if model.version >= 0 else ():
-            return Transaction((view.unchanged(f"model/{model.name}"),), (fact,))
+            return Transaction((view.unchanged(key_of.model(model.name)),), (fact,))
     return None
 
 
@@ -157,6 +157,6 @@ def _unrecorded(view: View, model: Model) -> Iterator[Put]:
             put_back_at = line.time if version == model.version else None
     for number, earlier in restores.items():
         if number <= model.version and number not in model.means:
-            yield Put(f"means/{model.name}/{number}", encode(RoundMetrics(number, 0, 0, {}, restores=earlier)))
+            yield Put(key_of.means(model.name, number), encode(RoundMetrics(number, 0, 0, {}, restores=earlier)))
     if put_back_at is not None and all(version < model.version for version, _ in model.round.forks):
-        yield Put(f"model/{model.name}", encode(lineage.forked(model.round, put_back_at)))
+        yield Put(key_of.model(model.name), encode(lineage.forked(model.round, put_back_at)))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import placement
+from exactmerge.rounds import key_of, placement
 from exactmerge.rounds.facts import LOG_ID, BlobId, blob_prefix
 from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
 from exactmerge.rounds.lineage import SAVED, STRETCHES, Position
@@ -47,7 +47,7 @@ def dispensable_versions(model: Model) -> list[int]:
 def forget_version(model: Model, number: int) -> list[Delete]:
     moved = [Delete(model.version_blob(number).key("records"))] if model.versions[number].moved_to else []
     blobs = Delete(blob_prefix(model.round.model_id, number, "version"), prefix=True)
-    return [*moved, Delete(f"version/{model.name}/{number}"), blobs]
+    return [*moved, Delete(key_of.version(model.name, number)), blobs]
 
 
 def with_expired(view: View) -> list[str]:
@@ -101,14 +101,14 @@ def collect(view: View, name: str, filed: Container[int] | None = None) -> Trans
     model = view.model(name)
     model_id = model.round.model_id
     guards: list[Guard] = [
-        view.unchanged(f"model/{name}"),
-        view.unchanged(f"policy/{name}"),
-        view.unchanged(f"ranking/{name}"),
-        view.unchanged(f"asked/{name}"),
+        view.unchanged(key_of.model(name)),
+        view.unchanged(key_of.policy(name)),
+        view.unchanged(key_of.ranking(name)),
+        view.unchanged(key_of.asked(name)),
     ]
     writes: list[Write] = [Delete(blob_prefix(model_id, number, "upload"), prefix=True) for number in uploads[:AT_ONCE]]
     for version in versions[:AT_ONCE]:
-        guards += [Is(f"pin/{name}/{version}", 0), view.unchanged(f"version/{name}/{version}")]
+        guards += [Is(key_of.pin(name, version), 0), view.unchanged(key_of.version(name, version))]
         writes += forget_version(model, version)
     return Transaction(tuple(guards), tuple(writes))
 
@@ -116,7 +116,7 @@ def collect(view: View, name: str, filed: Container[int] | None = None) -> Trans
 def trim_outcomes(view: View) -> Transaction | None:
     if len(view.outcomes) <= OUTCOMES:
         return None
-    oldest = sorted((f"outcome/{name}" for name in view.outcomes), key=view.revision_of)[:-OUTCOMES]
+    oldest = sorted((key_of.outcome(name) for name in view.outcomes), key=view.revision_of)[:-OUTCOMES]
     return Transaction((), tuple(map(Delete, oldest[:AT_ONCE])))
 
 
@@ -132,7 +132,7 @@ def note_saved(view: View, node: str, position: Position) -> Transaction | None:
         and surplus
         and view.saved.get(node, 0) <= view.revision_of(surplus[-1]) < position.revision
     ):
-        return Transaction((view.unchanged(f"node/{node}"),), (Put(f"{SAVED}/{node}", encode(position.revision)),))
+        return Transaction((view.unchanged(key_of.node(node)),), (Put(f"{SAVED}/{node}", encode(position.revision)),))
     return None
 
 
@@ -152,10 +152,10 @@ def forget_closes(view: View) -> Transaction | None:
 
     def is_spent(name: str) -> bool:
         model = view.models.get(name.partition("/")[0])
-        newest = view.revision_of(f"version/{model.name}/{model.version}") if model else 0
-        return view.revision_of(f"outcome/{name}") < newest and view.outcomes[name].code != "not_found"
+        newest = view.revision_of(key_of.version(model.name, model.version)) if model else 0
+        return view.revision_of(key_of.outcome(name)) < newest and view.outcomes[name].code != "not_found"
 
-    spent = [f"outcome/{name}" for name in view.outcomes if f"/{CLOSING}" in name and is_spent(name)]
+    spent = [key_of.outcome(name) for name in view.outcomes if f"/{CLOSING}" in name and is_spent(name)]
     return Transaction((), tuple(map(Delete, spent[:AT_ONCE]))) if spent else None
 
 
@@ -179,25 +179,25 @@ def is_orphan(view: View, blob: BlobId) -> bool:
 
 def has_left(view: View, node: str) -> bool:
     """Whether the node's disk keeps a history that a recovery has left. No drain moves that."""
-    return f"left/{node}" in view.raw
+    return key_of.left(node) in view.raw
 
 
 def note_left(view: View, node: str, has_any: bool) -> Transaction | None:
     if has_left(view, node) == has_any:
         return None
-    key = f"left/{node}"
+    key = key_of.left(node)
     return Transaction((view.unchanged(key),), (Put(key, b"1") if has_any else Delete(key),))
 
 
 def deleted_for_good(view: View) -> set[str]:
     """Ids of models. A deletion that only came with a recovery's choice is not, since that may yet be undone."""
-    since = (each for each in view.gone if view.revision_of(f"deleted/{each}") > view.revision_of("founding"))
+    since = (each for each in view.gone if view.revision_of(key_of.deleted(each)) > view.revision_of("founding"))
     return {*since, *view.gone.intersection(view.founding.deleted_for_good)}
 
 
 def set_holding(view: View, blobs: Iterable[BlobId], node: str, incarnation: int, holds: bool) -> Transaction | None:
     """A node says that it has, or no longer has, these blobs."""
-    guards: list[Guard] = [Is(f"node/{node}", incarnation)]
+    guards: list[Guard] = [Is(key_of.node(node), incarnation)]
     writes: list[Write] = []
     for blob in blobs:
         copies = view.blobs.get(blob)

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from exactmerge.formats.documents import encode
+from exactmerge.rounds import key_of
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Copies
 from exactmerge.rounds.ledger import Change, Put, Snapshot
@@ -17,12 +18,12 @@ def as_view(models: Iterable[SavedModel], others: Iterable[Put]) -> View:
 def _facts(saved: SavedModel) -> Iterator[Put]:
     """Blobs are listed with no holder. Each node that has one then checks it and says so."""
     name = saved.name
-    yield Put(f"model/{name}", encode(saved.round))
-    yield Put(f"policy/{name}", encode(saved.policy))
-    yield Put(f"history/{name}", encode(saved.history))
-    yield from (Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items())
-    yield from (Put(f"pin/{name}/{number}", b"1") for number in saved.pins)
-    yield from (Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics)
-    yield from (Put(f"site/{name}/{site}", encode(item)) for site, item in saved.sites.items())
-    yield from (Put(f"entry/{name}/{site}", encode(item)) for site, item in saved.entries.items())
+    yield Put(key_of.model(name), encode(saved.round))
+    yield Put(key_of.policy(name), encode(saved.policy))
+    yield Put(key_of.history(name), encode(saved.history))
+    yield from (Put(key_of.version(name, number), encode(item)) for number, item in saved.versions.items())
+    yield from (Put(key_of.pin(name, number), b"1") for number in saved.pins)
+    yield from (Put(key_of.means(name, item.round), encode(item)) for item in saved.metrics)
+    yield from (Put(key_of.site(name, site), encode(item)) for site, item in saved.sites.items())
+    yield from (Put(key_of.entry(name, site), encode(item)) for site, item in saved.entries.items())
     yield from (Put(saved.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in saved.blobs)

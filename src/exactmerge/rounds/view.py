@@ -14,6 +14,7 @@ from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Obstacle, RoundMetrics
+from exactmerge.rounds import key_of
 from exactmerge.rounds.facts import (
     COPIES,
     Asked,
@@ -375,7 +376,7 @@ class View:
         return Is(key, self.revision_of(key))
 
     def incarnation(self, node: str) -> int:
-        return self.revision_of(f"node/{node}")
+        return self.revision_of(key_of.node(node))
 
     def is_degraded(self, node: str) -> bool:
         """Whether the node has said that it is slow, and the others can do without it."""
@@ -403,7 +404,7 @@ class View:
 
     def not_deleted(self, model_id: str) -> Is:
         """For a write to a key that may be absent, which would otherwise outlive its model."""
-        return self.unchanged(f"deleted/{model_id}")
+        return self.unchanged(key_of.deleted(model_id))
 
     def apply(self, changes: Iterable[Change]) -> set[str]:
         """Move on by whole revisions. Returns the tables that changed. If a fact cannot be read, none changes."""

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import Goal
 from exactmerge.limits import PLATEAU
-from exactmerge.rounds import books
+from exactmerge.rounds import books, key_of
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.facts import Ranking
 from exactmerge.rounds.ledger import Put, Transaction
@@ -197,10 +197,10 @@ def basis(view: View, model: Model) -> object:
     title = books.Title(model.name, filing.BOOK)
     return (
         model.version,
-        view.revision_of(f"policy/{model.name}"),
+        view.revision_of(key_of.policy(model.name)),
         len(model.versions),
         frozenset(model.pins),
-        view.revision_of(f"asked/{model.name}"),
+        view.revision_of(key_of.asked(model.name)),
         filing.turn(view, model),
         [books.is_lost(view, title, volume) for volume in books.volumes(view, title)],
         (len(model.sites), model.valid_tokens, next(reversed(model.sites), "")),  # An erasure adds an alias.
@@ -262,11 +262,11 @@ def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float
     ends = policy.plateau is not None and len(stale) >= policy.plateau and not policy.ended
     if ranking == was and not ends:
         return None
-    relied_on = (f"ranking/{name}", f"policy/{name}", f"asked/{name}", f"version/{name}/{best or 0}")
-    guards, writes = tuple(map(view.unchanged, relied_on)), (Put(f"ranking/{name}", encode(ranking)),)
+    relied_on = (key_of.ranking(name), key_of.policy(name), key_of.asked(name), f"version/{name}/{best or 0}")
+    guards, writes = tuple(map(view.unchanged, relied_on)), (Put(key_of.ranking(name), encode(ranking)),)
     if not ends:
         return Transaction(guards, writes)
-    ending = Transaction(guards, (*writes, Put(f"policy/{name}", encode(replace(policy, ended=True)))))
+    ending = Transaction(guards, (*writes, Put(key_of.policy(name), encode(replace(policy, ended=True)))))
     return logged(
         ending, now, "end", f"{name}: {len(stale)} versions did not improve on version {best} by {policy.best}"
     )

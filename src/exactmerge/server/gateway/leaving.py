@@ -10,7 +10,7 @@ from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, participation, receipts
+from exactmerge.rounds import admin, backup, books, erasure, erasure_requests, key_of, participation, receipts
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.intents import Decide, Intent
 from exactmerge.rounds.ledger import Guard, Transaction, joined
@@ -61,7 +61,7 @@ async def erase_site(call: Call) -> None:
     intent = replace(intent_of(call, about(SITES, site)), needs_model=False)
 
     def is_listed() -> bool:
-        return f"site/{name}/{site}" in store.mirror.view.raw
+        return key_of.site(name, site) in store.mirror.view.raw
 
     is_known = is_listed() or await _is_in_log(store, name, site)
     await carry_out(
@@ -93,7 +93,7 @@ async def _write(store: Store, intent: Intent, rule: Decide, step: str = "") -> 
 def _no_namesake(view: View, name: str, site: str) -> Guard:
     if (model := view.models.get(name)) and site in model.sites and not model.sites[site].erased:
         raise Refused(f"model {name} has gained a site of that name during the erasure, and keeps it", "conflict")
-    return view.unchanged(f"site/{name}/{site}")
+    return view.unchanged(key_of.site(name, site))
 
 
 async def _is_in_log(store: Store, name: str, site: str) -> bool:

@@ -11,7 +11,7 @@ from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
-from exactmerge.rounds import admin, charges, intents, placement, refusals, report, rules
+from exactmerge.rounds import admin, charges, intents, key_of, placement, refusals, report, rules
 from exactmerge.rounds.expecting import Expected, as_expected, check_closed_so
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
@@ -99,7 +99,7 @@ async def close_round(call: Call) -> api.Closed:
 def _may_have_landed(call: Call, number: int, revision: int | None) -> bool:
     """Of a close that precedes the publish and another change. Its outcome may be collected, so it is not refused."""
     view, name = call.services.view, call.model.name
-    published = view.revision_of(f"version/{name}/{number}") or view.revision_of(f"means/{name}/{number}")
+    published = view.revision_of(key_of.version(name, number)) or view.revision_of(key_of.means(name, number))
     if revision is None or revision >= published:
         return False
     return intents.is_overtaken(view, intents.Intent(name, ROUND, revision, ""))

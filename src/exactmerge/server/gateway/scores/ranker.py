@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from exactmerge.formats.scores import Goal
-from exactmerge.rounds import placement
+from exactmerge.rounds import key_of, placement
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.scores.sheets import Sheet
@@ -33,7 +33,7 @@ class Evidence:
 
     @classmethod
     async def read(cls, sources: Sources, model: Model, reader: Reader | None = None) -> "Evidence":
-        state = model.version, model.policy.best, sources.store.mirror.view.revision_of(f"ranking/{model.name}")
+        state = model.version, model.policy.best, sources.store.mirror.view.revision_of(key_of.ranking(model.name))
         metric = Goal.of(model.policy.best or "").metric
         if reader:
             return cls(model.name, await reader(model, list(model.versions), metric), *state)
@@ -51,7 +51,7 @@ class Evidence:
         def decide(view: View) -> Transaction | None:
             nonlocal is_overtaken  # That node may have read later scores.
             model = view.model(self.name)
-            state = model.version, model.policy.best, view.revision_of(f"ranking/{self.name}")
+            state = model.version, model.policy.best, view.revision_of(key_of.ranking(self.name))
             is_overtaken = state != (self.newest, self.goal, self.revision)
             return None if is_overtaken else ranking.rank(view, self.name, self.newest, self.sheets, host.wall())
 
@@ -84,5 +84,5 @@ class Ranker:
             evidence = await Evidence.read(services, model)
             values, is_done = evidence.size, await evidence.store(mirror)
             self._ranked = (state, mirror.view.model(name).ranking) if is_done else None
-        place = placement.rank_of(view, f"ranking/{name}", services.store.node)
+        place = placement.rank_of(view, key_of.ranking(name), services.store.node)
         await asyncio.sleep((LOOK_S + values / RANKED_VALUES_PER_S) * (1 + STAND_IN * place))
