@@ -1,0 +1,69 @@
+"""The book of receipts fits the ledger's transactions, and keeps nothing of an erased site."""
+
+from functools import partial
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from exactmerge import Unavailable
+from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.review import Measures
+from exactmerge.limits import EXAMPLES
+from exactmerge.rounds import books, erasure, receipts, retention
+from exactmerge.rounds.cutting import BATCH_BYTES, write_bytes
+from exactmerge.rounds.facts import Enrolment
+from tests.rounds.toy import Toy
+
+TITLE = books.Title("m", receipts.BOOK)
+
+
+def receipts_of(sites):
+    counted = tuple(Receipt("m", site, 1, "f" * 64, EXAMPLES, 1.2345678901234567e-05, False) for site in sites)
+    return Receipts(counted, (), dict.fromkeys(sites, Measures(factors="f" * 16, values="v" * 16)))
+
+
+def filing(toy, sites):
+    (page,) = receipts.pages(toy.model(), 1, receipts_of(sites))
+    return receipts.file(toy.view(), "m", page, toy.model().version_blob(1))
+
+
+def numbers_in_the_book(toy):
+    pages = (msgspec.json.decode(value, type=receipts.Page) for _, value in books.loose(toy.view(), TITLE))
+    return [line.site for page in pages for line in page.read()]
+
+
+@pytest.fixture
+def toy():
+    (toy := Toy(keep_versions=1, keep_uploads=0)).round()
+    return toy
+
+
+def test_a_round_of_50000_sites_is_filed_in_pages_that_each_fit_a_transaction(toy):
+    view = toy.view()
+    (model := view.model("m")).sites = {f"site-{n}": Enrolment("hash", number=n) for n in range(1, 50_001)}
+    pages = receipts.pages(model, 1, receipts_of(model.sites))
+    assert [line.site for page in pages for line in page.read()] == list(range(1, 50_001))
+    for page in pages:
+        assert all(line.site // receipts.PAGE_SITES == page.index for line in page.read())
+        assert sum(map(write_bytes, receipts.file(view, "m", page, model.version_blob(1)).writes)) < BATCH_BYTES
+
+
+def test_a_version_expires_only_once_it_is_filed(toy):
+    toy.round()
+    assert retention.due(toy.view(), "m").versions == [1]
+    assert toy.commit(retention.collect(toy.view(), "m", filed=())) and 1 in toy.model().versions
+    assert toy.commit(filing(toy, "x")) and filing(toy, "x") is None
+    assert toy.commit(retention.collect(toy.view(), "m", filed={1})) and 1 not in toy.model().versions
+
+
+def test_an_erasure_takes_its_site_out_and_no_late_page_brings_it_back(toy):
+    x, y = (toy.model().sites[site].number for site in "xy")
+    late, (stale,), blob = filing(toy, "xy"), receipts.pages(toy.model(), 1, receipts_of("xy")), toy.model().version_blob(1)
+    assert toy.commit(filing(toy, "xy")) and numbers_in_the_book(toy) == [x, y]
+    assert toy.commit(erasure.begin(toy.view(), "m", "x", 0))
+    toy.put("version/m/1", replace(toy.model().versions[1], blob="without-x", moved_to=2))
+    assert toy.commit(books.amend_loose(toy.view(), TITLE, partial(receipts.without, site=x)))
+    assert not toy.commit(late) and filing(toy, "xy") is None and numbers_in_the_book(toy) == [y]
+    with pytest.raises(Unavailable):
+        receipts.file(toy.view(), "m", stale, blob)
