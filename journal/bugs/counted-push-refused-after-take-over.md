@@ -1,5 +1,7 @@
 # A push that counted was called refused after a take-over
 
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 **Found by:** a model-run check of the clients' record against the promises.
 
 **How it showed:** A push was accepted, and its answer was lost. The admin moved the sites to a new model. The repeat then exited with 3, as `wrong_start`, though the upload counted in the old model.

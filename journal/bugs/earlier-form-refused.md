@@ -1,5 +1,7 @@
 # A form that had counted was refused after a later upload, or once its start had expired
 
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 **Found by:** a model-run test of the clients. It is what [the first fix](form-repeated-from-workspace-refused.md) left.
 
 **How it showed:** `push` gave `wrong_start` for an adapter that curl had brought in.

@@ -1,5 +1,7 @@
 # A late site searched for so long that it was late again
 
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 **Found by:** a full CI run with about 130 runnable threads on 32 cores. `test_admins_changes_keep_their_promises_under_every_kind_of_fault` ended with "shut out". Its record was not kept,
 so we cannot say which of the two causes below decided that run. Both repeat.
 

@@ -1,5 +1,7 @@
 # A counted push was called refused by the time of its file
 
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 **Found by:** a model-run test of links and clocks.
 
 **How it showed:** A push counted, the site pulled, and then repeated the push from a copy that `cp -r` had made. It got `wrong_start`,
