@@ -1,13 +1,12 @@
 """An adapter gets one answer for the model's life, by every route, whatever the admin has done since."""
 
 import json
+import shutil
 
 import pytest
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up, restore
-from exactmerge.formats.documents import encode
-from exactmerge.formats.upload import Cover
 from tests.client.federation import CONFIG, Federation
 from tests.client.test_careless import curl
 from tests.ops.tools import until
@@ -25,6 +24,10 @@ def pushed(federation, name):
     site = federation.site(name)
     trained = federation.train(site.pull(rank=4))
     return trained, site.push(trained, 1)
+
+
+def unstamp(adapter):
+    (adapter / CONFIG).write_text(json.dumps(json.loads((adapter / CONFIG).read_text()) | {"revision": None}))
 
 
 def let_expire(federation, round, *sites):
@@ -95,8 +98,9 @@ def test_an_upload_that_came_without_its_values_digest_is_never_called_refused(b
         trained, receipt = pushed(brief, "a")
     brief.close()
     let_expire(brief, 2, "a")
-    assert answers(brief, "a", trained) == ("forgotten", "unknown")
-    assert brief.site("a").push(trained, 1) == receipt  # Its own folder knows its other name.
+    assert answers(brief, "a", trained) == (receipt.upload,) * 2
+    unstamp(unstamped := shutil.copytree(trained, brief.folder / "unstamped"))
+    assert answers(brief, "a", unstamped) == ("unknown",) * 2
     with pytest.raises(Refused):
         brief.site("a").push(trained, 2)
 

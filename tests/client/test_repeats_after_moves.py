@@ -2,14 +2,14 @@
 
 import pytest
 
-from exactmerge import ExactMergeError, Refused, Site
+from exactmerge import Refused, Site
 
 
 @pytest.mark.parametrize("then", ["pull and rotate", "rotate", "pull and undo"])
 def test_a_push_that_counted_before_a_take_over_is_not_called_refused(federation, then):
     admin, start = federation.admin, (site := federation.site()).pull(rank=4)
     trained, unsent = federation.train(start), federation.train(start)
-    site.push(trained, 1)
+    receipt = site.push(trained, 1)
     federation.close()
     admin.create_model(heir := f"{federation.model}-2", base=start.base, max_rank=8)
     admin.take_over_sites(heir, federation.model)
@@ -23,9 +23,7 @@ def test_a_push_that_counted_before_a_take_over_is_not_called_refused(federation
     else:
         admin.take_over_sites(federation.model, heir, accept_differences=True)
         assert site.follow()
-    with pytest.raises(ExactMergeError) as caught:
-        site.push(trained, 1)
-    assert caught.value.code == "unknown"
+    assert site.push(trained, 1) == receipt
     with pytest.raises(Refused):
         site.push(unsent, 1)
     assert site.push(federation.train(site.pull(rank=4)), 1).model == site.model

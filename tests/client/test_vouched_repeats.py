@@ -5,7 +5,7 @@ import json
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge import ExactMergeError, Factors, Refused
+from exactmerge import Factors, Refused
 from exactmerge.client.site.check import check
 from tests.client.federation import CONFIG, WEIGHTS, weights
 from tests.client.test_careless import curl, moved
@@ -78,39 +78,34 @@ def test_a_push_that_was_refused_as_moved_does_not_count_once_the_site_is_back(f
 def test_a_push_that_counted_is_not_called_refused_after_a_take_over(federation, is_closed):
     start = (site := federation.site()).pull(rank=4)
     trained, unsent = federation.train(start), federation.train(start)
-    site.push(trained, 1)
+    receipt = site.push(trained, 1)
     if is_closed:
         federation.close()
     federation.admin.create_model(heir := f"{federation.model}-2", base=start.base, max_rank=8)
     federation.admin.take_over_sites(heir, federation.model)
     for step in (lambda: None, site.follow, lambda: site.pull(rank=4)):
         step()
-        with pytest.raises(ExactMergeError) as caught:
-            site.push(trained, 1)
-        assert caught.value.code == "unknown" and not isinstance(caught.value, Refused)
-        for adapter, examples in ((unsent, 1), (trained, 2)) if site.model == heir else ((unsent, 1),):
+        assert site.push(trained, 1) == receipt
+        for adapter, examples in ((unsent, 1), (trained, 2)):
             with pytest.raises(Refused):
                 site.push(adapter, examples)
     assert site.push(federation.train(site.pull(rank=4)), 1).model == heir
     federation.admin.take_over_sites(federation.model, heir, accept_differences=True)
     for begun in (start, None):
-        with pytest.raises(ExactMergeError) as caught:
-            site.push(trained, 1, begun)
-        assert caught.value.code == "unknown"
+        assert site.push(trained, 1, begun) == receipt
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Only the old model knows of it, and the token cannot ask")
-def test_a_form_that_counted_is_not_called_refused_after_a_take_over(federation):
+def test_a_form_that_counted_gets_its_receipt_after_a_take_over(federation):
     federation.advance()
     trained = federation.train(start := (site := federation.site()).pull(rank=4))
-    assert curl(federation, trained)["round"] == 2
+    receipt = curl(federation, trained)
     federation.admin.create_model(heir := f"{federation.model}-2", base=start.base, max_rank=8)
     federation.admin.take_over_sites(heir, federation.model)
-    try:
-        site.push(trained, 1)
-    except ExactMergeError as error:
-        if error.code != "unknown":
-            raise
+    assert site.push(trained, 1).upload == receipt["upload"]
+    federation.model, left = heir, federation.model
+    assert curl(federation, trained) == receipt
+    federation.admin.delete_model(left, start.stamp.model_id)
+    assert curl(federation, trained)["code"] == "unknown"
 
 
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):
@@ -189,12 +184,7 @@ def test_the_search_files_no_refusal_and_is_not_misled_by_an_excluded_upload(fed
     assert site.push(first, 1).upload == receipt["upload"]
 
 
-NO_RECEIPT = pytest.mark.xfail(strict=True, raises=Refused, reason="it is just like one that was never sent")
-
-
-@pytest.mark.parametrize(
-    ("has_stamp", "pushes_on"), [(True, False), (False, False), pytest.param(False, True, marks=NO_RECEIPT)]
-)
+@pytest.mark.parametrize(("has_stamp", "pushes_on"), [(True, False), (False, False), (True, True), (False, True)])
 def test_and_once_its_start_has_expired(federation, has_stamp, pushes_on):
     federation.admin.set_policy(federation.model, keep_versions=2, keep_uploads=0)
     federation.advance()
@@ -215,13 +205,7 @@ def test_and_once_its_start_has_expired(federation, has_stamp, pushes_on):
         site.push(other, 1)
 
 
-@pytest.mark.parametrize(
-    "has_expired",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=Refused, reason="its digest needs its start")),
-    ],
-)
+@pytest.mark.parametrize("has_expired", [False, True])
 def test_and_with_extras(federation, has_expired):
     federation.model, norm = f"{federation.model}-extras", "model.norm.weight"
     policy = {"min_sites": 1, "allow_unverified": True, "keep_versions": 2 if has_expired else 9, "keep_uploads": 0}

@@ -24,7 +24,7 @@ TABLE = [
     (ROLES, "GET /v1/pending/{node}/{ticket}"),
     ({"another site", "another model", "approver", "owner"}, "GET /v1/staged/{name}, PUT /v1/staged/{name}"),
     ({"another site"}, "PUT R/uploads/{name}, GET R/uploads/{name}, POST M/adapters, PUT M/trial"),
-    ({"another site"}, "GET M/charge, PUT M/charge, GET M/uploads"),
+    ({"another site"}, "GET M/charge, PUT M/charge, GET M/receipts"),
     ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin, GET M/undone"),
     ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
     (ADMINS, "GET /v1/status, GET /v1/nodes"),

@@ -8,7 +8,7 @@ import psutil
 import pytest
 from safetensors.numpy import load_file, save_file
 
-from exactmerge import ExactMergeError, Refused, Unavailable
+from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
 from tests.client.federation import WEIGHTS, Federation
 from tests.client.test_vouched_repeats import unstamp
@@ -113,15 +113,7 @@ def test_an_erased_name_is_in_no_file_of_the_ledger(start_cluster, tmp_path):
     assert not any(b"leaver" in path.read_bytes() for path in (tmp_path / "cluster").rglob("*.wal"))
 
 
-@pytest.mark.parametrize(
-    "is_lost",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=Unavailable, reason="it may have counted there")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_lost", [False, True])
 def test_an_adapter_without_a_stamp_is_refused_though_an_old_version_cannot_be_read(federation, is_lost):
     site = federation.site(patience_s=1)
     for _ in range(3):

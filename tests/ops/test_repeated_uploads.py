@@ -50,10 +50,10 @@ def test_a_form_whose_start_has_expired_is_refused_only_if_it_cannot_have_counte
     federation = Federation(cluster, tmp_path, keep_uploads=0, keep_versions=1)
     federation.advance()
     counted, late = (federation.train(federation.site(name).pull(rank=4)) for name in "ab")
-    assert push_form(federation, counted).status == 200
+    receipt = push_form(federation, counted).json
     federation.advance()
-    until(lambda: push_form(federation, counted).status != 200, "the start to expire")
-    assert push_form(federation, counted).json["code"] == "forgotten"
+    until(lambda: 1 not in federation.site().latest().kept, "the start to expire")
+    assert push_form(federation, counted).json == receipt and receipt["round"] == 2
     assert federation.admin.refusals(federation.model, "a") == []
     assert push_form(federation, late, "b").json["code"] == "round_closed"
 
@@ -134,6 +134,7 @@ def repeat_at(node, name, receipts=None):
         services, model = node, property(lambda _: node.view.models["m"])
 
     node.mirror, node.catalog = SimpleNamespace(sync=sync, check=check), SimpleNamespace(receipts=read_receipts)
+    node.store = SimpleNamespace(mirror=SimpleNamespace(view=node.view))  # whose book of receipts is empty
     return Incoming(Call(), "x", 1, name, 0, {}, "").receipt()
 
 

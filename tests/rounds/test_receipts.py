@@ -59,7 +59,11 @@ def test_a_version_expires_only_once_it_is_filed(toy):
 
 def test_an_erasure_takes_its_site_out_and_no_late_page_brings_it_back(toy):
     x, y = (toy.model().sites[site].number for site in "xy")
-    late, (stale,), blob = filing(toy, "xy"), receipts.pages(toy.model(), 1, receipts_of("xy")), toy.model().version_blob(1)
+    late, (stale,), blob = (
+        filing(toy, "xy"),
+        receipts.pages(toy.model(), 1, receipts_of("xy")),
+        toy.model().version_blob(1),
+    )
     assert toy.commit(filing(toy, "xy")) and numbers_in_the_book(toy) == [x, y]
     assert toy.commit(erasure.begin(toy.view(), "m", "x", 0))
     toy.put("version/m/1", replace(toy.model().versions[1], blob="without-x", moved_to=2))

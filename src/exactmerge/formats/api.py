@@ -214,12 +214,6 @@ class Latest(Struct, frozen=True):
     replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
 
 
-class PastUpload(Struct, frozen=True):
-    round: int
-    factors: str  # the digest of its adapter; empty if a release before 0.4.0 accepted it
-    examples: int
-
-
 class UploadState(Struct, frozen=True):
     receipt: Receipt | None  # set if the upload is accepted and need not be sent
     offset: int  # the bytes that the cluster already has, after which sending may resume

@@ -58,6 +58,8 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     form: str = ""  # a name for its file and examples, if it came as a form
     own_code: tuple[str, ...] = ()  # as in its cover
     coasts: bytes = b""  # those bits of `changes` whose matrices had no gradient, and moved as by momentum
+    values: str = ""  # as in its cover, from 0.8.0
+    cut_short: bool = False  # Its cover says so, or it came during a pause. It then sets no measure for others.
 
 
 class Obstacle(Struct, frozen=True):

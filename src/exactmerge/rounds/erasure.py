@@ -17,7 +17,6 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.rounds import (
     admin,
-    books,
     exposure,
     identities,
     obstacles,
@@ -29,7 +28,6 @@ from exactmerge.rounds import (
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
 from exactmerge.rounds.ledger import Delete, Put, Transaction, Write, joined
-from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Batch
 from exactmerge.rounds.view import Model, View
 
@@ -243,15 +241,6 @@ def leave_batch(value: bytes, number: int) -> bytes:
     batch = msgspec.json.decode(value, type=Batch)
     lines = [line for line in batch.lines if line.site != number]
     return value if lines == batch.lines else encode(replace(batch, lines=lines))
-
-
-def leave_scores(view: View, name: str, number: int) -> Transaction | None:
-    """One of the batches that are still in the ledger."""
-    title = books.Title(name, filing.BOOK)
-    for key, value in books.loose(view, title):
-        if (left := leave_batch(bytes(value), number)) != bytes(value):
-            return Transaction((view.unchanged(title.rows + key),), (Put(title.rows + key, left),))
-    return None
 
 
 def next_write(view: View, name: str, site: str, alias: str) -> Transaction | None:

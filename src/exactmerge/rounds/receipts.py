@@ -1,4 +1,4 @@
-"""The book that keeps the receipts of expired versions for the model's life. See journal/receipts.md.
+"""The book that keeps each version's receipts for the model's life. See journal/receipts.md.
 
 It only answers questions. No rule that accepts or counts an upload reads it.
 """
@@ -53,9 +53,19 @@ def key(round: int, index: int) -> str:
     return f"{round:012}.{index:06}"
 
 
+def page_count(model: Model) -> int:
+    return participation.next_number(model.sites) // PAGE_SITES + 1
+
+
+def last_filed(view: View, name: str) -> int:
+    """The newest round that has a page. A book's last row always stays in the ledger."""
+    rows = books.loose(view, books.Title(name, BOOK))
+    return int(rows[-1][0].partition(".")[0]) if rows else 0
+
+
 def _line(model: Model, receipt: Receipt, measures: Measures, set_aside: bool) -> Line:
     own = (receipt.upload, receipt.examples, receipt.rounding_error, receipt.unverified)
-    return Line(model.sites[receipt.site].number, *own, measures.factors, "", set_aside)
+    return Line(model.sites[receipt.site].number, *own, measures.factors, measures.values, set_aside)
 
 
 def latest_line(model: Model, site: str) -> Line | None:
@@ -81,8 +91,7 @@ def pages(model: Model, round: int, receipts: Receipts) -> list[Page]:
                 raise Unavailable("the sites of an earlier release have yet to get their numbers")
             line = _line(model, receipt, receipts.measures.get(receipt.site, Measures()), set_aside)
             lines[line.site // PAGE_SITES].append(line)
-    count = participation.next_number(model.sites) // PAGE_SITES + 1
-    return [Page(round, index, msgspec.Raw(encode(lines[index]))) for index in range(count)]
+    return [Page(round, index, msgspec.Raw(encode(lines[index]))) for index in range(page_count(model))]
 
 
 def file(view: View, name: str, page: Page, read_from: BlobId) -> Transaction | None:

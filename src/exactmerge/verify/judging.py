@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.adapter import _scaled_factors, _sort_tensors, checked_weights
+from exactmerge.checkpoints.mlx import MlxFile
 from exactmerge.checkpoints.names import Names
 from exactmerge.checkpoints.options import read_options
 from exactmerge.checkpoints.stamp import Stamp
@@ -113,8 +114,9 @@ def goes_on_from(later: Proof, earlier: Proof, work: Path) -> bool:
 
 
 def read_trained(folder: Path, layout: Layout) -> Trained:
-    file, names = TensorFile(checked_weights(folder)), Names(layout)
-    pairs, copies = _sort_tensors(file, names, options := read_options(folder))
+    path, names, options = checked_weights(folder), Names(layout), read_options(folder)
+    file = MlxFile(path, names) if options.from_mlx else TensorFile(path)
+    pairs, copies = _sort_tensors(file, names, options)
     scaled = _scaled_factors(file, pairs, layout, options)
     trained: dict[int, Factors | Array] = {matrix: Factors(*each, 0) for matrix, each in scaled.items()}
     for base_key, keys in copies.items():

@@ -48,7 +48,7 @@ class Outbox:
     def find(self, wanted: Cover, exact: bool) -> str | None:
         """The name of a whole and durable upload of the same adapter with the same cover, however it was coded."""
         for name, cover in self._covers(wanted.version + 1):
-            plain = replace(cover, format=wanted.format, rounding_norm=0.0, rounding_error=0.0)
+            plain = replace(cover, format=wanted.format, values=wanted.values, rounding_norm=0.0, rounding_error=0.0)
             if plain == wanted and not (exact and cover.rounding_error):
                 sync(self.folder)  # The push that wrote it may have been killed just before this.
                 return name

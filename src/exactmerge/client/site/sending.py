@@ -12,7 +12,7 @@ from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
-from exactmerge.client.http.transport import in_doubt
+from exactmerge.client.http.transport import in_doubt, route
 from exactmerge.client.http.uploading import Lost, find_receipt, guarded_by, send_upload
 from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site import dropped
@@ -29,26 +29,24 @@ from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.codec.upload import Draft
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.proof import Verdict
+from exactmerge.formats.receipts import Found, receipt_despite
 from exactmerge.formats.review import EPSILON, Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
+from exactmerge.verify.identifying import Saved
 
 log = logging.getLogger(__name__)
 
-SHUT_OUT = ("unauthorized", "moved")  # After these, the model answers no question about an earlier push.
+UNJUDGED = ("moved", "forgotten")  # These errors of a push say nothing on whether its round has the adapter.
 
 
 def _long_past(version: int) -> ExactMergeError:
     """Not a refusal: the adapter may be one that counted in its day."""
     message = f"version {version}, where this adapter started, is long past; pull and train again"
     return ExactMergeError(message, "forgotten")
-
-
-def told_as_earlier(receipt: Receipt) -> Receipt:
-    log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
-    return receipt
 
 
 def send_pack(
@@ -128,7 +126,7 @@ class Sender:
             try:
                 yield
             except Refused as refusal:
-                if refusal.code not in SHUT_OUT or (self._workspace.history().seen or 0) <= stamp.version:
+                if refusal.code != "unauthorized" or (self._workspace.history().seen or 0) <= stamp.version:
                     raise
                 message = f"{refusal}. This adapter's round is over, and an earlier push of it may have counted"
                 raise ExactMergeError(message, "unknown") from None
@@ -173,30 +171,56 @@ class Sender:
                 if refusal.code == "duplicate":  # The round may be waiting for the upload that did count.
                     with contextlib.suppress(ExactMergeError):
                         self._latest()
-                raise in_doubt(refusal) if self._may_have_left(offer) else refusal from None
+                is_in_doubt = refusal.code not in UNJUDGED and self._may_have_left(offer)
+                raise in_doubt(refusal) if is_in_doubt else refusal from None
 
-    def withhold(
-        self, refusal: Refused, cover: Cover, records: Sequence[Factors | None], start: Unfolded, stamp: Stamp
+    def layout_now(self, error: ExactMergeError) -> Layout:
+        """For a push whose start could not be read. Raises its `error` if the token cannot ask."""
+        try:
+            latest = self._client.run(get_latest(self._client.transport, model := self._home(error)))
+            return Unfolded.load(self._client, self._workspace.pieces, model, latest.version, latest.manifest).layout
+        except Refused:
+            raise error from None
+
+    def receipt_despite(
+        self, error: ExactMergeError, saved: Saved, pulled: Stamp, examples: int, earlier: Sequence[Pushed]
     ) -> Receipt:
-        """Raises the refusal, unless these factors were vouched for and accepted, from any folder or with curl."""
-        with self._pushing(stamp):
-            offer = _Offer(Draft(cover, records, start.layout), start, stamp, {}, None, Verdict("unverified"))
-            now = self._client.run(get_latest(self._client.transport, self._model))
-            return self._withhold(offer, now, refusal, was_sent=False)
+        """Raises the error of a push only if no earlier push of the adapter has counted, and none can.
 
-    def receipt_despite(self, refusal: Refused, earlier: Sequence[Pushed]) -> Receipt:
-        """An adapter that an earlier push may have brought in is called refused only if none did, and none can."""
-        for pushed in earlier:
-            try:
-                with disk_errors(self._workspace.folder, "this push"):
-                    receipt = self._outcome(pushed.round, pushed.adapter, refusal)
-            except Refused as answer:  # It was set aside there, and an older push may still have counted.
-                receipt, refusal = None, answer
-            if receipt:
-                return told_as_earlier(receipt)
-        raise refusal
+        `earlier` are those from this folder. They may be on their way, or be from before uploads had a `values_digest`.
+        """
+        start = saved.stamp or (None if error.code == "wrong_start" else pulled)
+        named = {"round": start.version + 1, "model_id": start.model_id} if start else {}
+        names = {"values": saved.values, "factors": saved.factors}
+        run, transport = self._client.run, self._client.transport
+        try:
+            home = self._home(error)
+            path = route("models", home, "receipts", examples=examples, **names, **named)
+            found = run(transport.get(path, Found))
+            model_id = run(get_latest(transport, home)).model_id if earlier else ""
+        except Refused as answer:
+            if earlier or error.code == "moved":
+                raise in_doubt(Refused(str(error), answer.code)) from None
+            raise error from None
+        with disk_errors(self._workspace.folder, "this push"):
+            if found.receipt and found.resend and home == self._model:
+                return self._resend(found.receipt.round)
+            for pushed in () if found.receipt else earlier:
+                if pushed.model_id != model_id or home != self._model:  # It may even be another cluster's.
+                    found = Found(unsure=True)
+                elif receipt := self._outcome(pushed.round, pushed.adapter, error):
+                    found = Found(receipt)
+                    break
+        receipt = receipt_despite(error, found, {each.version + 1 for each in (pulled, start) if each})
+        if (receipt.model, receipt.round) != (self._model, pulled.version + 1):
+            log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
+        return receipt
 
-    def _outcome(self, round: int, adapter: str, refusal: Refused, was_sent: bool = True) -> Receipt | None:
+    def _home(self, error: ExactMergeError) -> str:
+        """The model at which the token works. It also answers for those that the site has left."""
+        return (self._client.whoami().model if error.code in ("moved", "wrong_start") else None) or self._model
+
+    def _outcome(self, round: int, adapter: str, refusal: ExactMergeError, was_sent: bool = True) -> Receipt | None:
         """Of an earlier push, now that `refusal` stops this one. None if it was not accepted, and never will be."""
         try:
             receipt = self._client.run(find_receipt(self._client.transport, self._model, round, adapter))

@@ -4,14 +4,12 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import stamp_of, weights_path
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.client.files import disk_errors
@@ -22,27 +20,29 @@ from exactmerge.client.http.versions import get_latest, get_version, which_versi
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
-from exactmerge.client.site.fates import Fate, Work, decide, name_of, undoing_of
+from exactmerge.client.site.fates import Fate, Work, decide, name_of
 from exactmerge.client.site.folding import Folding, Scaling
 from exactmerge.client.site.judging import check_saved_model, read_saved
 from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.pulling import Output, Pull
 from exactmerge.client.site.pushes import saved_digest
-from exactmerge.client.site.sending import SHUT_OUT, Sender, told_as_earlier
+from exactmerge.client.site.sending import UNJUDGED, Sender
 from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
 from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.api import Latest, PastUpload
+from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Manifest, Receipt
 from exactmerge.formats.names import named_in
+from exactmerge.formats.receipts import may_hide_a_receipt, values_of_records
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import BEST, Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
-from exactmerge.verify.judging import judge_factors, judge_folder, read_trained
+from exactmerge.verify.identifying import Saved, identify, values_of
+from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
 
 if TYPE_CHECKING:
@@ -255,44 +255,30 @@ class Site(Client):
                 "name the folder that the pull used",
                 "wrong_start",
             )
-        sender, saved_as = self._sender(), saved_digest(folder)
+        sender, saved_as, version, shows_start = self._sender(), saved_digest(folder), None, False
+        with disk_errors(self.workspace.folder, "this push"):
+            earlier = self.workspace.pushes.to_any_model(saved_as, self.name, examples)
         try:
             version = sender.started_from(stamp)
-        except Refused as refusal:
-            self._doubt_if_left_behind(refusal, stamp, saved_as, examples)
-            raise
-        with disk_errors(self.workspace.folder, "this push"):
-            earlier = self.workspace.pushes.of(saved_as, stamp.model_id, self.name, examples)
-            is_known = bool(earlier)
-            if earlier and self._was_made_again(folder, version, stamp, [each.round for each in earlier]):
-                # The same seed and records can give an earlier round's bytes again. That is new work, and no repeat.
-                earlier = [pushed for pushed in earlier if pushed.round > stamp.version]
-        try:
-            try:
-                read = read_saved(folder, self.workspace, version, stamp, assume_start)
-                check_saved_model(folder, self.workspace)
-            except Refused as refusal:
-                if not (assume_start or earlier) and (records := self._read_if_vouched(folder, version, stamp)):
-                    cover = Cover(self.name, stamp.version, stamp.manifest, examples, False, True)
-                    return sender.withhold(refusal, cover, records, version, stamp)
-                raise
-            earlier = [pushed for pushed in earlier if pushed.round != stamp.version + 1]  # The cluster judges that.
-            cover = Cover(self.name, stamp.version, stamp.manifest, examples, read.stamped, assume_start)
+            read = read_saved(folder, self.workspace, version, stamp, assume_start)
+            check_saved_model(folder, self.workspace)
+            is_verified = read.verdict.state == "verified"
+            shows_start = read.stamped or is_verified
+            # The sender knows of this round's pushes. A proven run may give an earlier round's bytes, and is new work.
+            settled = range(0 if is_verified else stamp.version + 1, stamp.version + 2)
+            earlier = [pushed for pushed in earlier if pushed.model_id != stamp.model_id or pushed.round not in settled]
+            claims = (stamp.version, stamp.manifest, examples, read.stamped, assume_start)
+            cover = Cover(self.name, *claims, values=values_of(folder, version.layout))
             receipt = sender.send(cover, read.records, read.verdict, version, stamp, metrics, exact, saved_as)
-            if read.verdict.state == "verified":
-                self.workspace.pushes.keep_adapter(folder)
-            return receipt
-        except Refused as refusal:
-            if not is_known:
-                self._doubt_if_left_behind(refusal, stamp, saved_as, examples)
-            for records, own in () if is_known else self._other_readings(folder, version, stamp, refusal, examples):
-                cover = Cover(self.name, own.version, own.manifest, examples, True, True)
-                try:
-                    return told_as_earlier(sender.withhold(refusal, cover, records, version, own))
-                except ExactMergeError as error:
-                    if error is not refusal and error.code != "forgotten":
-                        raise
-            return sender.receipt_despite(refusal, earlier)
+        except ExactMergeError as error:
+            if not may_hide_a_receipt(error) or (shows_start and not earlier and error.code not in UNJUDGED):
+                raise
+            saved = identify(folder, version.layout if version else sender.layout_now(error))
+            saved = saved._replace(stamp=stamp) if shows_start else saved
+            return sender.receipt_despite(error, saved, stamp, examples, earlier)
+        if is_verified:
+            self.workspace.pushes.keep_adapter(folder)
+        return receipt
 
     def push_factors(
         self,
@@ -309,17 +295,23 @@ class Site(Client):
 
         `cut_short` says that they hold under half of a usual round's work, and so are no measure for other uploads.
         """
-        examples = whole_number(examples, "examples", 1)
-        cover = Cover(self.name, stamp.version, stamp.manifest, examples, True, assume_start, cut_short=cut_short)
-        sender, metrics = self._sender(), checked_metrics(metrics)
+        examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
+        sender, version, values = self._sender(), None, ""
         try:
             version = sender.started_from(stamp)
-        except Refused as refusal:
-            self._doubt_if_left_behind(refusal, stamp, name_of(records), cover.examples)
-            raise
-        check_shapes(records, version.layout)
-        verdict = judge_factors(records, stamp, self.workspace.folder)
-        return sender.send(cover, records, verdict, version, stamp, metrics, exact)
+            check_shapes(records, version.layout)
+            values = values_of_records(records, version.layout)
+            claims = (stamp.version, stamp.manifest, examples, True, assume_start)
+            cover = Cover(self.name, *claims, values=values, cut_short=cut_short)
+            verdict = judge_factors(records, stamp, self.workspace.folder)
+            return sender.send(cover, records, verdict, version, stamp, metrics, exact)
+        except ExactMergeError as error:
+            if not may_hide_a_receipt(error) or (version and error.code not in UNJUDGED):
+                raise
+            with disk_errors(self.workspace.folder, "this push"):
+                earlier = self.workspace.pushes.to_any_model(factors := name_of(records), self.name, examples)
+            values = values or values_of_records(records, sender.layout_now(error))
+            return sender.receipt_despite(error, Saved(values, stamp, factors), stamp, examples, earlier)
 
     def report(
         self,
@@ -408,84 +400,6 @@ class Site(Client):
     def _sender(self) -> Sender:
         self._has_begun = True
         return Sender(self, self.workspace, self.model, self.latest)
-
-    def _doubt_if_left_behind(self, refusal: Refused, stamp: Stamp, known_as: str | None, examples: int) -> None:
-        """A model that the site has left does not tell it what became of a push. Only the start's is asked."""
-        with disk_errors(self.workspace.folder, "this push"):
-            earlier = self.workspace.pushes.to_any_model(known_as, self.name, examples)
-        if earlier and refusal.code not in SHUT_OUT:
-            with contextlib.suppress(Refused):  # It may have left this one too.
-                if self.run(get_latest(self.transport, self.model)).model_id == stamp.model_id:
-                    earlier = [pushed for pushed in earlier if pushed.model_id != stamp.model_id]
-        if earlier:
-            raise ExactMergeError(
-                f"{refusal}. An earlier push of this adapter may have counted, in round {earlier[0].round} of a model "
-                "that this site has left; an admin can check",
-                "unknown",
-            ) from None
-
-    def _read_if_vouched(self, folder: Path, version: Unfolded, stamp: Stamp) -> list[Factors | None] | None:
-        with contextlib.suppress(Refused):
-            return read_saved(folder, self.workspace, version, stamp, assume_start=True).records
-        return None
-
-    def _other_readings(
-        self, folder: Path, version: Unfolded, pulled: Stamp, refusal: Refused, examples: int
-    ) -> Iterator[tuple[list[Factors | None], Stamp]]:
-        """Of an adapter from another pull, which curl or another folder may have brought into its own round.
-
-        Without a stamp, the start of each upload that it could be is tried. Only the right one gives an upload's name.
-        """
-        with contextlib.suppress(Refused):
-            own = stamp_of(folder, version.layout)
-            if own and (own == pulled or own.model_id != pulled.model_id):
-                return
-            trained = {} if own else read_trained(folder, version.layout)
-            ranks = {at: each.rank for at, each in trained.items() if isinstance(each, Factors)}
-            now = self.run(get_latest(self.transport, self.model))
-            last = now.receipt.round if now.receipt else 0
-            # Each start's extras are a download, which a site that is merely late must not have to wait for.
-            earlier = () if refusal.code == "round_closed" and trained.keys() - ranks.keys() else now.kept
-            starts = {round - 1 for round in (*earlier, last) if 0 < round <= last}
-            sent = {} if own else self._factors_sent(starts, examples, now)
-            for number in sorted(starts & {own.version} if own else sent, reverse=True):
-                start = version  # Only extras are read against their start, so any version may do for an expired one.
-                if number in now.kept:
-                    start = self._load(number, self.run(get_version(self.transport, self.model, number)).digest)
-                fresh = partial(Stamp, pulled.model_id, number, start.published.digest)
-                for each in [own] if own else [fresh(rank, tuple(ranks)) for rank in (0, max(ranks.values()))]:
-                    records = self._read_if_vouched(folder, start, each)
-                    if records and (own or name_of(records) == sent[number]):
-                        yield records, each
-
-    def _factors_sent(self, starts: set[int], examples: int, now: Latest) -> dict[int, str]:
-        """By start, the digest of each upload of this weight. A request for each would make a late site late again."""
-        uploads = [PastUpload(now.receipt.round, now.factors, now.receipt.examples)] if now.receipt else []
-        if len(starts) > 1:
-            try:
-                uploads += self.run(self.transport.get(route("models", self.model, "uploads"), list[PastUpload]))
-            except Refused as refusal:
-                if refusal.code != "not_found":  # 0.7.0 has no such list.
-                    raise
-        alike = {each.round - 1: each.factors for each in uploads if each.examples == examples}
-        return {number: alike[number] for number in starts & alike.keys()}
-
-    def _was_made_again(self, adapter: Path, start: Unfolded, stamp: Stamp, rounds: list[int]) -> bool:
-        """Of bytes that were pushed to `rounds`. Their time has a say only if no stamp or proof names a start."""
-        with contextlib.suppress(Refused):  # Reading the adapter explains it.
-            if judge_folder(adapter, start.layout, stamp, self.workspace.folder).state == "verified":
-                return True
-            if stamp_of(adapter, start.layout):
-                return False
-        if not (past := [round for round in rounds if round <= stamp.version]):
-            return False
-        latest = self.run(get_latest(self.transport, self.model))
-        stands = (each in latest.kept and not undoing_of(each, self._lineage(stamp), stamp.version) for each in past)
-        if all(stands) and not latest.set_aside:  # Training on other weights does not give the same bytes.
-            return False
-        saved_ns = weights_path(adapter).stat().st_mtime_ns
-        pulls = self.workspace.history(start.published.manifest.origin).pulls
-        return any(pull.version == start.version and pull.at_ns <= saved_ns for pull in pulls)
 
     def _take(self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest) -> T:
         with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():

@@ -12,13 +12,13 @@ from exactmerge.formats.pack import Header
 from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
 from exactmerge.rounds import erasure, rules
 from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.participation import ERASED
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.arriving import Arrival
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.gateway.inspecting import Inspection
+from exactmerge.server.gateway.receipts import lines_of
 from exactmerge.server.store.intake import Source
 
 ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
@@ -27,6 +27,15 @@ ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it
 def metrics_in(call: Call) -> Metrics:
     text = call.request.headers.get(METRICS_HEADER, "{}").encode(errors="replace")
     return decode(text, cast(type[Metrics], Metrics), f"the header {METRICS_HEADER}")
+
+
+def lost_copies(name: str) -> Unavailable:
+    return Unavailable(
+        f"this adapter is accepted as upload {name}, of which no copy can be reached, and these other bytes cannot "
+        "stand in for it. Send it as it was first sent, as `exactmerge wait` does in the folder that pushed it, or "
+        "ask the admin to drop it",
+        "lost",
+    )
 
 
 @dataclass(frozen=True)
@@ -64,32 +73,17 @@ class Incoming:
                 return receipt
             if receipt.upload == self.name:
                 return None
-            raise Unavailable(
-                f"this adapter is accepted as upload {receipt.upload}, of which no copy can be reached, and these "
-                "other bytes cannot stand in for it. Send it as it was first sent, as `exactmerge wait` does in the "
-                "folder that pushed it, or ask the admin to drop it",
-                "lost",
-            )
-        if self.round not in self.model.versions:
+            raise lost_copies(receipt.upload)
+        lines = await lines_of(services, self.model, self.site, [self.round])
+        line = lines.get(self.round)
+        if line and (line.upload == self.name or self._repeats(line.factors, line.examples)):
+            if line.set_aside:
+                raise rules.set_aside(self.site, self.round)
+            return line.receipt(self.model.name, self.site, self.round)
+        if self.round not in lines or (line and not line.factors):  # Releases before 0.4.0 did not note them.
+            why = "a site of this name was erased" if may_be_erased else "its record is incomplete"
             raise ExactMergeError(
-                f"round {self.round} is too long ago to tell whether this upload counted", "forgotten"
-            )
-        receipts = await services.catalog.receipts(self.model, self.round)
-        factors = receipts.measures.get(self.site, Measures()).factors
-        for receipt in (*receipts.counted, *receipts.dropped):
-            if receipt.site == self.site and (receipt.upload == self.name or self._repeats(factors, receipt.examples)):
-                if receipt in receipts.dropped:
-                    raise rules.set_aside(self.site, self.round)
-                return receipt
-            if receipt.site == self.site and not factors:  # Releases before 0.4.0 did not note them.
-                raise ExactMergeError(
-                    f"round {self.round} had an upload of this site, and nothing tells whether it was this one",
-                    "forgotten",
-                )
-        if may_be_erased and any(each.site.startswith(ERASED) for each in receipts.counted):
-            raise ExactMergeError(
-                f"a site of this name was erased, so nothing tells whether this upload counted in round {self.round}",
-                "forgotten",
+                f"nothing tells whether this upload counted in round {self.round}, since {why}", "forgotten"
             )
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
@@ -146,6 +140,7 @@ class Incoming:
                 factors=factors,
                 unverified=not cover.verified,
                 form=self.call.form,
+                values=cover.values,
             ),
             why_unverified=self.why_unverified,
         )

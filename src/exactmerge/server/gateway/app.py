@@ -37,6 +37,7 @@ from exactmerge.server.gateway import (
     people,
     proxied,
     reading_log,
+    receipts,
     recovering,
     refusing,
     relaying,
@@ -56,7 +57,7 @@ from exactmerge.wire.transport import Transport
 # The router tries a model's routes in this order, so those of a round come first.
 ROUTES: list[Route] = [
     route
-    for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, internal)
+    for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, receipts, internal)
     for route in part.routes
 ]
 ROUTES += [*reviewing.routes, *recovering.routes, *taking_over.routes]

@@ -25,16 +25,19 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Header, digest
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
+from exactmerge.formats.receipts import may_hide_a_receipt, receipt_despite
 from exactmerge.formats.review import EPSILON
 from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
 from exactmerge.rounds.refusals import NAME_CHARACTERS
-from exactmerge.server.gateway.accepting import Incoming, metrics_in
+from exactmerge.server.gateway.accepting import Incoming, lost_copies, metrics_in
 from exactmerge.server.gateway.arriving import buffer_bytes
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
+from exactmerge.server.gateway.receipts import Sought, find
 from exactmerge.server.gateway.spooling import spooled
 from exactmerge.server.store.disk import STEP_BYTES, Disk
 from exactmerge.server.store.intake import Source
+from exactmerge.verify.identifying import Saved, identify
 from exactmerge.verify.judging import judge_folder
 
 T = TypeVar("T")
@@ -103,14 +106,11 @@ def largest_form(layout: Layout) -> int:
 
 
 def _check_kept(call: Call, version: int) -> None:
-    """A form cannot be read without its start. Once that has expired, a repeat of it can no longer be recognised."""
-    model, entry = call.model, call.model.entries.get(call.site or "")
-    if version < model.version and version not in model.versions:
-        past = f"version {version}, where this adapter started, is long past"
-        if entry and entry.round > version:
-            raise ExactMergeError(f"{past}, so nothing tells whether it counted; pull and train again", "forgotten")
-        raise Refused(f"{past}, and its round is closed; pull and train again", "round_closed")
-    model.kept(version)
+    """A form cannot be read without its start. Only the receipts can tell whether this error is a refusal."""
+    if version < call.model.version and version not in call.model.versions:
+        message = f"version {version}, where this adapter started, is long past; pull and train again"
+        raise ExactMergeError(message, "forgotten")
+    call.model.kept(version)
 
 
 def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) -> Stamp:
@@ -137,6 +137,7 @@ class _Converted(NamedTuple):
     adapter: str  # its `adapter_name`
     header: Header
     verdict: Verdict
+    shows_start: bool  # by its stamp or its proof
 
 
 def _judge(folder: Path, layout: Layout, start: Stamp) -> Verdict:
@@ -184,53 +185,74 @@ async def push_adapter(call: Call) -> Receipt:
             original=lambda matrix: fetch(starting_matrix(call, replace(start, version=0), matrix)),
         )
         claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
-        cover = upload.Cover(call.site or "", *claims).with_verdict(adapter.verdict, EPSILON in metrics_in(call))
+        cover = upload.Cover(call.site or "", *claims, values=saved.values)
+        cover = cover.with_verdict(adapter.verdict, EPSILON in metrics_in(call))
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
         header, buffers = upload.upload_buffers(cover, adapter.records, layout=layout)
         with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
         name = upload.adapter_name(upload.factors_digest(header, cover), cover.examples)
-        return _Converted(name, header, adapter.verdict)
+        return _Converted(name, header, adapter.verdict, cover.stamped or cover.verified)
 
     def incoming_of(start: Stamp, form: _Converted) -> Incoming:
         named = (call.site or "", start.version + 1, form.header.name)
         return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, form.verdict.reason)
 
-    async def receipt_if_vouched(start: Stamp, is_known: bool) -> Receipt | None:
+    async def name_as_vouched(start: Stamp) -> Receipt | None:
         """A form that is refused as it stands may have been sent with `assume_start` too.
 
         This names that upload for the call, so the refusal also holds for such an attempt that is still on its way.
         """
-        await services.mirror.sync()
         try:
-            entry = call.model.entries.get(site := call.site or "")
-            if not is_known and entry and entry.measures.form == call.form:
-                return await Incoming(call, site, entry.round, entry.upload, asked.again, {}, "").receipt()
             return await incoming_of(start, await spool.read(lambda: convert(start, True))).receipt()
         except Refused as answer:
             if answer.code == "set_aside":
                 raise
         return None
 
+    async def read_form() -> tuple[Stamp, _Converted] | Receipt:
+        start = stamp_for(call, layout, call.model.version, 0, None)  # A fresh adapter shows none.
+        try:
+            start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
+            form = await spool.read(lambda: convert(start, asked.assume_start))
+        except Refused:
+            _check_kept(call, start.version)  # It may have expired meanwhile.
+            await services.mirror.sync()
+            if receipt := await name_as_vouched(start):
+                return receipt
+            raise
+        await spool.use_up()
+        return start, form
+
+    async def receipt_by_values(error: ExactMergeError) -> Receipt:
+        await services.mirror.sync()
+        own = (saved.stamp.version + 1, saved.stamp.model_id) if saved.stamp else (0, "")
+        named = own if asked.version is None or saved.stamp else (asked.version + 1, "")
+        found = await find(call, Sought(asked.examples, saved.values, saved.factors, *named))
+        if found.receipt and found.resend:
+            raise lost_copies(found.receipt.upload)
+        return receipt_despite(error, found, {named[0], call.upload.round if call.upload else 0})
+
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
         spooled(call, size) as spool,
     ):
         call.form = digest(*spool.adapter_hashes, b"%d" % asked.examples)[:NAME_CHARACTERS]
-        async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
-            start = fresh = stamp_for(call, layout, call.model.version, 0, None)  # A fresh adapter shows none.
-            try:
-                start = _start(call, asked, layout, await spool.read(lambda: stamp_of(spool.folder, layout)))
-                form = await spool.read(lambda: convert(start, asked.assume_start))
-            except Refused:
-                _check_kept(call, start.version)  # It may have expired meanwhile.
-                if receipt := await receipt_if_vouched(start, start is not fresh):
-                    return receipt
+        saved, shows_start = Saved(), False
+        try:
+            async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
+                saved = await spool.read(lambda: identify(spool.folder, layout))
+                if isinstance(read := await read_form(), Receipt):
+                    return read
+            start, form = read
+            incoming, shows_start = incoming_of(start, form), form.shows_start
+            if receipt := await incoming.receipt():
+                return receipt
+            upload.check_verdict(form.verdict.allowing(asked.own_code), incoming.site, asked.assume_start)
+            source = Source(_steps(services.store.disk, spool.folder / UPLOAD))
+            return await incoming.accept(source, form.header.total_size)
+        except ExactMergeError as error:
+            if shows_start or not (any(saved) and may_hide_a_receipt(error)):
                 raise
-            await spool.use_up()
-        incoming = incoming_of(start, form)
-        if receipt := await incoming.receipt():
-            return receipt
-        upload.check_verdict(form.verdict.allowing(asked.own_code), incoming.site, asked.assume_start)
-        return await incoming.accept(Source(_steps(services.store.disk, spool.folder / UPLOAD)), form.header.total_size)
+            return await receipt_by_values(error)

@@ -12,11 +12,10 @@ from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.flow.constants import SLOW_S
 from exactmerge.formats import upload
-from exactmerge.formats.api import PastUpload, UploadState
+from exactmerge.formats.api import UploadState
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
-from exactmerge.formats.review import Measures
-from exactmerge.rounds import erasure, refusals
+from exactmerge.rounds import refusals
 from exactmerge.rounds.facts import BlobId
 from exactmerge.server.gateway import watching
 from exactmerge.server.gateway.accepting import Incoming, metrics_in
@@ -113,20 +112,6 @@ async def put_upload(call: Call) -> Receipt:
             # A start that was never synced can come back wrong after a power cut.
             await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
             raise Unavailable(f"the upload must start over: {error}", "resume") from error
-
-
-@routes.add("GET", MODEL + "/uploads", Access.SITE, answer=list[PastUpload])
-async def past_uploads(call: Call) -> list[PastUpload]:
-    """This site's accepted uploads to the rounds whose versions are kept, including those that were set aside."""
-    services, site, found = call.services, call.site or "", []
-    for round in sorted(call.model.versions.keys() - {0}):
-        if round not in call.model.versions or erasure.may_be_erased(services.view, call.model, site, round):
-            continue
-        receipts = await services.catalog.receipts(call.model, round)
-        factors = receipts.measures.get(site, Measures()).factors
-        accepted = chain(receipts.counted, receipts.dropped)
-        found += [PastUpload(round, factors, receipt.examples) for receipt in accepted if receipt.site == site]
-    return found
 
 
 @routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)

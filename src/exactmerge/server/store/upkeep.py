@@ -14,7 +14,7 @@ from exactmerge.rounds.view import View
 from exactmerge.server import host
 from exactmerge.server.store.binding import keep_bound
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.expiring import expire
+from exactmerge.server.store.expiring import file_and_expire
 from exactmerge.server.store.leftovers import Leftovers
 from exactmerge.server.store.mending import Mending
 from exactmerge.server.store.repair import Repair
@@ -75,7 +75,8 @@ class Upkeep:
         for rule in rules:
             if rule(self._mirror.view):
                 await self._mirror.transact(rule, "collect")
-        if all([await expire(self._store, name) for name in retention.with_expired(self._mirror.view)]):
+        names, expired = tuple(self._mirror.view.models), retention.with_expired(self._mirror.view)
+        if all([await file_and_expire(self._store, name, name in expired) for name in names]):
             self._collected = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
