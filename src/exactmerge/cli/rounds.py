@@ -1,6 +1,7 @@
 """The commands that look into a round, end it, or keep uploads out of it."""
 
 import argparse
+from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -66,6 +67,8 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     ]
     if unverified := sum(bool(row.unverified) for row in report.sites):
         lines.append(f"Uploads without proof of their start: {unverified:,}.")
+    for name, sites in sorted(Counter(name for row in report.sites for name in row.own_code).items())[:most]:
+        lines.append(f"Uploads that were trained with the own code {name}: {sites:,}.")
     lines += [f"It restores version {report.restores}."] if report.restores is not None else []
     if report.returned:
         from exactmerge.rounds.returning import UNLISTED
@@ -81,7 +84,7 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     rows: list[tuple[object, ...]] = [("site", "examples", "share", "rank", "update norm", *report.means, "")]
     for row in report.sites[:most]:
         notes = ["excluded"] * row.excluded + ["quantized"] * row.quantized
-        notes += ["unverified"] * bool(row.unverified) + row.flags
+        notes += ["unverified"] * bool(row.unverified) + ["own code"] * bool(row.own_code) + row.flags
         figures = map(_number, (row.update_norm, *map(row.metrics.get, report.means)))
         rows.append((row.site, f"{row.examples:,}", f"{row.share:.2%}", row.rank or "-", *figures, "; ".join(notes)))
     if report.means:

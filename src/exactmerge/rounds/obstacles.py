@@ -6,7 +6,7 @@ obstacle has a way out that its message names, and a round can always be discard
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import islice
 
 import numpy as np
 
@@ -128,13 +128,24 @@ def _too_few(model: Model, least: int) -> Obstacle:
 
 
 def _exposed(model: Model, least: int) -> Iterator[Obstacle]:
-    """A matrix that only a few sites change gives their updates away, however many sites the round has."""
+    """A matrix that only a few sites change gives their updates away, however many sites the round has.
+
+    Momentum follows from earlier rounds, so it hides no site's training. It needs cover itself.
+    """
     tally = _tally(model)
-    is_thin = (tally.changers > 0) & (tally.changers + len(tally.by_changes.get(None, ())) < least)
+    trainers = tally.changers.copy()
+    trainers[list(tally.coasters)] -= np.fromiter(tally.coasters.values(), np.int64)
+    behind = np.where(trainers > 0, trainers, tally.changers)
+    is_thin = (behind > 0) & (behind + len(tally.by_changes.get(None, ())) < least)
     if len(thin := np.flatnonzero(is_thin)):
-        wanted = int.from_bytes(np.packbits(is_thin).tobytes())
-        groups = (group for mask, group in tally.by_changes.items() if mask and int.from_bytes(mask) & wanted)
-        sites = sorted(chain.from_iterable(groups))
+        wanted, trained = (int.from_bytes(np.packbits(each).tobytes()) for each in (is_thin, trainers > 0))
+
+        def stands_behind(site: str, mask: bytes) -> int:
+            coasts = int.from_bytes(model.entries[site].measures.coasts.ljust(len(mask), b"\0"))
+            return int.from_bytes(mask) & wanted & ~(coasts & trained)
+
+        groups = ((mask, group) for mask, group in tally.by_changes.items() if mask and int.from_bytes(mask) & wanted)
+        sites = sorted(site for mask, group in groups for site in group if stands_behind(site, mask))
         way = "wait for more sites that train them, " if model.round.open else ""
         yield Obstacle(
             "exposed_update",

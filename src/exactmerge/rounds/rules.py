@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Against, Manifest, Receipt
+from exactmerge.formats.own_code import check_allowed_by_policy
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.limits import RECENT_ADAPTERS
@@ -158,6 +159,7 @@ def check_offer(model: Model, offer: Offer) -> None:
             f"trained privately, send what was spent as the metric {EPSILON}, in the header {METRICS_HEADER}",
             "not_private",
         )
+    check_allowed_by_policy(model.name, cover.own_code, model.policy.own_code)
     obstacles.check_claim(model, cover.site, cover.examples)
     entry = model.entries.get(cover.site)
     if entry and offer.factors in entry.recent and not cover.verified:
