@@ -1,10 +1,13 @@
 """A fresh adapter may leave some of the model's extras alone, and a pulled one trains them all."""
 
+import shutil
+
 import pytest
 import torch
 from peft import LoraConfig, PeftModel, get_peft_model
 from transformers import AutoModelForCausalLM
 
+from exactmerge import Refused
 from tests.train.federation import TOKENS, Federation, gap
 from tests.train.test_experts import site_of
 from tests.train.test_overlap import push_for
@@ -46,3 +49,59 @@ def test_work_without_some_extras_is_carried_whole(cluster, tmp_path, tiny_model
     assert not site.push(trained(model, tmp_path / "on") if trains_on else start.adapter, 1).unverified
     federation.close()
     assert gap(model, federation.merged()) < (1e-5 if dtype == "float32" else 2e-2)
+
+
+def small_step(start, out, dtype, widens):
+    """Of the last norm's weights, by far less than bfloat16 holds beside 1 if it `widens` them. Returns the step."""
+    base = AutoModelForCausalLM.from_pretrained(start.base, dtype=dtype)
+    model = PeftModel.from_pretrained(base, start.adapter, is_trainable=True)
+    norm = model.get_parameter("base_model.model.model.norm.modules_to_save.default.weight")
+    norm.data = norm.data.float() if widens else norm.data
+    before = norm.detach().double()
+    optimizer = torch.optim.AdamW(model.parameters(), 1e-4, weight_decay=0)
+    with torch.autocast("cpu", torch.bfloat16):
+        model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    optimizer.step()
+    model.save_pretrained(out)
+    return norm.detach().double() - before
+
+
+@pytest.mark.parametrize(
+    ("stored", "loaded", "widens"),
+    [
+        ("bfloat16", "bfloat16", [True, True]),
+        ("bfloat16", "bfloat16", [True, False]),
+        ("bfloat16", "bfloat16", [True, True, True]),
+        ("float32", "bfloat16", [True, False, True]),
+        ("bfloat16", "float16", [True, True]),
+        ("bfloat16", "float32", [True, True]),
+    ],
+    ids=str,
+)
+def test_work_that_loading_rounds_away_still_reaches_the_version(cluster, tmp_path, tiny_model, stored, loaded, widens):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", stored), ["q_proj"], max_rank=4, extras=["norm"])
+    site, other = site_of(federation, "site"), federation.learner("other", rank=4)
+    work, last = 0, None
+    for number, is_wide in enumerate(widens):
+        if last:
+            push_for(other)
+            federation.close()
+        start = site.pull(4, carry=last)
+        work += small_step(start, last := tmp_path / f"out{number}", loaded, is_wide)
+    before = federation.merged().model.norm.weight
+    assert not site.push(last, 1).unverified
+    federation.close()
+    assert (federation.merged().model.norm.weight - before - work).norm() < 0.01 * work.norm()
+
+
+def test_such_work_is_refused_if_the_folder_has_lost_it(cluster, tmp_path, tiny_model):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), ["q_proj"], max_rank=4, extras=["norm"])
+    site = site_of(federation, "site")
+    small_step(site.pull(4), tmp_path / "late", "bfloat16", True)
+    push_for(federation.learner("other", rank=4))
+    federation.close()
+    small_step(site.pull(4, carry=tmp_path / "late"), tmp_path / "on", "bfloat16", True)
+    (kept,) = site.workspace.folder.glob(".exactmerge/proofs/*.npz")
+    shutil.copy(tmp_path / "on/adapter_config.json", kept)
+    with pytest.raises(Refused, match="only the folder of that pull keeps the work whole"):
+        site.push(tmp_path / "on", 1)
