@@ -1052,3 +1052,20 @@ after_a_checkpoint(
     UNSEEN,
     lambda: loop(loop(pulled(adapter="out/checkpoint-2"), out=None).bfloat16().float()),
 )
+
+
+@case("verified: .* --own-code tests.verify.cases:watch,", "own code in late work that is carried")
+def _(trial):
+    def hooked():
+        (model := pulled()).get_base_model().model.norm.register_forward_hook(watch)
+        loop(model)
+
+    trial.begin()
+    trial.train(hooked)
+    trial.miss_round()
+    trial.pull(8, carry="trained")
+    trial.train(lambda: loop(pulled()))
+
+
+def watch(*_):
+    pass

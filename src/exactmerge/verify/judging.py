@@ -17,7 +17,18 @@ from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.proof import NOT_CONVERTED, PROOF_FILE, Casts, Extra, Proof, Trained, Verdict, mark, match
+from exactmerge.formats.proof import (
+    NOT_CONVERTED,
+    PROOF_FILE,
+    Casts,
+    Extra,
+    Proof,
+    Trained,
+    Verdict,
+    mark,
+    match,
+    proof_of,
+)
 from exactmerge.verify import proofs
 
 UNSEEN = "the verifier did not see this adapter being trained"
@@ -54,8 +65,7 @@ def declare(records: Sequence[Factors | None], stamp: Stamp, verdict: Verdict, w
     If they are verified they may be pushed, and a run may begin at them on this pull's base. With `work`, other
     processes learn of it too.
     """
-    proof = Proof(stamp=stamp.text(), marks=(mark(_by_matrix(records)),), state=verdict.state, reason=verdict.reason)
-    proofs.add(replace(proof, training=verdict.training, site=verdict.site), stamp, work)
+    proofs.add(proof_of(verdict, stamp.text(), (mark(_by_matrix(records)),)), stamp, work)
 
 
 @np.errstate(over="ignore")
@@ -79,9 +89,8 @@ def declare_carried(
         mark({at: Factors(it.b.astype(dtype), it.a.astype(dtype), it.scale, 0) for at, it in factors.items()})
         for dtype in dtypes
     )
-    proof = Proof(stamp.text(), marks, verdict.state, verdict.reason, since=since)
-    proof = replace(proof, training=verdict.training, site=verdict.site)
-    proof = replace(proof, carried=proofs.keep_carried(extras, stamp, work))
+    proof = proof_of(verdict, stamp.text(), marks)
+    proof = replace(proof, since=since, carried=proofs.keep_carried(extras, stamp, work))
     wholes = {**extras, **untrained}
     ways: list[Casts] = [("F16",), ("BF16",), ()] if wholes else [()]
     for casts in ways:

@@ -1,0 +1,50 @@
+"""A Learner's own hooks need its leave, and their names follow work that is carried."""
+
+import pytest
+import torch
+
+from exactmerge import Refused
+from tests.train.architectures import TOKENS
+
+NAME = f"{__name__}:watch"
+
+
+def watch(*_):
+    pass
+
+
+def step(round, is_hooked):
+    handle = round.model.get_base_model().model.norm.register_forward_hook(watch) if is_hooked else None
+    round.model(input_ids=TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.SGD(round.model.parameters(), 1e-2).step()
+    if handle:
+        handle.remove()
+
+
+def names(federation):
+    return [row.own_code for row in federation.admin.round_report(federation.model).sites]
+
+
+def test_a_refused_push_goes_through_once_the_code_is_allowed_and_the_next_round_is_clean(federation, caplog):
+    rounds = (learner := federation.learner("site", rank=2)).rounds()
+    step(round := next(rounds), is_hooked=True)
+    assert f'own_code="{NAME}"' in caplog.text
+    with pytest.raises(Refused, match=NAME):
+        round.push(1, assume_start=True)
+    learner.own_code = NAME
+    assert not round.push(1).unverified and names(federation) == [(NAME,)]
+    federation.close()
+    learner.own_code = ()
+    step(round := next(rounds), is_hooked=False)
+    assert round.push(1) and names(federation) == [()]
+
+
+@pytest.mark.parametrize("allowed", [NAME, ()])
+def test_a_restart_goes_on_from_refused_work_only_if_it_allows_the_code(federation, allowed):
+    step(round := next(federation.learner("site", rank=2).rounds(overlap=True)), is_hooked=True)
+    with pytest.raises(Refused, match=NAME):
+        round.push(1)
+    learner = federation.learner("site", rank=2, own_code=allowed)
+    step(round := next(learner.rounds(1, overlap=True)), is_hooked=False)
+    round.push(1)
+    assert round.receipt and names(federation) == [(NAME,) if allowed else ()]
