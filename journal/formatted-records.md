@@ -10,7 +10,10 @@ Model-run trials found two faults at the edges of records. A text or prompt that
 | Train on the prompt and the answer as plain text | Not built. `--completions-only` and `exact_match` would each need a second way to find the answer. |
 | Take the template's text off both ends | Chosen. We expected to need a parser of turns. But inner turns can stay within the user's text, so two shapes suffice: with and without a system message. |
 
-A template that writes today's date refuses a prompt that was formatted on another day.
+A model-run trial with the real templates that TRL ships then found three gaps. A prompt that was formatted with `enable_thinking=False` was refused under 18 of them, and got its markers twice under five.
+A template that writes today's date refused the next day what it had taken. And an answer kept what the template also writes, such as its channel, `</think>` or the tokenizer's end token.
+So the reader now tries each value of that switch, with the prompt's own dates, and the record is written again in the form that fitted.
+Giving the template another `strftime_now` failed, since transformers passes it only plain data. The dates are put into its text afterwards.
 
 ## Stopping
 

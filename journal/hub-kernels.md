@@ -13,4 +13,4 @@ A local stand-in for the Hub showed both, with the CPU given transformers' table
 
 **A trap.** A model that was loaded with kernels on raises in `train()` once the variable is 0, even on a CPU. A notebook may import exactmerge after loading its model, so there the variable is left alone. Our own loaders therefore pass `use_kernels` too.
 
-**What remains.** A program that imports PEFT before exactmerge, and not under `run`, has made bitsandbytes' call before any code of ours runs. We did not measure what the kernels would gain on a GPU.
+**What remains.** A program that imports bitsandbytes, or builds an adapter, before it imports exactmerge, and not under `run`, has made that call before any code of ours runs. We took importing PEFT to be enough, but the stand-in saw no call from importing PEFT 0.22, a Trainer, TRL or sentence-transformers. We did not measure what the kernels would gain on a GPU.

@@ -16,7 +16,7 @@ __all__ = ["Admin", "ExactMergeError", "Factors", "Refused", "Site", "Unavailabl
 # These load numpy and aiohttp, which `exactmerge --help` should not wait for.
 _LAZY = {"Admin": "client.admin.admin", "Factors": "arithmetic.types", "Site": "client.site.site"}
 
-hub.stop_unasked_calls()  # Here, since merely importing PEFT can fetch a kernel.
+hub.stop_unasked_calls()  # Here, since merely importing bitsandbytes can fetch a kernel.
 
 
 def __getattr__(name: str) -> object:

@@ -53,8 +53,12 @@ def python(tmp_path):
 
 @pytest.mark.parametrize(
     "words",
-    [["-m", "exactmerge", "run", "--", sys.executable, "-c", TRAINING], ["-c", "import exactmerge" + TRAINING]],
-    ids=["run", "import"],
+    [
+        ["-m", "exactmerge", "run", "--", sys.executable, "-c", TRAINING],
+        ["-c", "import exactmerge" + TRAINING],
+        ["-c", "from peft import PeftModel; from transformers import Trainer; import exactmerge" + TRAINING],
+    ],
+    ids=["run", "import", "import after PEFT"],
 )
 def test_training_does_not_call_the_hub(python, tiny_model, words):
     done, asked = python(*words, tiny_model())

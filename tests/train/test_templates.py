@@ -9,6 +9,7 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
 from exactmerge import Refused
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.formats.layout import Chunk
+from exactmerge.train.frames import frame_of
 from exactmerge.train.loading import load_tokenizer
 from exactmerge.train.records import record_of
 from exactmerge.train.tokens import IGNORED, question_of, tokenize
@@ -61,6 +62,47 @@ def test_a_formatted_prompt_is_not_formatted_again(template, asked, ending):
     assert (tokenizer.decode(question.tokens), question.answer) == (prompt, ANSWER["content"])
 
 
+DATED = PLAIN.replace("}}{% for", "}}<turn>system\nToday is {{ strftime_now('%d %b %Y') }}<done>\n{% for", 1)
+# As in many that reason, an answer follows an empty block, and a prompt opens or closes that block.
+REASONING = (
+    "{% for m in messages %}<turn>{{ m.role }}{{ '<think></think>' * (m.role == 'assistant') }}{{ m.content }}"
+    "{{ '<done>' * (m.role == 'assistant') }}{% endfor %}{% if add_generation_prompt %}<turn>assistant<think>"
+    "{{ '</think>' * (enable_thinking is false) }}{% endif %}"
+)
+CHANNELS = PLAIN.replace("{{ m.content }}", "{{ '<final>' * (m.role == 'assistant') }}{{ m.content }}")
+
+
+@pytest.mark.parametrize(
+    ("template", "variables"),
+    [
+        (DATED, {"chat_template": DATED.replace("%d %b %Y", "03 Feb 2025")}),
+        (REASONING, {"enable_thinking": False}),
+        (REASONING, {}),
+        (CHANNELS, {}),
+        (PLAIN, {}),
+    ],
+    ids=["another day", "no reasoning", "reasoning", "channels", "plain"],
+)
+@pytest.mark.parametrize("asks", [True, False])
+def test_a_formatted_conversation_that_was_cut_in_two_is_learnt_as_it_was(template, variables, asks):
+    tokenizer = tokenizer_with(template)
+    whole = tokenizer.apply_chat_template([USER, ANSWER], tokenize=False, **variables)
+    prompt = tokenizer.apply_chat_template([USER], tokenize=False, add_generation_prompt=asks, **variables)
+    record = {"prompt": prompt, "completion": whole.removeprefix(prompt)}
+    assert learnt(record, tokenizer) == whole
+    question = question_of(read(record), tokenizer)
+    assert tokenizer.decode(question.tokens).startswith(prompt) and question.answer == ANSWER["content"]
+    assert whole.startswith(tokenizer.decode(question.tokens) + frame_of(read(record), tokenizer).lead)
+
+
+@pytest.mark.parametrize("template", [PLAIN, PLAIN.replace("<done>", "<done><eos>")])
+@pytest.mark.parametrize("ending", ["<eos>", "<done>", "<done>\n<eos>"])
+def test_an_answer_may_end_with_either_end_token(template, ending):
+    tokenizer = tokenizer_with(template)
+    record = {"prompt": USER["content"], "completion": ANSWER["content"] + ending}
+    assert learnt(record, tokenizer) == tokenizer.apply_chat_template([USER, ANSWER], tokenize=False)
+
+
 def test_a_prompt_that_is_formatted_in_another_way_is_refused():
     with pytest.raises(Refused, match=r"line 1.*markers"):
         learnt({"prompt": "<turn>human: Dose?<turn>bot:", "completion": "5 mg"}, tokenizer_with(PLAIN))
@@ -108,6 +150,11 @@ def test_padding_is_left_out_and_nulls_that_mean_something_stay():
     assert text.startswith(json.dumps(tools)) and f"dose {json.dumps(arguments)}<done>" in text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a null looks just like Arrow's padding")
+def test_a_null_that_is_meant_stays_though_no_schema_requires_it():
+    assert '"allergy": null' in learnt(calling({"allergy": None}), writing("given | tojson"))
+
+
 def base_in(folder, template=PLAIN, stops=1):
     (tokenizer := tokenizer_with(template)).save_pretrained(folder)
     sizes = {"hidden_size": 96, "intermediate_size": 96, "num_hidden_layers": 1, "num_attention_heads": 2}
@@ -144,6 +191,26 @@ def test_a_learner_and_each_export_of_a_base_model_stop_at_the_end_of_a_turn(clu
     whole = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "whole")
     for model in (whole, as_the_card_says(tmp_path / "lora", base), federation.learner("site", rank=2).model):
         assert (model.generation_config.bos_token_id, model.generation_config.eos_token_id) == (0, [1, 3])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model's files never change after it is created")
+def test_so_does_the_export_of_a_model_that_an_earlier_release_created(cluster, tmp_path, monkeypatch):
+    with monkeypatch.context() as earlier:
+        earlier.setattr("exactmerge.checkpoints.stops.settle_stops", lambda *_: ({}, []))
+        federation = Federation(cluster, tmp_path, base_in(tmp_path / "base"))
+    federation.admin.export(federation.model, tmp_path / "whole")
+    assert transformers.GenerationConfig.from_pretrained(tmp_path / "whole").eos_token_id == [1, 3]
+
+
+def test_a_sentencepiece_model_that_is_cut_short_makes_no_model(tmp_path):
+    words = [b"dose", b"x" * 200]  # The second needs two bytes for its length.
+    pieces, settings = b"\n\x06\n\x04%b\n\xcb\x01\n\xc8\x01%b" % tuple(words), b"\x12\x02\x18\x02"
+    (path := base_in(tmp_path) / "tokenizer.model").write_bytes(pieces + settings)
+    Checkpoint(tmp_path)
+    for size in (0, 1, 5, 8, 10, len(pieces), len(pieces) + 3):
+        path.write_bytes((pieces + settings)[:size])
+        with pytest.raises(Refused, match=r"tokenizer\.model is cut short"):
+            Checkpoint(tmp_path)
 
 
 @pytest.mark.parametrize(

@@ -33,6 +33,9 @@ NAMING = ("config.json", "tokenizer_config.json", "preprocessor_config.json", "p
 # Not any key that ends in "file": trainers also leave their `train_file` in a config.
 FILE_KEY = re.compile(r".*(vocab|merges|bpe|spm|sp_model|tokenizer|normalizer|configuration|class_info)_files?")
 POINTERS = (b"version https://git-lfs.", b"/annex/objects/")
+SENTENCEPIECE = (".model", ".spm")
+PIECE = b"\n"  # the tag of a piece in such a file
+FIELD = re.compile(rb"([\n\x12\x1a])([\x80-\xff]{0,4}[\x00-\x7f]?)")  # a tag, and as much as is left of its length
 IMPORT = re.compile(r"^\s*from\s+\.(?:(\w+)|\s+import\s+(\w+))", re.MULTILINE)
 
 
@@ -62,14 +65,25 @@ def check_whole(folder: Path, names: Iterable[str]) -> None:
     """Refuses a file that was not fetched, or only in part. A model's files can never be changed."""
     for name in names:
         with open_file(folder / name) as file:
-            data = file.read(-1 if name.endswith(".json") else 64)
+            data = file.read(-1 if name.endswith((".json", *SENTENCEPIECE)) else 64)
         if data.startswith(POINTERS):
             raise Refused(f"{name} is only a pointer to the real file; fetch that, as with `git lfs pull`")
+        if name.endswith(SENTENCEPIECE) and _is_cut_short(data):
+            raise Refused(f"{name} is cut short; fetch it again")
         try:
             if name.endswith(".json"):
                 json.loads(data)
         except (ValueError, RecursionError) as error:
             raise Refused(f"{name} is cut short or damaged ({error}); fetch it again") from None
+
+
+def _is_cut_short(data: bytes) -> bool:
+    """A SentencePiece model is a protobuf of pieces, and then settings. Other formats have its name too."""
+    at, tag = 0, PIECE
+    while data.startswith(PIECE) and (field := FIELD.match(data, at)):
+        tag, length = field.groups()
+        at = field.end() + sum((byte & 127) << (7 * place) for place, byte in enumerate(length))
+    return at > len(data) or (at == len(data) and tag == PIECE)
 
 
 def code_among(names: Iterable[str]) -> list[str]:

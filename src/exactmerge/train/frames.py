@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 from exactmerge.train.answers import TAG
 from exactmerge.train.records import Record
-from exactmerge.train.tokens import _render
+from exactmerge.train.tokens import _render, _unformatted
 
 ASKED, ANSWER = "qz7askedzq", "qz7answerzq"  # words that occur nowhere else
 
@@ -21,6 +21,7 @@ def frame_of(record: Record, tokenizer: Any) -> Frame:
     """Of the record's last answer."""
     if isinstance(record, str) or not tokenizer.chat_template:
         return Frame()
+    record = _unformatted(record, tokenizer)
     *earlier, question, last = record.messages
     asked = [*earlier, {**question, "content": question["content"] + ASKED}]
     prompt = _render(tokenizer, record._replace(messages=asked), prompt=True)

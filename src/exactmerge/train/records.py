@@ -19,6 +19,9 @@ class Conversation(NamedTuple):
     tools: list[Any] | None = None
     where: str = "a conversation"  # its file and line, for errors
     untrained: tuple[int, ...] = ()  # the messages that are marked as context only
+    # Of a prompt that has been through the chat template: the dates that it wrote, and its `enable_thinking`.
+    dates: tuple[str, ...] = ()
+    thinks: bool | None = None
 
 
 class Flattened(str):
@@ -34,8 +37,8 @@ FILE_BYTES = 1 << 30
 JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 TABLE_SUFFIXES = (".csv", ".tsv", ".xlsx", ".xls", ".parquet")
 NOT_JSON = (
-    ". If each line is a text to train on, add --lines or name the file .txt. If it is a table, save only its column "
-    'of text as JSON Lines, with one {"text": ...} for each record'
+    ". If each line is a text to train on, name the file .txt, or add --lines to a command. If it is a table, save "
+    'only its column of text as JSON Lines, with one {"text": ...} for each record'
 )
 CHAT_FIELDS = ("messages", "conversations")
 TEXT_FIELDS = ("text", "content", *CHAT_FIELDS)

@@ -16,7 +16,7 @@ from jinja2 import TemplateError
 from exactmerge.errors import Refused, quote
 from exactmerge.train.answers import TAG, Answers, Span
 from exactmerge.train.calls import written
-from exactmerge.train.formatted import unformatted
+from exactmerge.train.formatted import dated, unformatted
 from exactmerge.train.records import (
     ROLES,
     Conversation,
@@ -244,7 +244,8 @@ def _by_template(tokenizer: Any, chat: Conversation, prompt: bool) -> str:
     def render(messages: list[Message]) -> str:
         try:
             options = {"tools": chat.tools, "add_generation_prompt": prompt}
-            return str(tokenizer.apply_chat_template(messages, tokenize=False, **options))
+            options |= {} if chat.thinks is None else {"enable_thinking": chat.thinks}
+            return dated(str(tokenizer.apply_chat_template(messages, tokenize=False, **options)), chat.dates)
         except (TemplateError, TypeError, ValueError) as error:
             cause = f"the model's chat template does not take this conversation: {error}"
             raise Refused(f"{chat.where}: {cause}") from error
