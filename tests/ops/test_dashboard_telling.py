@@ -360,3 +360,18 @@ def test_the_history_asks_for_a_name_that_a_site_can_have(cluster, tmp_path, pag
     page.get_by_role("button", name="Show its history").click()
     refresh(page)
     expect(page.locator("#history")).to_have_text("Give a site's whole name.")
+
+
+def test_both_doubts_about_the_best_reach_the_status_and_the_page(cluster, tmp_path, page):
+    federation = with_sites(cluster, tmp_path, "ab", best="loss", keep_versions=1, keep_uploads=0)
+    admin, model, site = federation.admin, federation.model, federation.site("a")
+    federation.site("b").report(0, {"loss": 9}, 10)
+    for version in range(1, 7):
+        admin.discard_round(model, version)
+        site.report(version, {"loss": 7 - version}, 10)
+    until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
+    site.report(1, {"loss": 0.5}, 10)
+    open_at(page, federation)
+    for words in ("Version 1 now scores better than version 6", "Version 6 shares no site with the older version 0"):
+        expect(page.locator("#round-notes")).to_contain_text(words)
+        assert words in model_text(admin.model_status(model))

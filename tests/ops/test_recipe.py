@@ -43,6 +43,21 @@ def test_spelling_timing_and_a_pause_are_no_differences():
     assert not list(differences.between(old, new))
 
 
+def test_sites_move_to_other_settings_only_if_the_admin_says_so(cluster, tmp_path, command):
+    old, new = Federation(cluster, tmp_path, 16, settings=RECIPE, hold=True), Federation(cluster, tmp_path, 16)
+    admin, site = old.admin, old.site("a")
+    admin.change_settings(new.model, {"learning_rate": 1e-3, "steps": 5})
+    with pytest.raises(Refused) as refusal:
+        admin.take_over_sites(new.model, old.model)
+    named = ["completions_only from true to none", "learning_rate from 5e-05 to 0.001", "epsilon from 3 to none"]
+    assert all(each in str(refusal.value) for each in [*named, "steps from none to 5", "hold from true to false"])
+    assert site.settings() == RECIPE and not admin.sites(new.model)
+
+    command(cluster, "site", "take-over", new.model, "--from", old.model, "--accept-differences")
+    assert site.follow() and site.settings() == {"learning_rate": 1e-3, "steps": 5}
+    assert admin.take_over_sites(new.model, old.model).moved == 1  # A repeat has nothing left to change.
+
+
 def test_a_model_like_another_has_its_recipe_and_takes_its_sites(cluster, tmp_path, command):
     old = Federation(cluster, tmp_path, 16, max_rank=128, round_every="20m", min_sites=2, settings=RECIPE, **SAFEGUARDS)
     admin, site, policy = old.admin, old.site("a"), old.admin.model_status(old.model).policy
@@ -50,7 +65,7 @@ def test_a_model_like_another_has_its_recipe_and_takes_its_sites(cluster, tmp_pa
     alike, changed = (f"{old.model}-{number}" for number in (2, 3))
 
     created = command(cluster, "model", "create", alike, "--base", old.base, "--like", old.model, "--json")
-    assert created["policy"] == msgspec.to_builtins(policy)
+    assert created["policy"] == msgspec.json.decode(msgspec.json.encode(policy))
     assert admin.take_over_sites(alike, old.model).moved == 1
     assert site.follow() and site.settings() == RECIPE and site.fetch().layout.max_rank == 128
 

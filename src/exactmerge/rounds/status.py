@@ -279,6 +279,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         ended=model.has_ended,
         best=model.best,
         uncompared=ranking.uncompared(model),
+        best_doubts=ranking.doubts(model),
         unranked=model.policy.best not in (None, model.ranking.by) and model.version >= 0,
         returned=model.round.has_returned,
         missing=returning.missing(model),

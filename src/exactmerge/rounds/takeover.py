@@ -14,6 +14,7 @@ from exactmerge.formats.names import SiteName, token_matches
 from exactmerge.rounds import (
     admin,
     charges,
+    differences,
     expiry,
     identities,
     obstacles,
@@ -79,6 +80,8 @@ def move(
     check(old, new)
     if not (moving := [site for site in sites if can_move(view, old, new, site)]):
         return None
+    if not accepts_differences:
+        differences.check_none(source, old.policy, name, new.policy)
     writes, changes = expiry.first_terms(view, new), list[Transaction]()
     # Its line in the log fails the write if another has given out a number meanwhile.
     for number, site in enumerate(moving, participation.next_number(new.sites)):
