@@ -1,3 +1,5 @@
+Superseded by [short-rounds.md](../short-rounds.md), which has the fix.
+
 # After a short round, every update is an outlier
 
 **Found by:** a model-run test of the clients.

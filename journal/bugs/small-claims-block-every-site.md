@@ -1,3 +1,5 @@
+Superseded by [short-rounds.md](../short-rounds.md), which has the fix.
+
 # After a round of small claims, every site is refused
 
 **Found by:** a model-run test of the clients.

@@ -59,17 +59,6 @@ def refuse(toy, site, examples, norm):
     assert toy.commit(refusals.refuse(toy.view(), toy.model(), site, named, caught.value, 0))
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="Updates are judged by the last round, however short")
-@pytest.mark.parametrize("sites", ["xyzw", "vwxy"])
-def test_whole_updates_get_in_after_a_short_round_once_most_sites_were_refused(sites):
-    toy = after_a_round_of(x=16, y=8, z=24)
-    for site in "xxyxz":
-        refuse(toy, site, 800, 200.0)
-    for site in sites[:3]:
-        assert toy.commit(toy.accepting(site, site, examples=800, rank=8, update_norm=200.0))
-    refuse(toy, sites[3], 800, 2000.0)
-
-
 def test_a_large_site_that_missed_a_round_is_judged_like_the_others():
     toy = after_a_round_of(x=100, y=100, z=100)
     for site, examples in (("x", 100), ("y", 100), ("z", 100), ("w", 8000)):

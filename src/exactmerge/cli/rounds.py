@@ -41,7 +41,10 @@ def register(commands: Commands) -> None:
     rollback = add_model_command(rounds, "rollback", "publish an earlier version's weights as the next", _rollback)
     rollback.add_argument("--to", type=int, required=True, metavar="VERSION", help="whose weights to restore")
     rollback.add_argument("--discard-uploads", action="store_true", help="even though the open round has uploads")
-    for parser in (close, exclude, drop, approve, discard, rollback):
+    clear = add_model_command(
+        rounds, "clear-precedent", "stop refusing claims and updates for being larger than the last round's", _clear
+    )
+    for parser in (close, exclude, drop, approve, discard, rollback, clear):
         parser.add_argument("--round", type=int, help="by default the current one; name it to make a repeat harmless")
 
     models = add_group(commands, "model", "")
@@ -128,6 +131,12 @@ def _discard(args: argparse.Namespace) -> None:
 def _rollback(args: argparse.Namespace) -> None:
     closed = open_admin(args).rollback(args.model, args.to, round=args.round, discard_uploads=args.discard_uploads)
     _show_closed(args, closed, f"Round {closed.round} of {args.model} restores the weights of version {args.to}.")
+
+
+def _clear(args: argparse.Namespace) -> None:
+    open_admin(args).clear_precedent(args.model, args.round)
+    text = f"The open round of {args.model} now judges its uploads by each other alone. Check them in `round report`."
+    show(args, {"model": args.model}, text)
 
 
 def _exclude(args: argparse.Namespace) -> None:

@@ -29,6 +29,7 @@ class Standing(Struct, frozen=True):
     charge: Charge | None  # its last
     earlier: dict[str, int] = {}  # the rounds that its other budgets have paid for, by their ids
     paid_before: int | None = None  # private rounds, if its last push was to a model that this one took it over from
+    has_precedent: bool = False  # whether an earlier round's claims and updates are the measure in this one
 
     def paid_by(self, budget: str) -> int:
         return self.charge.rounds if self.charge and self.charge.budget == budget else self.earlier.get(budget, 0)

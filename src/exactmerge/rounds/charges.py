@@ -20,7 +20,8 @@ EARLIER_KEPT = 64  # budgets of a site, beside the one that paid last
 def standing(model: Model, site: str) -> Standing:
     cap, known = obstacles.cap_of(model, site) or None, refusals.of(model, site)
     most = None if cap else obstacles.most_uncapped(model, site)
-    return Standing(cap, most, known.charge, dict(known.earlier), paid_before(model, site))
+    has_precedent = model.round.precedent is not None
+    return Standing(cap, most, known.charge, dict(known.earlier), paid_before(model, site), has_precedent)
 
 
 def paid_before(model: Model, site: str) -> int | None:

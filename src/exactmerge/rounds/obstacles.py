@@ -91,7 +91,7 @@ def precedent_after_discard(model: Model) -> Precedent | None:
     while others and _is_dominant(model, others[-1].site, claims, sum(claims)):
         others.pop()
         claims.pop()
-    if len(others) == len(model.accepted):
+    if len(others) == len(model.accepted) or any(model.entries[each.site].measures.cut_short for each in others):
         return last
     return Precedent(model.round.number, claims_of(others), last.norms if last else ())
 
@@ -101,7 +101,8 @@ def most_uncapped(model: Model, site: str) -> int | None:
     last, entry = model.round.precedent, model.entries.get(site)
     if last is None:
         return None
-    own = entry.examples if entry and entry.round == last.round and not model.is_set_aside(site) else 0
+    is_in_it = entry and entry.round == last.round and not (model.is_set_aside(site) or entry.measures.cut_short)
+    own = entry.examples if entry and is_in_it else 0
     if last.claims.total <= own:
         return None
     tally = _tally(model)

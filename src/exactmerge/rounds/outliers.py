@@ -90,7 +90,8 @@ def _usual_so_far(model: Model) -> tuple[UsualNorm, ...]:
     kept = model.usual_norms
     if kept is None or kept[0] is not model.round or kept[1] != count:
         sites = (receipt.site for receipt in model.accepted[:count] if not model.is_set_aside(receipt.site))
-        kept = model.usual_norms = (model.round, count, usual_norms(model.entries[site].measures for site in sites))
+        whole = (measures for site in sites if not (measures := model.entries[site].measures).cut_short)
+        kept = model.usual_norms = (model.round, count, usual_norms(whole))
     return kept[2]
 
 

@@ -8,7 +8,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, Usage
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
-from exactmerge.rounds import dealing, obstacles, placement, retention, returning, rules, sampling, tokens
+from exactmerge.rounds import dealing, obstacles, placement, precedents, retention, returning, rules, sampling, tokens
 from exactmerge.rounds.facts import BlobId, Version
 from exactmerge.rounds.obstacles import counted
 from exactmerge.rounds.scores import ranking
@@ -49,6 +49,14 @@ def hindrances(view: View, model: Model) -> list[str]:
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
     elif in_vain := waits_in_vain(model):
         causes.append(in_vain)
+    if model.round.open and (refused := precedents.refused_sites(model)):
+        way_out = (
+            f". If their data or settings have really changed, run `exactmerge round clear-precedent {model.name}`"
+        )
+        causes.append(
+            f"{counted(len(refused), 'site')} had a claim refused as dominant, or an update as an outlier, in this "
+            f"round: {obstacles.listed(refused)}" + (way_out if model.round.precedent else "")
+        )
     if unproven := _refused_for_want_of_proof(model):
         causes.append(
             f"Pushes of {obstacles.listed(unproven)} were refused for want of proof of their start. "

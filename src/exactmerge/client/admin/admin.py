@@ -436,6 +436,11 @@ class Admin(Erasing, Scores):
         with self._round("discard", model, round, lambda last: self._restores(model, last) == last - 1) as number:
             return self.rollback(model, number - 1, round=number, discard_uploads=True, wait=wait)
 
+    def clear_precedent(self, model: str, round: int | None = None) -> None:
+        """Judge the open round's claims and updates by each other alone, as after a real jump in data or rate."""
+        with self._round("clear_precedent", model, round) as number:
+            self._change("POST", _model(model, "rounds", number, "clear-precedent"), object)
+
     def round_report(self, model: str, round: int | None = None) -> RoundReport:
         """Of the round under way or a kept version's: by default the former if it has uploads, or else the newest."""
         if round is None:

@@ -11,7 +11,7 @@ from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, metrics_csv
-from exactmerge.rounds import admin, charges, intents, key_of, placement, refusals, report, rules
+from exactmerge.rounds import admin, charges, intents, key_of, placement, precedents, refusals, report, rules
 from exactmerge.rounds.expecting import Expected, as_expected, check_closed_so
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.retention import CLOSING
@@ -135,6 +135,18 @@ async def exclude_uploads(call: Call) -> None:
 
     expected = call.query(ExpectingQuery).expected
     await change(call, ROUND, as_expected(name, number, expected, decide, sites), sites, "exclude")
+
+
+@routes.add("POST", A_ROUND + "/clear-precedent", Access.DECIDERS, query=ChangeQuery)
+async def clear_precedent(call: Call) -> None:
+    """Judge the open round's claims and updates by each other alone, and no longer by an earlier round's."""
+    name, number = call.model.name, call.number("round")
+
+    def decide(view: View) -> Transaction | None:
+        clearing = precedents.clear(view, name, number)
+        return admin.logged(clearing, host.wall(), "clear_precedent", f"{name}: round {number}")
+
+    await change(call, ROUND, decide)
 
 
 async def _answering(store: Store) -> set[str]:
