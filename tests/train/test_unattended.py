@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 import torch
 
-from exactmerge import Refused
+from exactmerge import Refused, Site
 from exactmerge.deploy.local import down, up
 from exactmerge.train import Round, privacy, shifts, steps, stopping, troubles
 from exactmerge.train.hours import Hours
@@ -276,6 +276,33 @@ def test_sigterm_in_the_last_step_has_no_step_taken_twice(federation, command, m
     _, (line,), _ = command("--rounds", 1)
     assert (line["round"], line["accepted"], line["examples"], len(taken)) == (number, True, 40, 5 * number)
     assert not status(federation).receipt.unverified
+
+
+def test_sigterm_lets_the_upload_of_a_round_that_began_ahead_end(federation, command, monkeypatch):
+    def push(site, *arguments, real=Site.push_factors, **options):
+        if (receipt := real(site, *arguments, **options)).round == 1:
+            federation.close()
+        else:
+            terminate()
+        return receipt
+
+    def take_version(round, trip, real=Round._take_version):
+        if is_pushing:
+            real(round, trip)
+
+    def begin_push(round, *arguments, real=Round.push):
+        is_pushing.append(round.is_ahead)
+        try:
+            return real(round, *arguments)
+        finally:
+            was_ahead.append(is_pushing.pop())
+
+    is_pushing, was_ahead = [], []
+    monkeypatch.setattr(Site, "push_factors", push)
+    monkeypatch.setattr(Round, "_take_version", take_version)  # However early the version comes.
+    monkeypatch.setattr(Round, "push", begin_push)
+    code, lines, _ = command("--rounds", 2)
+    assert (code, [line["accepted"] for line in lines], was_ahead) == (143, [True, True], [False, True])
 
 
 def test_sigterm_pushes_work_that_no_restart_would_resume(command, monkeypatch):

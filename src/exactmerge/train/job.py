@@ -368,8 +368,9 @@ class Job:
                 log.info("round %d: the work is saved, and a restart goes on with it", round.number)
                 raise Terminated
         told = {"loss": loss, "steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
-        with self._stop.deferred(not round.is_ahead):
-            self._push(round, course.records, {} if loss is None else {"loss": loss}, told)
+        with self._stop.deferred(not round.is_ahead):  # This wait has no bound, and its work is saved.
+            round.await_version()
+        self._push(round, course.records, {} if loss is None else {"loss": loss}, told)
         if self._is_to_stop():
             self._learner.settle()
 

@@ -220,6 +220,13 @@ class Round:
                     save()
         return can_resume
 
+    def await_version(self) -> None:
+        """Wait for the version that this round began ahead of. `push` then switches it in, or raises its error."""
+        if self._awaited:
+            self._learner.site.transport.presence.say("waiting", self._learner.trouble)
+            with self._learner.clock.counting(idle=True), contextlib.suppress(ExactMergeError):
+                self._awaited.brought()
+
     def has_ended(self) -> bool:
         """Whether the round has gone on without this site. One that is past its deadline may still wait for it."""
         self._follow()
