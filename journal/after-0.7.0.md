@@ -61,9 +61,9 @@ The tests had not stopped finding faults when the work ended. None of those 51 w
 - The fault schedules [fail on a machine that is too busy](bugs/late-site-searches-itself-late.md#what-remains) for a pull and a push to fit into 4 s.
 - One run of the clients' record had gaps of 40 to 48 s with no fault in force, beside 260 runnable threads. In another, a site with 4 s of patience kept giving up at one paused node.
 - In one run of five, one of 19,000 scores at a single busy node got another answer than 204. That run did not record which.
-- An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. Both are blamed on their harnesses, without full proof.
+- An earlier record flagged three receipts, and one run of `tests.independent` called two uploads lost. [The second was repeated, and is the harness's fault](bugs/stuck-run-calls-uploads-lost.md). The first stays unexplained.
 - A kept Trainer under ZeRO-2 crashed once, and a site once ended with SIGSEGV at a SIGTERM. Neither is traced.
-- After one SIGTERM during an upload, `train` ended with no result line, and its late work was gone without a word.
+- After one SIGTERM during an upload, `train` ended with no result line, and its late work was gone without a word. [That was repeated and mended](bugs/sigterm-cuts-the-last-upload.md).
 - ALBERT with its `pooler_activation` replaced is verified. We did not measure its export.
 - These were only read: a restore can bring back an exemption from `epsilon` that 0.7.0 removed; a deletion leaves one key for each capped site; and `number_sites` rescans all sites for each batch at a node's start.
 - Not timed: hashing the base at each pull, decoding extras on one core, looking at the gradients in each step, and a restart of 12 nodes with 30,000 sites since peers stopped decoding their notes for it.
