@@ -245,7 +245,7 @@ class Job:
         def is_over(latest: Latest) -> bool:
             if latest.ended or options.is_over(latest):
                 return True
-            self._limits = Limits.of(latest, payments.standing(self._site, options.epsilon is not None))
+            self._limits = Limits.of(latest, payments.standing(self._site))
             has_moved_on = self._failures == 1 and latest.manifest != self._learner.held.stamp.manifest
             return has_moved_on or self._terms(latest.settings, self._limits) != failed_under
 
@@ -267,7 +267,7 @@ class Job:
         return self._group.lead("latest", lambda: patiently(self._site.latest))
 
     def _standing(self) -> Standing:
-        return self._group.lead("standing", lambda: payments.standing(self._site, self._options.epsilon is not None))
+        return self._group.lead("standing", lambda: payments.standing(self._site))
 
     def _check_folder(self, has_new_records: bool = False) -> None:
         """For a run without noise."""
@@ -467,7 +467,7 @@ class Job:
     def _check_privacy(self) -> Latest:
         """In the first process, before each round and push: the admin or another `train` can act at any time."""
         path, budget, latest = self._budget_path, self._budget, patiently(self._site.latest)
-        standing = payments.standing(self._site, self._options.epsilon is not None)
+        standing = payments.standing(self._site)
         self._limits = Limits.of(latest, standing)
         if budget:
             from exactmerge.train import privacy

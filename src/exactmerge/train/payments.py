@@ -4,22 +4,14 @@ import secrets
 
 from exactmerge.client.http.transport import route
 from exactmerge.client.site.site import Site
-from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.train.patience import patiently
 
 
-def standing(site: Site, is_private: bool) -> Standing:
-    """A cluster from before 0.6.0 notes no charges, which only a private run cannot do without."""
-    path = route("models", site.model, "charge")
-    try:
-        return patiently(lambda: site.run(site.transport.get(path, Standing)))
-    except Refused as refusal:
-        if is_private or refusal.code != "not_found":
-            raise
-        return Standing(None, None, None)
+def standing(site: Site) -> Standing:
+    return patiently(lambda: site.run(site.transport.get(route("models", site.model, "charge"), Standing)))
 
 
 def tell(site: Site, budget: str, rounds: int, round: int) -> None:
