@@ -1,5 +1,7 @@
 # A checkpoint with dropped late work counted when it was pushed by hand
 
+Superseded by [A site declares a withdrawal](../withdrawal.md).
+
 **Found by:** the fix for [its sibling](dropped-work-returns-by-a-checkpoint.md).
 
 **How it showed:** A `Learner` dropped its late work, since the site had fewer examples. `push` sent a checkpoint with that work as verified, and `pull --carry` carried one.

@@ -94,7 +94,15 @@ class Toy:
         self, site, name, nodes="ab", factors=None, stamped=True, examples=1, again=0, training="", **measures
     ):
         model = self.model()
-        cover = Cover(site, model.version, model.versions[model.version].manifest, examples, stamped, training=training)
+        cover = Cover(
+            site,
+            model.version,
+            model.versions[model.version].manifest,
+            examples,
+            stamped,
+            training=training,
+            format=Cover.NEWEST,
+        )
         offer = rules.Offer(
             "m", name, cover, factors or name, "hash", model.policy.max_update, again, Measures(**measures)
         )

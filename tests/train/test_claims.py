@@ -4,7 +4,6 @@ import contextlib
 import json
 import math
 import random
-import shutil
 import signal
 from pathlib import Path
 from unittest import mock
@@ -268,11 +267,7 @@ def test_the_next_batch_in_another_file_withdraws_no_record(federation, command,
     assert (lost.latest().receipt.upload != first) == trains
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a Learner's calls are the same if all are there")
-
-
-@pytest.mark.parametrize("empties_the_outbox", [True, pytest.param(False, marks=UNTOLD)])
-def test_a_learners_lost_upload_is_not_sent_again_with_removed_records(federation, tmp_path, empties_the_outbox):
+def test_a_learners_lost_upload_is_not_sent_again_with_removed_records(federation, tmp_path):
     learner = federation.learner("site", rank=2)
     back_up(admin := federation.admin, tmp_path / "backup")
     for round in learner.rounds(1):
@@ -282,6 +277,5 @@ def test_a_learners_lost_upload_is_not_sent_again_with_removed_records(federatio
     admin.delete_model(federation.model, admin.model_status(federation.model).id)
     restore(admin, tmp_path / "backup", [federation.model])
     federation.write(range(1, COUNT))
-    if empties_the_outbox:
-        shutil.rmtree(tmp_path / "site/.exactmerge/uploads")
+    learner.withdraw()
     assert learner.site.latest().receipt is None

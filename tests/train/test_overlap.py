@@ -156,17 +156,24 @@ def test_late_work_is_not_sent_once_the_data_set_has_shrunk(federation, has_trai
     assert [each and (each.round, each.examples) for each in receipts] == [None, (2, 4)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next test makes the same calls with all its records")
 def test_late_work_is_not_sent_by_a_stopped_loop_whose_data_has_shrunk(federation):
     learner, other, data = *(federation.learner(name, rank=4) for name in ("site", "other")), list(range(100))
-    step(first := next(turns := learner.rounds(2, overlap=True)))
+    step(first := next(turns := learner.rounds(3, overlap=True)))
     push_for(other)
     federation.close()
     first.push(len(data))
     del data[1:]
     step(second := next(turns), 1)
     take_version(second)
-    assert not second.seconds_left and second.push(len(data)) is None
+    learner.withdraw()
+    assert not second.seconds_left and second.push(len(data)) is None and second.receipt is None
+    push_for(other)
+    federation.close()
+    third = next(turns)
+    assert gap(third.model, federation.learner("plain", rank=4).model) == 0
+    step(third, 2)
+    third.push(len(data))
+    assert (third.receipt.round, third.receipt.examples) == (3, 1)
 
 
 def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_left(federation):
@@ -317,7 +324,7 @@ def test_a_restart_resumes_just_the_work_that_no_round_has(federation, tmp_path,
     monkeypatch.setattr(carrier, "SAVE_EVERY_S", 0)
     monkeypatch.setattr(carrier, "SAVING_SHARE", math.inf)
     learner, other = (federation.learner(name, rank=4) for name in ("site", "other"))
-    turns, file = learner.rounds(overlap=True), tmp_path / "site" / carrier.FOLDER / "work"
+    turns, file = learner.rounds(overlap=True), tmp_path / "site" / carrier.UNSENT / "work"
 
     def save(round):
         round.time_is_up()

@@ -340,10 +340,9 @@ def test_no_command_sends_a_checkpoint_with_late_work_that_was_dropped(federatio
     assert not site.push(site.workspace.adapter, 3).unverified
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the Learner's folder has a note of the drop")
 @pytest.mark.parametrize("sender", ["curl", "another folder"])
-def test_nor_is_it_sent_from_elsewhere(federation, tmp_path, sender):
-    step(first := next(turns := federation.learner("site", rank=4).rounds(2, overlap=True)))
+def test_nor_is_it_sent_from_elsewhere_after_a_withdrawal(federation, tmp_path, sender):
+    step(first := next(turns := (learner := federation.learner("site", rank=4)).rounds(2, overlap=True)))
     push_for(federation.learner("other", rank=4))
     federation.close()
     first.push(100)
@@ -352,6 +351,7 @@ def test_nor_is_it_sent_from_elsewhere(federation, tmp_path, sender):
     PeftModel.save_pretrained(second.model, on_top := tmp_path / "on-top")
     second.progress = 1.0
     assert second.push(3) is None and second.is_put_off
+    learner.withdraw()
     turns.close()
     proofs.recent.clear()
     (site := Site(federation.url, federation.token("site"), tmp_path / "elsewhere")).pull(4)
@@ -362,6 +362,7 @@ def test_nor_is_it_sent_from_elsewhere(federation, tmp_path, sender):
         else:
             site.push(on_top, 3)
     assert site.latest().receipt is None
+    assert sender != "curl" or site.refusals()[0].code == "withdrawn"
 
 
 @pytest.mark.parametrize("is_back_in_that_round", [False, True])
@@ -389,7 +390,7 @@ def test_an_erased_upload_does_not_return_when_its_folder_is_enrolled_again(fede
     push_for(other := federation.learner("other", rank=4))
     federation.close()
     other.load_newest()
-    assert (federation.folder / "site" / carrier.FOLDER / "work").exists()
+    assert (federation.folder / "site" / carrier.UNSENT / "work").exists()
     assert gap(start()[1].model, other.model) == 0
 
 

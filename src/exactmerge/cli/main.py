@@ -30,6 +30,7 @@ MODULES: tuple[str, ...] = (
     "login",
     "check",
     "site",
+    "withdraw",
     "run",
     "train",
     "evaluate",

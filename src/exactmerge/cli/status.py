@@ -152,7 +152,7 @@ def cluster_text(status: "ClusterStatus") -> str:
 
 
 def not_drawn(round: int) -> str:
-    return f"Round {round} drew other sites, so this one need not train. `exactmerge pull --wait` waits for its turn."
+    return f"Round {round} does not ask this site to train. `exactmerge pull --wait` waits for its turn."
 
 
 def site_text(model: str, latest: "Latest") -> str:

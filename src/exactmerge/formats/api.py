@@ -212,6 +212,7 @@ class Latest(Struct, frozen=True):
     receipts_from: int = 0
     sealed: bool = False  # nobody may read the uploads to this round
     replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
+    withdrawn: int | None = None  # The calling site has withdrawn records, so only work on later versions counts.
 
 
 class UploadState(Struct, frozen=True):

@@ -24,6 +24,7 @@ from exactmerge.rounds import (
     rules,
     tokens,
     trail,
+    withdrawal,
 )
 from exactmerge.rounds.cutting import cut, write_bytes
 from exactmerge.rounds.facts import LOG_ID, BlobId, Enrolment, Entry, Placed, Round, tag
@@ -169,7 +170,7 @@ def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
 
 
 def set_aside_again(view: View, model: Model, current: Round, seen: Collection[str]) -> tuple[Round, str]:
-    """A round that comes back, less the uploads of sites that were erased since, and words for the log if it had any.
+    """A round that comes back, less the uploads that were erased or withdrawn since, and words for the log if any.
 
     `seen` is the model's set of ended tokens as it was then. Format 7 could put an erased upload itself into that.
     """
@@ -184,8 +185,11 @@ def set_aside_again(view: View, model: Model, current: Round, seen: Collection[s
             and (entry.upload in current.erased or tokens.any_in(ended, [tokens.erased(entry.upload)]))
         )
     ]
-    words = f"round {current.number} goes on without the erased {obstacles.listed(sites, 100)}" if sites else ""
-    return replace(current, dropped=current.dropped.union(map(tag, sites))), words
+    withdrawn = sorted({*withdrawal.overtaken_uploads(model, current)} - {*sites})
+    kinds = (("erased", sites), ("withdrawn uploads of", withdrawn))
+    without = " and ".join(f"the {kind} {obstacles.listed(some, 100)}" for kind, some in kinds if some)
+    words = without and f"round {current.number} goes on without {without}"
+    return replace(current, dropped=current.dropped.union(map(tag, (*sites, *withdrawn)))), words
 
 
 def receipt_in(receipts: Receipts, site: str) -> Receipt | None:

@@ -223,6 +223,8 @@ class Enrolment(Struct, frozen=True):
     moved_to: str | None = None  # the model that has taken its token over
     paid_before: int | None = None  # private rounds at the model that it came from; None if it never pushed there
     settings: Settings = {}  # that it gets in place of the model's
+    withdrawn: int | None = None  # the newest version from which none of its work may count; see withdrawal.py
+    withdrawals: int = 0  # how many of its Identity's that covers
     id: str = ""  # of its Identity; none for what is left of an erased site
 
 

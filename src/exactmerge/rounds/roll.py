@@ -31,6 +31,7 @@ class Roll:
         self.names: dict[int, str] = {}  # of the sites with a valid token, by their marks
         self.late: set[str] = set()  # those that have missed the close MISSES times since their last accepted upload
         self.awaited: set[str] | None = None  # those that are drawn and have yet to upload; made by sampling.py
+        self.withdrawn: dict[str, int] = {}  # as in their enrolments, of the sites with a valid token that have it
         self._marks: NDArray[np.uint64] | None = None
 
     @property
@@ -45,6 +46,10 @@ class Roll:
             self.names[own] = site
         else:
             self.names.pop(own, None)
+        if enrolment and own in self.names and enrolment.withdrawn is not None:
+            self.withdrawn[site] = enrolment.withdrawn
+        else:
+            self.withdrawn.pop(site, None)
         if drawn and own in drawn:
             self.awaited = None
 

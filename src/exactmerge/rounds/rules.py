@@ -15,7 +15,8 @@ from exactmerge.formats.manifest import Against, Manifest, Receipt
 from exactmerge.formats.own_code import check_allowed_by_policy
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
-from exactmerge.limits import RECENT_ADAPTERS
+from exactmerge.formats.withdrawal import check_later
+from exactmerge.limits import CARRIED_VERSIONS, RECENT_ADAPTERS
 from exactmerge.rounds import (
     exposure,
     obstacles,
@@ -95,8 +96,8 @@ def wanted_again(view: View, model: Model, site: str) -> bool:
 
 def set_aside(site: str, number: int) -> Refused:
     return Refused(
-        f"an admin has set aside the upload of site {quote(site)} in round {number}, so the site does not count in "
-        f"that round; pull version {number} or later and train from there",
+        f"an admin, or its own withdrawal, has set aside the upload of site {quote(site)} in round {number}, so the "
+        f"site does not count in that round; pull version {number} or later and train from there",
         "set_aside",
     )
 
@@ -145,6 +146,8 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"
         )
+    # A site of this release carries no work past a withdrawal. An earlier one may have.
+    check_later(cover.version - (CARRIED_VERSIONS if cover.format < 4 else 0), enrolment.withdrawn)
     if cover.rounding_error > model.policy.upload_tolerance:
         raise Refused(
             f"the update was rounded by {cover.rounding_error:.3g} of its norm, and the model's upload_tolerance is "

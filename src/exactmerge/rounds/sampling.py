@@ -42,7 +42,7 @@ def takes_turns(model: Model) -> bool:
 
 
 def is_drawn(model: Model, site: str) -> bool:
-    return model.drawn is None or mark(site) in model.drawn
+    return (model.drawn is None or mark(site) in model.drawn) and not model.sits_out(site)
 
 
 def awaited(model: Model) -> set[str]:
@@ -50,7 +50,7 @@ def awaited(model: Model) -> set[str]:
     roll = model.roll
     if roll.awaited is None:
         valid = (roll.names[each] for each in model.drawn or () if each in roll.names)
-        roll.awaited = {site for site in valid if not model.has_upload_of(site)}
+        roll.awaited = {site for site in valid if not (model.has_upload_of(site) or model.sits_out(site))}
     return roll.awaited if model.round.open else set()
 
 
@@ -60,6 +60,7 @@ def short_of_close(model: Model) -> int | None:
     if close_at is None:
         return None
     if model.drawn is None:
+        close_at = min(close_at, model.valid_tokens - absent) if (absent := model.sitting_out) else close_at
         return max(0, close_at - len(model.accepted))
     model.turnout.catch_up(model.drawn, model.accepted)
     return max(0, min(close_at - model.turnout.drawn, len(awaited(model))))

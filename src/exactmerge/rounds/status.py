@@ -86,13 +86,14 @@ def lack_of_mergers(view: View, layout: Layout) -> str | None:
 
 def waits_in_vain(model: Model) -> str | None:
     """Whether a round that has begun needs more uploads than its sites can still send, and the ways out."""
-    if not (model.round.open and model.accepted):
+    if not (model.round.open and (model.accepted or model.sitting_out)):
         return None
     awaited, close_at = model.awaited, model.policy.close_at
     cause = f"Only {counted(awaited, 'more site')} can upload to it" if awaited else "No other site can upload to it"
+    cause += ", since some have withdrawn records" if model.sitting_out else ""
     if len(model.counted) + awaited < obstacles.min_sites(model):
         return f"{cause}: enrol more, discard the round, or lower --min-sites"
-    if close_at and model.deadline is None and len(model.accepted) + awaited < close_at:
+    if close_at and model.deadline is None and len(model.accepted) + awaited < close_at and not model.sitting_out:
         return f"{cause}: enrol more, close the round yourself, or lower --close-at"
     return None
 

@@ -151,7 +151,16 @@ class Model:
         """How many more uploads the round under way can get."""
         if not self.round.open:
             return 0
-        return self.valid_tokens - sum(self.sites[receipt.site].token_hash is not None for receipt in self.accepted)
+        uploaded = sum(self.sites[receipt.site].token_hash is not None for receipt in self.accepted)
+        return self.valid_tokens - uploaded - self.sitting_out
+
+    @property
+    def sitting_out(self) -> int:
+        """How many sites can send the round under way no upload, because they have withdrawn records."""
+        return sum(self.sits_out(site) and not self.has_upload_of(site) for site in self.roll.withdrawn)
+
+    def sits_out(self, site: str) -> bool:
+        return self.roll.withdrawn.get(site, -2) >= self.version
 
     @property
     def drawn(self) -> frozenset[int] | None:

@@ -18,6 +18,7 @@ from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.files import DRAFT
 from exactmerge.client.site.fates import Fate, Work
 from exactmerge.client.site.site import Site
+from exactmerge.client.site.workspace import UNSENT
 from exactmerge.client.threads import Threads
 from exactmerge.client.workers import in_runs
 from exactmerge.errors import Refused
@@ -34,7 +35,6 @@ from exactmerge.verify.trainer.verifier import Verifier
 
 log = logging.getLogger(__name__)
 
-FOLDER = ".unsent"
 SAVE_EVERY_S = 30.0
 SAVING_SHARE = 0.002  # of the time, the most for which copying the adapter to save it may stop the training
 
@@ -85,7 +85,7 @@ class Carrier:
     def __init__(self, site: Site, live: LiveModel, group: Group, verifier: Verifier) -> None:
         self._site, self._live, self._group, self._verifier = site, live, group, verifier
         self.recipe = ""  # names whatever must be the same for a restart to resume the work
-        self._path = site.workspace.folder / FOLDER / "work"
+        self._path = site.workspace.folder / UNSENT / "work"
         self._left: Unsent | None = None  # what the next load carries
         self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
         self.late_work: LateWork | None = None  # that the model holds
@@ -109,6 +109,8 @@ class Carrier:
     def has_late_work(self, latest: Latest) -> bool:
         """Whether it holds work of a round that has no upload of this site, and which is young enough to carry."""
         if not (left := self._held()) or latest.version - left.work.since > CARRIED_VERSIONS:
+            return False
+        if latest.withdrawn is not None and left.work.since <= latest.withdrawn:
             return False
         return latest.receipt is None or latest.receipt.round <= left.work.stamp.version
 

@@ -4,9 +4,11 @@ import functools
 from collections.abc import Generator
 
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.train.deadline import Pace
 from exactmerge.train.ending import Ending, Rounds
 from exactmerge.train.member import Member
+from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
 from exactmerge.train.schedule import Adjust, Schedule
 
@@ -35,6 +37,13 @@ class Learner(Member[Round]):
         if "ending" in vars(self):
             self.ending.raise_lost()
         return super().load_newest()
+
+    def withdraw(self) -> Withdrawal:
+        """As `Site.withdraw`. It also drops the work in memory, and the `push` of a round under way returns None."""
+        self.carrier.forget()
+        if round := self.newest_round:
+            round.bring = None  # The next must not begin on top of this one's steps.
+        return self.group.lead("withdraw", lambda: patiently(self.site.withdraw))
 
     def rounds(
         self,

@@ -34,6 +34,7 @@ MISSED = {
     "forgotten": "it is long over",
     "set_aside": "an admin set this site's upload aside",
     "outlier": "its update is far larger than those of other sites; look at the records and the learning rate",
+    "withdrawn": "this site has withdrawn records since it began",
     "duplicate": "an earlier upload of this site already counts in it",
 }
 CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.

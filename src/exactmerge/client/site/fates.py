@@ -64,6 +64,8 @@ def decide(
 
     if not work.stamp.model_id == onto.model_id == latest.model_id:
         return dropped("it was trained for another model")
+    if latest.withdrawn is not None and work.since <= latest.withdrawn:
+        return dropped("this site has withdrawn records since it began")
     if onto.manifest == work.stamp.manifest or latest.version < onto.version:
         return Fate("unknown", f"round {round} is not published yet", work.since)
     # A restored ledger may have forgotten why the work should be dropped.

@@ -44,6 +44,7 @@ class History(Document, frozen=True):
     accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
     replaced_ledgers: frozenset[str] = frozenset()
     witness: str = ""  # that came with the last news, such as a version or a receipt
+    withdrawn: dict[str, int] = {}  # noqa: RUF012 - by site, as in Latest. A restore can make the cluster forget it.
 
     @property
     def last_pulled(self) -> int | None:
@@ -74,6 +75,13 @@ class History(Document, frozen=True):
         if (old := self.accepted.get(site)) and (old.receipt.round > new.receipt.round or old.receipt == new.receipt):
             return self
         return replace(self, accepted=self.accepted | {site: new})
+
+    def withdrew(self, site: str, version: int) -> "History":
+        accepted = {
+            name: each for name, each in self.accepted.items() if each.receipt.round > version + 1 or name != site
+        }
+        newest = max(version, self.withdrawn.get(site, 0))
+        return replace(self, accepted=accepted, withdrawn=self.withdrawn | {site: newest})
 
     def without_receipt(self, old: Accepted) -> "History":
         return replace(self, accepted={site: each for site, each in self.accepted.items() if each != old})

@@ -116,6 +116,12 @@ class Outbox:
         for path in self._paths(round, name):
             path.unlink(missing_ok=True)
 
+    def discard_all(self, site: str) -> None:
+        rounds = {path.stem.rpartition("-")[2] for path in self.folder.glob("*")}
+        for round in map(int, filter(str.isdecimal, rounds)):
+            for name in [name for name, cover in self._covers(round) if cover.site == site]:
+                self.discard(round, name)
+
     def adopt(self, model_id: str) -> None:
         """Give this model the uploads that name none."""
         for path in self.folder.iterdir():

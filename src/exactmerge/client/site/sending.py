@@ -36,6 +36,7 @@ from exactmerge.formats.proof import Verdict
 from exactmerge.formats.receipts import Found, receipt_despite
 from exactmerge.formats.review import EPSILON, Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
+from exactmerge.formats.withdrawal import check_later
 from exactmerge.verify.identifying import Saved
 
 log = logging.getLogger(__name__)
@@ -278,6 +279,8 @@ class Sender:
         """The gateway asks for proof too, but only the site knows why there is none."""
         check_verdict(offer.verdict, cover.site, cover.vouched)
         dropped.check(self._workspace.folder, offer.verdict.training)
+        for withdrawn in (now.withdrawn, self._workspace.history(offer.origin).withdrawn.get(cover.site)):
+            check_later(cover.version, withdrawn)
         is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
         if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
             # The refusal offers --assume-start, so it must not hide a fault that this would let through.

@@ -17,7 +17,7 @@ from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest, get_version, which_version
-from exactmerge.client.site import scoring
+from exactmerge.client.site import scoring, withdrawing
 from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.fates import Fate, Work, decide, name_of
@@ -41,6 +41,7 @@ from exactmerge.formats.receipts import may_hide_a_receipt, values_of_records
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import BEST, Which, check_not_private
 from exactmerge.formats.upload import Cover, check_shapes
+from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.verify.identifying import Saved, identify, values_of
 from exactmerge.verify.judging import judge_factors
 from exactmerge.verify.pulls import leave
@@ -312,6 +313,13 @@ class Site(Client):
                 earlier = self.workspace.pushes.to_any_model(factors := name_of(records), self.name, examples)
             values = values or values_of_records(records, sender.layout_now(error))
             return sender.receipt_despite(error, Saved(values, stamp, factors), stamp, examples, earlier)
+
+    def withdraw(self) -> Withdrawal:
+        """Declare that records were withdrawn, once no trainer reads them any more. No earlier work counts after that.
+
+        The site's upload to the round under way is set aside, and the site trains again from the next version.
+        """
+        return withdrawing.withdraw(self, self.workspace, self.model, self.name)
 
     def report(
         self,

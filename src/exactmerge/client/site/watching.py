@@ -19,6 +19,7 @@ from exactmerge.client.site.history import SEAL_LOST, Accepted, History
 from exactmerge.client.site.notes import Teller
 from exactmerge.client.site.sending import send_again
 from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.withdrawing import declare
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
@@ -95,6 +96,11 @@ class Watcher:
                     latest.version,
                     history.seen,
                 )
+            withdrawn = history.withdrawn.get(self._site)
+            if withdrawn is not None and (latest.withdrawn is None or latest.withdrawn < withdrawn):
+                declare(self._client, self._model, withdrawn)
+                log.warning("the cluster did not know that this site has withdrawn records, and has been told")
+                return self.latest()
             self._remember(latest, manifest.origin)
             self._workspace.outbox.discard_published(model_id, latest.version)
             self._heard.teller.tell(latest)
@@ -179,6 +185,8 @@ class Watcher:
             history = replace(
                 history.saw_seal(latest).saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced
             )
+            if latest.withdrawn is not None:
+                history = history.withdrew(self._site, latest.withdrawn)
             return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
 
         self._workspace.remember(seeing, origin)

@@ -42,6 +42,7 @@ UNSEEN = (
 log = logging.getLogger(__name__)
 
 PRIVATE = ".exactmerge"
+UNSENT = ".unsent"  # the folder in which a Learner keeps its work over a restart
 BUDGET_FILE = "privacy.json"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached

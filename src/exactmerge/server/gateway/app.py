@@ -45,6 +45,7 @@ from exactmerge.server.gateway import (
     taking_over,
     uploads,
     watching,
+    withdrawing,
 )
 from exactmerge.server.gateway.call import BYTES, Access, BadRange, Call, HeadersSent, Route
 from exactmerge.server.gateway.crowding import CROWD, Crowd
@@ -60,7 +61,7 @@ ROUTES: list[Route] = [
     for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, receipts, internal)
     for route in part.routes
 ]
-ROUTES += [*reviewing.routes, *recovering.routes, *taking_over.routes]
+ROUTES += [*reviewing.routes, *recovering.routes, *taking_over.routes, *withdrawing.routes]
 ROUTES += [*people.routes, *leaving.routes, *reading_log.routes]
 ROUTES += score_routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
@@ -69,7 +70,9 @@ SITE_WRITES, SITE_READS = 4, 64
 OTHER_NODES_NAMED = 8
 STATUS = {
     **dict.fromkeys(("conflict", "round_closed", "duplicate", "wrong_start", "unverified", "too_few_sites"), 409),
-    **dict.fromkeys(("stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409),
+    **dict.fromkeys(
+        ("withdrawn", "stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409
+    ),
     **{"unauthorized": 401, "forbidden": 403, "moved": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
     **{"sealed": 403, "erased": 404, "own_code": 409},
     **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416, "revision_required": 428},

@@ -143,6 +143,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         sealed=model.seals(model.version + 1),
         refuse_outliers=model.policy.refuse_outliers,
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
+        withdrawn=model.sites[call.site].withdrawn if call.site else None,
         replaced_ledgers=services.view.founding.replaces,
     )
     published = services.view.revision_of(key_of.version(model.name, model.version))

@@ -1,0 +1,104 @@
+"""The rules by which none of a site's work counts once it has withdrawn records."""
+
+import pytest
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.formats.upload import Cover
+from exactmerge.limits import CARRIED_VERSIONS
+from exactmerge.rounds import admin, rules, sampling, status, withdrawal
+from exactmerge.rounds.scores import asking
+from tests.rounds.toy import Toy
+
+
+def withdrawing(toy, site="y", version=None):
+    return withdrawal.declare(toy.view(), "m", site, toy.model().version if version is None else version, 0)
+
+
+def upload(toy, sites):
+    for site in sites:
+        assert toy.commit(toy.accepting(site, f"{site}{toy.revision}"))
+
+
+def counted(toy):
+    return "".join(receipt.site for receipt in toy.model().counted)
+
+
+def test_the_site_sits_out_the_round_under_way_and_no_other():
+    toy = Toy()
+    assert toy.commit(withdrawing(toy))
+    assert [sampling.is_drawn(toy.model(), site) for site in "xy"] == [True, False]
+    with pytest.raises(Refused, match="withdrawn records") as refusal:
+        upload(toy, "y")
+    assert refusal.value.code == "withdrawn"
+    toy.round(), upload(toy, "y")
+    assert counted(toy) == "y" and sampling.is_drawn(toy.model(), "y")
+
+
+@pytest.mark.parametrize("state", ["open", "closed", "held"])
+def test_its_upload_is_set_aside_until_the_publish(state):
+    toy = Toy(hold=True)
+    upload(toy, "xy")
+    assert state == "open" or toy.commit(toy.closing())
+    if state == "held":
+        toy.finish()
+    assert toy.commit(withdrawing(toy))
+    assert counted(toy) == "x" and not (toy.model().held or toy.model().results)
+    assert not rules.wanted_again(toy.view(), toy.model(), "y")
+
+
+def test_but_stays_in_a_held_version_that_a_site_has_fetched():
+    toy = Toy(hold=True)
+    upload(toy, "y"), toy.round()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["z"], 0))
+    too_early = withdrawing(toy)
+    assert toy.commit(asking.show(toy.view(), "m", "z", 1, 0)) and not toy.commit(too_early)
+    assert toy.commit(withdrawing(toy)) and counted(toy) == "yx" and toy.model().held
+
+
+def test_an_upload_and_a_withdrawal_cannot_pass_each_other():
+    for first in range(2):
+        toy = Toy()
+        both = [toy.accepting("y", "late"), withdrawing(toy)]
+        assert toy.commit(both.pop(first)) and not toy.commit(both.pop())
+
+
+def test_a_late_repeat_leaves_later_work_alone():
+    toy = Toy()
+    assert toy.commit(withdrawing(toy))
+    toy.round(), upload(toy, "y")
+    assert withdrawing(toy, version=0) is None
+
+
+def test_one_that_was_slow_to_arrive_covers_the_version_of_its_arrival():
+    toy = Toy()
+    toy.round(), upload(toy, "y")
+    assert toy.commit(withdrawing(toy, version=0)) and not counted(toy) and toy.model().sits_out("y")
+
+
+def test_an_earlier_release_counts_only_once_it_can_have_carried_nothing():
+    toy = Toy()
+    assert toy.commit(withdrawing(toy))
+
+    def offer():
+        model = toy.model()
+        cover = Cover("y", model.version, model.versions[model.version].manifest, 1, True)
+        hashed = model.sites["y"].token_hash
+        rules.check_offer(model, rules.Offer("m", "old", replace(cover, format=3), "old", hashed, 1.0))
+
+    for _ in range(CARRIED_VERSIONS):
+        toy.round()
+        with pytest.raises(Refused, match="withdrawn"):
+            offer()
+    toy.round(), offer()
+
+
+def test_a_round_does_not_wait_for_it_and_says_so_if_it_must():
+    toy = Toy(close_at=3)
+    assert toy.commit(withdrawing(toy))
+    upload(toy, "x")
+    assert not rules.is_due(toy.model(), 0) and status.waits_in_vain(toy.model()) is None
+    upload(toy, "z")
+    assert rules.is_due(toy.model(), 0)
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"min_sites": 3}, 0))
+    assert "withdrawn records" in status.waits_in_vain(toy.model())
