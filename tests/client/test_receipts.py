@@ -100,7 +100,7 @@ def test_an_upload_that_came_without_its_values_digest_is_never_called_refused(b
     let_expire(brief, 2, "a")
     assert answers(brief, "a", trained) == (receipt.upload,) * 2
     unstamp(unstamped := shutil.copytree(trained, brief.folder / "unstamped"))
-    assert answers(brief, "a", unstamped) == ("unknown",) * 2
+    assert answers(brief, "a", unstamped) == ("forgotten", "unknown")
     with pytest.raises(Refused):
         brief.site("a").push(trained, 2)
 

@@ -105,7 +105,7 @@ def test_a_form_that_counted_gets_its_receipt_after_a_take_over(federation):
     federation.model, left = heir, federation.model
     assert curl(federation, trained) == receipt
     federation.admin.delete_model(left, start.stamp.model_id)
-    assert curl(federation, trained)["code"] == "unknown"
+    assert curl(federation, trained)["code"] == "forgotten"
 
 
 def test_a_form_that_was_vouched_for_and_set_aside_is_told_so_without_that(federation):

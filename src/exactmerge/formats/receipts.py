@@ -41,22 +41,24 @@ def may_hide_a_receipt(error: ExactMergeError) -> bool:
     return isinstance(error, Refused) or error.code == "forgotten"
 
 
-def receipt_despite(error: ExactMergeError, found: Found, own_rounds: Container[int]) -> Receipt:
+def receipt_despite(
+    error: ExactMergeError, found: Found, own_rounds: Container[int], doubt: str = "unknown"
+) -> Receipt:
     """The receipt of an adapter whose push has met this error. Otherwise raises what the site is to be told.
 
     `own_rounds` follow the starts that the adapter or its push names. Training from another start can give the same
-    values again, but only if their first upload is not in that start.
+    values again, but only if their first upload is not in that start. `doubt` is the code for a gap in the record.
     """
     if (receipt := found.receipt) is None:
         if found.unsure and error.code in ("wrong_start", "moved"):
-            raise ExactMergeError(f"{error}. The cluster cannot tell whether an earlier push of it counted", "unknown")
+            raise ExactMergeError(f"{error}. The cluster cannot tell whether an earlier push of it counted", doubt)
         if error.code == "forgotten" and not found.unsure:
             raise Refused(f"{error}. No round has counted it", "round_closed")
         raise error
-    is_own = receipt.round in own_rounds
+    is_own, code = receipt.round in own_rounds, "round_closed" if error.code == "forgotten" else error.code
     if found.set_aside:
         message = f"{error}. An admin has set this adapter aside in round {receipt.round}"
-        raise Refused(message, "set_aside" if is_own or error.code == "wrong_start" else error.code)
+        raise Refused(message, "set_aside" if is_own or code == "wrong_start" else code)
     if found.undone and not is_own:
-        raise Refused(f"{error}. This adapter counted in round {receipt.round}, which was rolled back", error.code)
+        raise Refused(f"{error}. This adapter counted in round {receipt.round}, which was rolled back", code)
     return receipt

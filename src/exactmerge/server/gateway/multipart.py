@@ -232,7 +232,7 @@ async def push_adapter(call: Call) -> Receipt:
         found = await find(call, Sought(asked.examples, saved.values, saved.factors, *named))
         if found.receipt and found.resend:
             raise lost_copies(found.receipt.upload)
-        return receipt_despite(error, found, {named[0], call.upload.round if call.upload else 0})
+        return receipt_despite(error, found, {named[0], call.upload.round if call.upload else 0}, "forgotten")
 
     async with (
         services.admission.slot(size, buffer_bytes(layout, size)),
