@@ -1,16 +1,20 @@
 """`exactmerge run`, with real launchers and scripts that do not import exactmerge."""
 
+import json
 import os
 import signal
 import socket
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
+import torch
 import transformers
 
 from exactmerge import Admin, Site
+from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.verify import switch
 from tests.verify import training
 from tests.verify.test_devices import SIZES
@@ -116,3 +120,87 @@ def test_a_pull_switches_it_on_without_importing_torch(site, cluster):
     )
     for variables, expected in (({}, "True False\n"), ({"EXACTMERGE_VERIFY": "0"}, "False False\n")):
         assert subprocess.check_output([PYTHON, "-c", script], env=os.environ | variables, text=True) == expected
+
+
+HOOKED = """
+from tests.verify.training import loop, pulled
+
+def log_norm(*_): ...
+
+(model := pulled()).get_base_model().model.norm.register_forward_hook(log_norm)
+loop(model)
+"""
+NAME = "__main__:log_norm"
+
+
+def train_hooked(*options):
+    done = run(*options, "--", PYTHON, "-c", HOOKED, PYTHONPATH=str(Path(__file__).parents[2]))
+    assert done.returncode == 0 and "has verified" in done.stderr, done.stderr
+    return done.stderr
+
+
+def command(cluster, token, *words):
+    variables = os.environ | {"EXACTMERGE_URL": cluster.url, "EXACTMERGE_TOKEN": token}
+    return subprocess.run([PYTHON, "-m", "exactmerge", *words], env=variables, capture_output=True, text=True)
+
+
+def test_own_code_counts_once_the_site_and_the_policy_allow_it(site, cluster):
+    as_site = partial(command, cluster, site.transport.credential.token, "push", "trained", "--examples", "1")
+    as_admin = partial(command, cluster, cluster.admin_token)
+    assert f"--own-code {NAME}" in train_hooked()
+    for options in ([], ["--assume-start"], ["--own-code", "other:*"]):
+        assert (done := as_site(*options)).returncode == 3 and f"--own-code {NAME}" in done.stderr
+    assert as_admin("model", "policy", site.model, "--own-code", "none").returncode == 0
+    assert (done := as_site("--own-code", NAME)).returncode == 3 and "the policy of" in done.stderr
+    assert as_admin("model", "policy", site.model, "--own-code", "wandb*,__main__:*").returncode == 0
+    assert (done := as_site("--own-code", NAME)).returncode == 0, done.stderr
+    assert f"own code {NAME}: 1" in as_admin("round", "report", site.model).stdout
+    assert site.push("trained", 1).round == 1  # A repeat learns that it counted.
+
+
+def test_what_run_has_allowed_needs_no_option_at_the_push(site, cluster):
+    assert "--own-code" not in train_hooked("--own-code", "__main__:*")
+    assert not site.push("trained", 1).unverified
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        admin.close_round(site.model, wait=True)
+        assert [row.own_code for row in admin.round_report(site.model, 1).sites] == [(NAME,)]
+
+
+def test_a_form_needs_the_same_leave(site, cluster):
+    def post(query):
+        files = {"config": "adapter_config.json", "weights": "adapter_model.safetensors", "proof": PROOF_FILE}
+        words = ["curl", "-sS", "-H", f"Authorization: Bearer {site.transport.credential.token}"]
+        words += [f"-F{field}=@trained/{name}" for field, name in files.items()]
+        url = f"{cluster.url}/v1/models/{site.model}/adapters?examples=1{query}"
+        return json.loads(subprocess.check_output([*words, url]))
+
+    train_hooked()
+    assert post("")["code"] == "own_code"
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        admin.set_policy(site.model, own_code=["wandb*"])
+        assert "the policy of" in post(f"&own_code={NAME}&again=1")["message"]
+        admin.set_policy(site.model, own_code=["*"])
+        assert post(f"&own_code={NAME}&again=2")["round"] == 1
+        assert admin.round_report(site.model).sites[0].own_code == (NAME,)
+
+
+def test_momentum_is_no_cover_for_the_one_site_that_trains_a_matrix(site, cluster):
+    def train_with_momentum(reaches_all):
+        optimizer = torch.optim.SGD(training.trainable(model := training.pulled()), 1e-2, momentum=0.9)
+        for name, each in model.named_parameters():
+            if "0.self_attn.q_proj.lora" in name:
+                optimizer.state[each]["momentum_buffer"] = torch.randn_like(each) / 100
+                each.register_hook(lambda gradient: gradient * reaches_all)
+        training.loop(model, optimizers=[optimizer])
+
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        admin.set_policy(site.model, min_sites=3)
+        for name in ("a", "b", "rare"):
+            os.unlink("work")
+            os.symlink(name, "work")
+            with Site(cluster.url, admin.add_site(site.model, name), name) as own:
+                own.pull(8)
+                train_with_momentum(reaches_all=name == "rare")
+                own.push("trained", 1)
+        found = admin.model_status(site.model).obstacles
+    assert [(each.code, each.sites, len(each.matrices)) for each in found] == [("exposed_update", ("rare",), 1)]

@@ -3,6 +3,7 @@
 import argparse
 
 from exactmerge.cli.common import Commands, add_command, assignments, duration, names, open_site, show, which_version
+from exactmerge.cli.run import add_own_code
 from exactmerge.cli.status import not_drawn
 
 WORKSPACE_HELP = "the site's folder (default work)"
@@ -36,6 +37,7 @@ def register(commands: Commands) -> None:
     push.add_argument(
         "--assume-start", action="store_true", help="send an adapter that has no proof of its start, or did not move"
     )
+    add_own_code(push)
     push.add_argument("--exact", action="store_true", help="do not round, whatever the model's upload_tolerance")
 
     report = add_command(
@@ -106,7 +108,12 @@ def _pull(args: argparse.Namespace) -> None:
 
 def _push(args: argparse.Namespace) -> None:
     receipt = open_site(args, args.folder).push(
-        args.adapter, args.examples, assume_start=args.assume_start, metrics=args.metrics, exact=args.exact
+        args.adapter,
+        args.examples,
+        assume_start=args.assume_start,
+        metrics=args.metrics,
+        exact=args.exact,
+        own_code=args.own_code,
     )
     rounded = f" Its update was rounded by {receipt.rounding_error:.1%}." if receipt.rounding_error else ""
     accepted = f"Accepted into round {receipt.round} of {receipt.model}, with {receipt.examples:,} examples."

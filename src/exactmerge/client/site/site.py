@@ -2,7 +2,7 @@
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -237,11 +237,13 @@ class Site(Client):
         assume_start: bool = False,
         metrics: Mapping[str, float] | None = None,
         exact: bool = False,
+        own_code: str | Iterable[str] = (),
     ) -> Receipt:
         """Upload a folder that PEFT saved, trained from `start`: by default the workspace's last pull.
 
         `assume_start` sends an adapter that has no proof of that, as unverified, and one that did not move.
         With `exact` the update is never rounded, whatever the model's `upload_tolerance`.
+        `own_code` has patterns that allow the hooks and patches which the adapter's proof names.
         """
         examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
         folder = Path(adapter).expanduser()
@@ -270,7 +272,8 @@ class Site(Client):
             earlier = [pushed for pushed in earlier if pushed.model_id != stamp.model_id or pushed.round not in settled]
             claims = (stamp.version, stamp.manifest, examples, read.stamped, assume_start)
             cover = Cover(self.name, *claims, values=values_of(folder, version.layout))
-            receipt = sender.send(cover, read.records, read.verdict, version, stamp, metrics, exact, saved_as)
+            verdict = read.verdict.allowing(own_code)
+            receipt = sender.send(cover, read.records, verdict, version, stamp, metrics, exact, saved_as)
         except ExactMergeError as error:
             if not may_hide_a_receipt(error) or (shows_start and not earlier and error.code not in UNJUDGED):
                 raise
@@ -291,6 +294,7 @@ class Site(Client):
         metrics: Mapping[str, float] | None = None,
         exact: bool = False,
         cut_short: bool = False,
+        own_code: str | Iterable[str] = (),
     ) -> Receipt:
         """Upload factors from memory: one entry for each matrix of the model, None where it was not trained.
 
@@ -304,7 +308,7 @@ class Site(Client):
             values = values_of_records(records, version.layout)
             claims = (stamp.version, stamp.manifest, examples, True, assume_start)
             cover = Cover(self.name, *claims, values=values, cut_short=cut_short)
-            verdict = judge_factors(records, stamp, self.workspace.folder)
+            verdict = judge_factors(records, stamp, self.workspace.folder).allowing(own_code)
             return sender.send(cover, records, verdict, version, stamp, metrics, exact)
         except ExactMergeError as error:
             if not may_hide_a_receipt(error) or (version and error.code not in UNJUDGED):
