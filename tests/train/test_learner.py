@@ -372,7 +372,7 @@ def test_a_missed_round_is_not_waited_for_after_a_restore(federation, monkeypatc
     monkeypatch.setattr(learner.site, "latest", lambda: answers.pop() if answers else restored)
     monkeypatch.setattr(learner.site, "wait", wait)
     missed = types.SimpleNamespace(number=2, counted=False, is_lost=False)
-    assert Schedule(learner, None, None, False)._next_open(missed) == restored
+    assert Schedule(learner, learner.ending, learner.pace, None, None, False)._next_open(missed) == restored
 
 
 def test_a_duplicate_that_the_cluster_knows_nothing_of_is_raised(federation, monkeypatch):

@@ -23,6 +23,7 @@ from exactmerge.rounds import (
     outliers,
     participation,
     placement,
+    precedents,
     refusals,
     report,
     returning,
@@ -36,7 +37,6 @@ from exactmerge.rounds.facts import (
     Copies,
     Entry,
     Placed,
-    Precedent,
     Recorded,
     Round,
     Version,
@@ -223,9 +223,10 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
     recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
-    entry = Entry(
-        model.round.number, offer.name, offer.cover.examples, now, recent, offer.measures, offer.cover.training
-    )
+    # A pause stops the sites' training, also of those whose covers cannot say so.
+    is_short = offer.cover.cut_short or model.policy.paused
+    measures = replace(offer.measures, cut_short=True) if is_short else offer.measures
+    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, measures, offer.cover.training)
     entry_key = f"entry/{model.name}/{site}"
     relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
@@ -380,17 +381,12 @@ def _same_results(view: View, model: Model) -> tuple[Guard, ...]:
 def move_on(view: View, model: Model, version: Version) -> Transaction:
     """Moves the one pointer, and opens the next round."""
     name, current, receipts = model.name, model.round, model.receipts
-    if receipts.counted:
-        norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
-        precedent: Precedent | None = Precedent(current.number, obstacles.claims_of(receipts.counted), norms)
-    else:
-        precedent = obstacles.precedent_after_discard(model)
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
     whole = current.discarded if current.restores is None else current.discarded | {current.number}
     version_bytes = room.next_version_bytes(view, model)
     following = replace(
         Round(current.model_id, current.layout, version_bytes, current.number + 1, True, version.published_at),
-        precedent=precedent,
+        precedent=precedents.after(model),
         weights=view.weights,
         dropped_earlier={tag(site): number for site, number in set_aside.items() if number not in whole},
         discarded=whole.intersection(set_aside.values()),

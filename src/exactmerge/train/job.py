@@ -125,6 +125,7 @@ class Job:
     ) -> None:
         self._tally, self._earlier = tally, Tally(tally.rounds, tally.counted)
         self._stop, self._paid_refusal = stop, PaidRefusal(site.workspace.folder)
+        self._had_precedent = False  # when the site last asked what its upload is judged by
         self._failures = 0  # since the last upload that was accepted
         self._options, self._source, self._held_out, self._group = options, source, held_out, own_group()
         # Through any link, so that every name for one budget has the same lock and the same file.
@@ -245,7 +246,11 @@ class Job:
         def is_over(latest: Latest) -> bool:
             if latest.ended or options.is_over(latest):
                 return True
-            self._limits = Limits.of(latest, payments.standing(self._site))
+            standing = payments.standing(self._site)
+            self._limits = Limits.of(latest, standing)
+            if self._had_precedent and not standing.has_precedent:  # The admin has cleared it.
+                self._had_precedent = False
+                return True
             has_moved_on = self._failures == 1 and latest.manifest != self._learner.held.stamp.manifest
             return has_moved_on or self._terms(latest.settings, self._limits) != failed_under
 
@@ -468,7 +473,7 @@ class Job:
         """In the first process, before each round and push: the admin or another `train` can act at any time."""
         path, budget, latest = self._budget_path, self._budget, patiently(self._site.latest)
         standing = payments.standing(self._site)
-        self._limits = Limits.of(latest, standing)
+        self._limits, self._had_precedent = Limits.of(latest, standing), standing.has_precedent
         if budget:
             from exactmerge.train import privacy
 
