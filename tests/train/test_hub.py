@@ -1,14 +1,19 @@
 """A site calls the Hugging Face Hub only for what it asks of it. The Hub here is a local server that refuses all."""
 
 import http.server
+import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
 
 import pytest
 
-from exactmerge.train.loading import without_code
+from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.config import without_fetched_attention
+from exactmerge.formats.layout import Chunk
+from exactmerge.train.loading import language_loader, without_code
 
 # transformers has its kernels for CUDA only, so the CPU is given those.
 TRAINING = """
@@ -88,3 +93,21 @@ def test_a_kernel_that_cannot_be_fetched_is_not_blamed_on_the_models_code(tmp_pa
 
     with pytest.raises(ValueError, match="publisher"):
         without_code(Model, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("named", "used"), [("flash_attention_2", "sdpa"), ("kernels-community/attention", "sdpa"), ("eager", "eager")]
+)
+def test_a_config_sends_neither_the_admin_nor_a_site_for_a_kernel(tiny_model, tmp_path, monkeypatch, named, used):
+    monkeypatch.setattr("transformers.integrations.hub_kernels.get_kernel_hub", lambda *_, **__: pytest.fail("fetched"))
+    path = shutil.copytree(tiny_model(), tmp_path / "base") / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"attn_implementation": named}))
+    checkpoint = Checkpoint(path.parent)
+    (file,) = (file for file in checkpoint.layout(None).files if file.name == path.name)
+    path.write_bytes(checkpoint.read(Chunk("file", file.name, 0, file.size)))
+    assert language_loader("cpu", None, None)(path.parent).config._attn_implementation == used
+
+
+def test_nor_does_a_part_of_a_config():
+    config = {"text_config": {"attn_implementation": "flash_attention_2", "width": 8}, "id2label": {"0": "flash"}}
+    assert without_fetched_attention(config) == {"text_config": {"attn_implementation": None, "width": 8}}

@@ -16,6 +16,7 @@ from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.architecture import MATRIX_DTYPES, Layer, ModelConfig, ends_in, from_keys
 from exactmerge.checkpoints.casting import sparing
+from exactmerge.checkpoints.config import without_fetched_attention
 from exactmerge.checkpoints.experts import choosing
 from exactmerge.checkpoints.experts.naming import is_named
 from exactmerge.checkpoints.fused import rows_of_parts
@@ -274,7 +275,9 @@ class Checkpoint:
             self._remarks.append(f"the classifier needs one padding token at every site, so it gets {quote(token)}")
         # A pull or an export has an index of the usual name.
         unnamed = {"transformers_weights": None} if _named_weights(self.folder) else {}
-        self._change(CONFIG, changes | padding.config | unnamed)
+        stored = read_json(self.folder / CONFIG, dict[str, Any], limits.JSON_BYTES)
+        edits = changes | padding.config | unnamed
+        self._change(CONFIG, edits | without_fetched_attention(stored | edits))
         self._change(TOKENIZER_CONFIG, padding.tokenizer)
         inspection = Inspection(self.folder, model_type, list(self._tensors.values()), changes)
         if inspection.architecture.task_type == "CAUSAL_LM":

@@ -89,3 +89,19 @@ def _differences(own: Config, published: Config, within: str = "") -> Iterator[t
             yield from _differences(here, there, f"{within}{name}.")
         else:
             yield within + name, here, there
+
+
+def is_fetched(attention: object) -> bool:
+    """Whether transformers may download a kernel for this `attn_implementation`, as it does whatever its switches."""
+    return isinstance(attention, str) and ("/" in attention or "flash" in attention)
+
+
+def without_fetched_attention(config: Config) -> dict[str, Any]:
+    """The changes that leave the choice of such a kernel to each site."""
+    changes: dict[str, Any] = {}
+    for name, value in config.items():
+        if name == "attn_implementation" and is_fetched(value):
+            changes[name] = None
+        elif isinstance(value, dict) and (inner := without_fetched_attention(value)):
+            changes[name] = value | inner
+    return changes

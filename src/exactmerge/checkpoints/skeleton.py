@@ -13,6 +13,7 @@ import torch
 import transformers
 from transformers.models.auto import modeling_auto
 
+from exactmerge.checkpoints.config import is_fetched
 from exactmerge.checkpoints.fused import by_stored_key
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Half, Tensor
@@ -79,9 +80,13 @@ def read_config(folder: Path, model_type: str) -> Any:
             "model_type out of config.json"
         )
     try:
-        return transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
+        config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
     except Exception as error:  # Each config class checks its own fields, and raises what it likes.
         raise Refused(f"transformers cannot read config.json: {cause_of(error)}") from error
+    for part in (config, *(getattr(config, name, None) for name in config.sub_configs)):
+        if part is not None and is_fetched(getattr(part, "_attn_implementation", None)):
+            part._attn_implementation = None
+    return config
 
 
 def auto_classes(config: Any, task: str = "") -> list[str]:
