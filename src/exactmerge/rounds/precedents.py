@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import obstacles, outliers
+from exactmerge.rounds import key_of, obstacles, outliers
 from exactmerge.rounds.facts import Precedent
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -48,5 +48,5 @@ def clear(view: View, name: str, number: int) -> Transaction | None:
         raise Refused(f"round {number} of {name} is not open, so it takes no upload that could be refused", "conflict")
     if current.precedent is None:
         return None
-    cleared = Put(f"model/{name}", encode(replace(current, precedent=None)))
-    return Transaction((view.unchanged(f"model/{name}"),), (cleared,))
+    cleared = Put(key_of.model(name), encode(replace(current, precedent=None)))
+    return Transaction((view.unchanged(key_of.model(name)),), (cleared,))

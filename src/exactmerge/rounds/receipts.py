@@ -13,7 +13,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.review import Measures
-from exactmerge.rounds import books, participation
+from exactmerge.rounds import books, key_of, participation
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
@@ -102,7 +102,7 @@ def file(view: View, name: str, page: Page, read_from: BlobId) -> Transaction | 
     row = books.row(name, BOOK, key(page.round, page.index), page)
     if view.rows.get(row.key) == row.value:
         return None
-    return Transaction((view.unchanged(f"version/{name}/{page.round}"), view.unchanged(f"model/{name}")), (row,))
+    return Transaction((view.unchanged(key_of.version(name, page.round)), view.unchanged(key_of.model(name))), (row,))
 
 
 def without(value: bytes, site: int) -> bytes:

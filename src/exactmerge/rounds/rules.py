@@ -19,6 +19,7 @@ from exactmerge.formats.withdrawal import check_later
 from exactmerge.limits import CARRIED_VERSIONS, RECENT_ADAPTERS
 from exactmerge.rounds import (
     exposure,
+    key_of,
     obstacles,
     outliers,
     participation,
@@ -79,10 +80,10 @@ def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, .
     key = placed.blob.key(kind)
     known = view.blobs.get(placed.blob)
     holders = tuple(dict.fromkeys((*staying, *(known.holders if known else ()))))
-    same_nodes = (Is(f"node/{node}", incarnation) for node, incarnation in staying.items())
+    same_nodes = (Is(key_of.node(node), incarnation) for node, incarnation in staying.items())
     guards: tuple[Guard, ...] = (view.unchanged(key), NotWritten("drain/", view.revision), *same_nodes)
     if view.quorum == 1:  # A node that joins, or whose drain is called off, would make it two.
-        guards += (NotWritten("node/", view.revision), *(view.unchanged(f"drain/{node}") for node in view.draining))
+        guards += (NotWritten("node/", view.revision), *(view.unchanged(key_of.drain(node)) for node in view.draining))
     return guards, Put(key, encode(Copies(kind, placed.size, holders)))
 
 
@@ -213,7 +214,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
         if not wanted_again(view, model, site):
             return None
         guards, copies = register(view, placed, "upload")
-        return Transaction((view.unchanged(f"model/{model.name}"), *guards), (copies,))
+        return Transaction((view.unchanged(key_of.model(model.name)), *guards), (copies,))
     check_offer(model, offer)
     check_proof(model, offer)
     if model.policy.refuse_outliers:
@@ -227,8 +228,8 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     is_short = offer.cover.cut_short or model.policy.paused
     measures = replace(offer.measures, cut_short=True) if is_short else offer.measures
     entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, measures, offer.cover.training)
-    entry_key = f"entry/{model.name}/{site}"
-    relied_on = (f"model/{model.name}", f"policy/{model.name}", f"site/{model.name}/{site}", entry_key)
+    entry_key = key_of.entry(model.name, site)
+    relied_on = (key_of.model(model.name), key_of.policy(model.name), key_of.site(model.name, site), entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
     writes: tuple[Write, ...] = (Put(entry_key, encode(entry)), copies)
     if entry.training:
@@ -256,7 +257,11 @@ def is_due(model: Model, open_for_s: float) -> bool:
 
 def _same_rules(view: View, name: str) -> tuple[Guard, ...]:
     """The round, and the policy, enrolments and caps by which it was judged."""
-    return view.unchanged(f"model/{name}"), view.unchanged(f"policy/{name}"), NotWritten(f"site/{name}/", view.revision)
+    return (
+        view.unchanged(key_of.model(name)),
+        view.unchanged(key_of.policy(name)),
+        NotWritten(key_of.site(name, ""), view.revision),
+    )
 
 
 def check_round(model: Model, number: int) -> None:
@@ -275,8 +280,8 @@ def close(view: View, name: str, number: int, now: float) -> Transaction | None:
         return None
     obstacles.check(model)
     closed = replace(model.round, open=False, closed_at=now, min_sites=obstacles.min_sites(model))
-    judged = (NotWritten(f"entry/{name}/", view.revision),) if len(model.accepted) < FEW_UPLOADS else ()
-    return Transaction((*_same_rules(view, name), *judged), (Put(f"model/{name}", encode(closed)),))
+    judged = (NotWritten(key_of.entry(name, ""), view.revision),) if len(model.accepted) < FEW_UPLOADS else ()
+    return Transaction((*_same_rules(view, name), *judged), (Put(key_of.model(name), encode(closed)),))
 
 
 def against(model: Model, shard: int) -> Against | None:
@@ -319,13 +324,13 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     if not _fits_its_head(model, recorded):
         return None
     guards, copies = register(view, placed, "version")
-    key = f"result/{name}/{number}"
-    relied_on = tuple(map(view.unchanged, (f"model/{name}", f"held/{name}", key)))
+    key = key_of.result(name, number)
+    relied_on = tuple(map(view.unchanged, (key_of.model(name), key_of.held(name), key)))
     if named := _head_named_by(recorded):
-        relied_on += (view.unchanged(f"result/{name}/{named.shard}"),)
+        relied_on += (view.unchanged(key_of.result(name, named.shard)),)
     writes: tuple[Write, ...] = (Put(key, encode(recorded)), copies)
     if model.held:  # Its manifest names the lost result.
-        writes += (Delete(f"held/{name}"), Delete(model.blob(model.held.blob).key("version")))
+        writes += (Delete(key_of.held(name)), Delete(model.blob(model.held.blob).key("version")))
     # A lost result that stayed listed would pass for a part of the version, which no backup could read.
     lost, others = model.results.get(number), (other.blob for at, other in model.results.items() if at != number)
     if lost and lost.blob != recorded.blob and lost.blob not in others:
@@ -339,7 +344,7 @@ def with_quorum(view: View, nodes: Collection[str]) -> tuple[Guard, ...]:
     present = [node for node in placement.serving(view) if node in nodes]
     if lack := placement.lack_of_quorum(view, present):
         raise Unavailable(lack, "no_quorum")
-    return NotWritten("drain/", view.revision), *(view.unchanged(f"alive/{node}") for node in present[: view.quorum])
+    return NotWritten("drain/", view.revision), *(view.unchanged(key_of.alive(node)) for node in present[: view.quorum])
 
 
 def is_durable(view: View, blob: BlobId) -> bool:
@@ -372,8 +377,8 @@ def results_to_publish(view: View, model: Model, count: int) -> list[Recorded] |
 def _same_results(view: View, model: Model) -> tuple[Guard, ...]:
     return (
         *_same_rules(view, model.name),
-        view.unchanged(f"held/{model.name}"),
-        NotWritten(f"result/{model.name}/", view.revision),
+        view.unchanged(key_of.held(model.name)),
+        NotWritten(key_of.result(model.name, ""), view.revision),
         NotWritten(blob_prefix(model.round.model_id, model.round.number, "version"), view.revision),
     )
 
@@ -396,18 +401,18 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         draw=sampling.next_draw(model) if current.number else None,
     )
     writes: list[Write] = [
-        Put(f"model/{name}", encode(exposure.after_publish(model, following))),
-        Put(f"version/{name}/{current.number}", encode(exposure.noted(model, version))),
-        Delete(f"result/{name}/", prefix=True),
-        Delete(f"held/{name}"),
+        Put(key_of.model(name), encode(exposure.after_publish(model, following))),
+        Put(key_of.version(name, current.number), encode(exposure.noted(model, version))),
+        Delete(key_of.result(name, ""), prefix=True),
+        Delete(key_of.held(name)),
         *filing.at_publish(model, version),
     ]
     if model.accepted:
         writes.append(participation.row(model, version.published_at, receipts))
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
     if metrics.means or current.restores is not None:
-        writes.append(Put(f"means/{name}/{current.number}", encode(metrics)))
-    return Transaction((*_same_results(view, model), view.unchanged(f"asked/{name}")), tuple(writes))
+        writes.append(Put(key_of.means(name, current.number), encode(metrics)))
+    return Transaction((*_same_results(view, model), view.unchanged(key_of.asked(name))), tuple(writes))
 
 
 def publish(
@@ -441,6 +446,6 @@ def publish(
         rounding_error=manifest.rounding_error,
     )
     if _is_to_hold(model):
-        return Transaction((*_same_results(view, model), *guards), (Put(f"held/{name}", encode(version)), copies))
+        return Transaction((*_same_results(view, model), *guards), (Put(key_of.held(name), encode(version)), copies))
     moving = move_on(view, model, version)
     return Transaction((*moving.guards, *guards), (*moving.writes, copies))

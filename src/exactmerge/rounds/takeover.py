@@ -17,6 +17,7 @@ from exactmerge.rounds import (
     differences,
     expiry,
     identities,
+    key_of,
     obstacles,
     participation,
     refusals,
@@ -95,7 +96,7 @@ def move(
             known = refusals.of_all_so_far(new, known)
         if known != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
-    policies = (f"policy/{name}", f"policy/{source}")
+    policies = (key_of.policy(name), key_of.policy(source))
     relied_on = (*policies, *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
     transaction = joined([Transaction(tuple(map(view.unchanged, relied_on)), tuple(writes)), *changes])
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
