@@ -1,5 +1,7 @@
 # A new policy, and older clients
 
+Superseded by [the formats of 0.8.0](formats-of-0.8.0.md#code-for-old-programs).
+
 One structure served for a policy in requests and in answers, and it refused unknown fields. So once a node answered with `allow_unverified`,
 every client up to 0.6.0 failed on anything that reads a status. A new client could not create a model on an older cluster either.
 
