@@ -40,3 +40,15 @@ Only one round is held. If its version comes out identical to the first, the nex
 `tests/rounds/test_returning.py` has the rules, and `tests/recovery/test_missing_uploads.py` goes back in five ways on real clusters.
 Tests and fault harnesses that only pass through a restore now give the option. Tests of the old wait now check that the round is held, that the site is listed, and that a plain approval is refused.
 Two tests went with the inference: that some erased sites cause no wait, and that excluding an erased site without an upload can be repeated. The approval's repeat is tested in its place.
+
+Fifty scripts of earlier bugs that restore or recover were run again. Forty-one were right as they stood, and three gave no verdict for other reasons: two need an old release, and one gave none before.
+Six restore on a new cluster and then wait for a version, so they now stop at the hold. Two of those, marked below, then report their old bug. A copy of each with `--accept-exposure` on its `restore` was right.
+
+- `backup_drops_upload_never_merged`
+- `old_clusters_snapshot_outranks_live_model`
+- `restore_loses_upload_and_site_is_not_told`
+- `waiting_site_misses_restore`
+- `train_sits_out_restored_round` (reports its bug)
+- `train_waits_for_ever_after_restore` (reports its bug)
+
+No recorded fact could spare any of them, since a new cluster knows nothing of the history that was given up.

@@ -14,6 +14,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from exactmerge import Refused
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import METRICS_HEADER
 from tests.client.federation import Federation
@@ -503,6 +504,22 @@ def test_a_held_version_is_on_the_card_of_rounding(cluster, tmp_path, page):
     federation.advance()
     open_at(page, federation)
     expect(page.locator("#plot-rounding circle.pending")).to_have_count(1, timeout=20_000)
+
+
+def test_a_round_that_has_come_back_names_who_is_missing_before_it_is_published(start_cluster, tmp_path, page):
+    federation = with_sites(start_cluster(nodes=1), tmp_path, ["stayer", "leaver"])
+    admin, model = federation.admin, federation.model
+    back_up(admin, tmp_path / "backup")
+    admin.delete_model(model, admin.model_status(model).id)
+    restore(admin, tmp_path / "backup")
+    upload_with(federation, "stayer")
+    open_at(page, federation)
+    expect(page.locator("#waiting")).to_contain_text("It lacks 'leaver'", use_inner_text=True)
+    decide(page, "Close the round", "Close")
+    ask_for(page, "Approve version 1", f"Publish version 1 of {model}?")
+    expect(page.locator("#confirm-text")).to_contain_text("It lacks leaver")
+    page.get_by_role("button", name="Accept the exposure").click()
+    expect(page.locator("#round")).to_have_text("Round 2 is open")
 
 
 def test_odd_names_and_figures_are_shown_and_found(cluster, tmp_path, page):
