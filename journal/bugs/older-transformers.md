@@ -16,6 +16,8 @@ The twin now builds on old releases too. Only the conversions of stored tensors 
 | Record at creation which settings the admin's library reads | Exact, but models that exist lack the record. |
 | **Object to unread settings that are on, if a newer release saved the config** | Chosen. A note in such a config costs an upgrade. |
 
+Of 22 default configs that 5.27 saved, 4.57 may train 19. It is unverified on Qwen3-MoE (`num_local_experts`), T5 (`scale_decoder_outputs`) and Falcon (`num_key_value_heads`), where only the defaults may agree.
+
 It misses a setting that a release spells and reads otherwise, and one that a newer release has dropped.
 
 **Test:** `tests/verify/test_older_libraries.py`, with the real 4.57.6.

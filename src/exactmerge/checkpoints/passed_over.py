@@ -70,7 +70,8 @@ def _has_rope(config: Any, stated: Settings) -> bool:
     own["partial_rotary_factor"] = getattr(config, "partial_rotary_factor", 1.0)
     if "full_attention" not in stated:
         return _plain(own) == _plain({"partial_rotary_factor": own["partial_rotary_factor"]} | stated)
-    local = {"rope_theta": config.rope_local_base_freq} if hasattr(config, "rope_local_base_freq") else own
+    local_base = getattr(config, "rope_local_base_freq", None) or getattr(config, "local_rope_theta", None)
+    local = {"rope_theta": local_base} if local_base else own
     return all(_plain(local if kind == "sliding_attention" else own) == _plain(each) for kind, each in stated.items())
 
 
