@@ -1,6 +1,7 @@
 """The log and the sites' histories through many rounds, a lost node, a deletion and a restore."""
 
 import time
+from collections import Counter
 
 from exactmerge.client.admin.backup import back_up, restore, snapshots
 from exactmerge.rounds import books
@@ -34,7 +35,9 @@ def long_life(cluster):
     restore(admin, cluster.folder / "backup")
     assert [admin.site_history("notes", name) for name in sites] == before
     assert admin.verify_log(head) and sum(line.action == "close" for line in admin.log()) == ROUNDS
-    loose = max(len(saved.backup.log), sum(key.startswith("row/") for key in saved.backup.models[0].books))
+    rows = Counter(key.split("/")[2] for key in saved.backup.models[0].books if key.startswith("row/"))
+    assert rows.keys() == {"counted", "receipts"}
+    loose = max(len(saved.backup.log), *rows.values())
     return [each.version for each in before[0].versions], loose, cluster.world.errors
 
 
