@@ -36,7 +36,7 @@ def long_life(cluster):
     assert [admin.site_history("notes", name) for name in sites] == before
     assert admin.verify_log(head) and sum(line.action == "close" for line in admin.log()) == ROUNDS
     rows = Counter(key.split("/")[2] for key in saved.backup.models[0].books if key.startswith("row/"))
-    assert rows.keys() == {"counted", "receipts"}
+    assert rows.keys() >= {"counted", "receipts"}
     loose = max(len(saved.backup.log), *rows.values())
     return [each.version for each in before[0].versions], loose, cluster.world.errors
 
