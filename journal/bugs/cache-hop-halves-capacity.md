@@ -29,4 +29,11 @@ It also kept the old cache key. Entries of the old configuration are fresh for a
 
 **Test:** `tests/ops/test_region_cache.py`.
 
-**Cost:** Each download opens a new connection to the cache, so that [a short file](short-file-in-cache.md) still ends at once. One request for a whole file holds an open file for each 4 MiB of it.
+**Cost:** Each download opens a new connection to the cache, so that [a short file](short-file-in-cache.md) still ends at once.
+
+## Long answers
+
+We first left it to operators that one request for a whole file holds an open file for each 4 MiB of it. With 64 open files, a download of 300 MiB broke off after 224 MiB.
+Under Debian's 1,024 that is any file of 4 GiB, and the worker can then open nothing for other sites either.
+nginx cannot tell a file's length before its first slice, so it passes on its caller's range and its own limit, and the node tells it to bypass the cache.
+Bypassing for every request without a range needed no help from the node, but would have stopped caching small files for curl.

@@ -47,13 +47,14 @@ def haproxy(cluster, folder, urls=None):
     return running("haproxy", ["-db", "-f", folder / "haproxy.cfg"], port, cluster)
 
 
-def nginx(cluster, upstream, folder, defaults="", connections=512):
+def nginx(cluster, upstream, folder, defaults="", connections=512, answer_bytes=512 << 20):
     """`defaults` are settings that hold wherever the example has none of its own."""
     (port,), tls = take_ports(1), Path(cluster.ca).parent
     changes = {
         "merge.example.org:443": upstream.removeprefix("https://"),
         "merge.example.org": "localhost",
         "listen 443": f"listen 127.0.0.1:{port}",
+        str(512 << 20): answer_bytes,
         "/var/cache/nginx/exactmerge": folder / "cache",
         "/etc/exactmerge/ca.pem": cluster.ca,
         "/etc/exactmerge/region.pem": tls / TLS_FILES["certificate"],

@@ -1,5 +1,6 @@
 """The shipped nginx cache with the certificates, ingresses and crowds that the manual allows."""
 
+import resource
 import ssl
 import subprocess
 from contextlib import ExitStack, contextmanager, suppress
@@ -74,10 +75,10 @@ def slow_readers_served(cluster, url, path, token, most):
     return most
 
 
-def large_file(cluster, base):
+def large_file(cluster, base, size=SIZE):
     """Its path, and a site's token."""
     base.mkdir()
-    shapes = {"model.layers.0.self_attn.q_proj.weight": (16, 16), "model.embed_tokens.weight": (SIZE >> 12, 1024)}
+    shapes = {"model.layers.0.self_attn.q_proj.weight": (16, 16), "model.embed_tokens.weight": (size >> 12, 1024)}
     save_file({key: np.ones(shape, np.float32) for key, shape in shapes.items()}, base / "model.safetensors")
     with Admin(cluster.url, cluster.admin_token, ca=cluster.ca) as admin:
         model_id = admin.create_model("m", base, ["q_proj"], max_rank=2).id
@@ -98,3 +99,20 @@ def test_lax_defaults_of_the_host_let_nobody_read_the_cache_without_the_cluster(
         answers = [request(url, "GET", path, caller, ca=cluster.ca) for caller in (token, None, token, None, token)]
     assert [answer.status for answer in answers] == [200, 401, 200, 401, 200]
     assert [answer.headers["X-Cache"] for answer in answers[::2]] == ["MISS", "HIT", "HIT"]
+
+
+def test_an_answer_with_more_slices_than_open_files_arrives_whole(start_cluster, tmp_path):
+    """The limits are about a twentieth of Debian's and of the example's."""
+    path, token = large_file(cluster := start_cluster(nodes=1, tls=True), tmp_path / "base", 200 << 20)
+    whole = request(cluster.url, "GET", path, token, ca=cluster.ca).body
+    with nginx(cluster, cluster.url, tmp_path, "proxy_cache_valid any 1h;", 32, answer_bytes=24 << 20) as url:
+        resource.prlimit(int((tmp_path / "nginx.pid").read_text()), resource.RLIMIT_NOFILE, (48, 48))
+        for asked, wanted, cached in (
+            ({}, whole, None),
+            ({"Range": f"bytes=0-{SIZE - 1}"}, whole[:SIZE], "MISS"),
+            ({"Range": "bytes=5-"}, whole[5:], None),
+            ({"Range": f"bytes=0-{SIZE - 1}"}, whole[:SIZE], "HIT"),
+        ):
+            answer = request(url, "GET", path, token, headers=asked, ca=cluster.ca)
+            assert (answer.body == wanted, answer.headers["X-Cache"]) == (True, cached)
+        assert request(url, "GET", path, ca=cluster.ca).status == 401

@@ -2,7 +2,7 @@
 
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Annotated
 
 from aiohttp import web
@@ -29,8 +29,9 @@ from exactmerge.server.gateway.services import ANSWER_WAITS_S
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile
 from exactmerge.wire.transport import PAUSE_BYTES
 
-# `private`, so that no cache hands weights to a caller whose token it has not had checked.
 CACHE_HEADER = "Exactmerge-Cache"  # of a request; see deploy-examples/nginx-cache.conf
+BYPASS_CACHE = 418  # the status on which that cache asks again, for the whole answer at once
+# `private`, so that no cache hands weights to a caller whose token it has not had checked.
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
 SMALL_PIECE_BYTES = 128 << 10
@@ -200,10 +201,20 @@ async def _send_pieces(
     await send(gathered)
 
 
+def _is_too_long_for_cache(headers: Mapping[str, str], size: int) -> bool:
+    """Whether a region's cache asks for this slice for an answer that is longer than it can hold open."""
+    if not re.fullmatch(r"[0-9]{1,18}", most := headers.get(f"{CACHE_HEADER}-Bytes", "")):
+        return False
+    start, end = byte_range(headers.get(f"{CACHE_HEADER}-Range"), size) or (0, size)
+    return end - start > int(most)
+
+
 async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False) -> web.StreamResponse:
     """A file that is either one document or pieces end to end."""
     headers, etag = call.request.headers, f'"{tag}"'
     size = len(file) if isinstance(file, memoryview) else file.offsets[-1]
+    if _is_too_long_for_cache(headers, size):
+        return web.Response(status=BYPASS_CACHE, headers={"Cache-Control": "no-store", "X-Accel-Expires": "0"})
     lasting = call.number("version") in call.model.versions and not may_change  # A held one may be merged again.
     fixed = {"ETag": etag, "Cache-Control": IMMUTABLE if lasting else "no-store", "Accept-Ranges": "bytes"}
     if lasting and headers.get(CACHE_HEADER) == "revalidates":
