@@ -8,6 +8,7 @@ from exactmerge.formats.api import Policy
 from exactmerge.rounds import differences
 from exactmerge.train.options import follow
 from tests.client.federation import Federation
+from tests.ops.tools import request
 
 RECIPE = {"completions_only": True, "learning-rate": 5e-5, "epsilon": 3}
 SAFEGUARDS = {
@@ -104,3 +105,12 @@ def test_a_site_is_told_of_targets_that_train_nothing(cluster, tmp_path, caplog)
     layout = site.fetch().layout
     assert follow({}, {"targets": "q_proj,v_proj", "steps": 2}, layout, [0, 1], slips.append).targets == "q_proj,v_proj"
     assert len(slips) == 1 and "not created to train 'v_proj'" in slips[0]
+
+
+def test_an_archive_is_refused_for_targets_that_train_nothing(cluster, tmp_path):
+    federation = Federation(cluster, tmp_path, 16, targets=["q_proj"])
+    token = federation.admin.add_site(federation.model, "a")
+    path = f"/v1/models/{federation.model}/versions/0/pull.tar?rank=2&targets=q_proj"
+    assert federation.site("b").latest() and request(federation.urls[0], "GET", path, token).status == 200
+    cut = request(federation.urls[0], "GET", path + ",v_proj", token)
+    assert cut.status == 400 and "not created to train 'v_proj'" in cut.json["message"]

@@ -17,7 +17,9 @@ from exactmerge.checkpoints import starting, writer
 from exactmerge.checkpoints.base import CONFIG
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
 from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.targets import unmatched
 from exactmerge.checkpoints.tensorfile import transpose
+from exactmerge.errors import Refused
 from exactmerge.flow.memory import start_bytes
 from exactmerge.formats.layout import Layout, Tensor
 from exactmerge.formats.pack import Buffer
@@ -189,6 +191,8 @@ async def pull_archive(call: Call) -> web.StreamResponse:
         configs = [await _file(call, layout, name) for name in naming_steps(layout)]
         refuse_unasked_code(layout, configs, "add trust_code=true to the query")
     stamp, plan = stamp_for(call, layout, version, asked.rank, asked.targets), await _plan(call, layout)
+    if problem := unmatched(layout, asked.targets):  # An archive has no place for a warning.
+        raise Refused(f"these targets cannot be pulled: {problem}")
     await watching.release_version(call, model, version)
     adapter_bytes = sum(
         # Packing the factors of experts copies them.
