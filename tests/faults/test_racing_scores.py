@@ -3,6 +3,8 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from exactmerge import Admin
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import Cluster
@@ -10,10 +12,11 @@ from tests.faults.workload import DEADLINE_S
 from tests.ops.tools import request
 
 
-def test_the_correction_counts_though_the_other_nodes_clock_is_ahead(tmp_path, script):
+@pytest.mark.parametrize("query", ["", "?turn=0"])
+def test_the_correction_counts_though_the_other_nodes_clock_is_ahead(tmp_path, script, query):
     with Cluster(tmp_path) as cluster, ThreadPoolExecutor() as pool:
         run, (held, other, _) = script(cluster), cluster.nodes
-        path, token = f"/v1/models/{run.model}/versions/0/score", next(iter(run.tokens.values()))
+        path, token = f"/v1/models/{run.model}/versions/0/score{query}", next(iter(run.tokens.values()))
 
         def score(node, value):
             return request(node.url, "PUT", path, token, json.dumps({"metrics": {"f1": value}, "examples": 1})).status

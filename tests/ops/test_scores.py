@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
+from itertools import count
 from urllib.parse import urlsplit
 
 import pytest
@@ -367,10 +368,11 @@ def test_nor_does_its_senders_clock_let_a_late_one_replace_it_but_a_caller_that_
     assert rows(federation) == [("a", 0, {"f1": 3})]
 
 
-def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_cluster, tmp_path):
+@pytest.mark.parametrize("query", ["", "?turn={}"])
+def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_cluster, tmp_path, query):
     federation = Federation(cluster := start_cluster(nodes=3), tmp_path, max_rank=16)
-    federation.site()
-    (paused, other, _), path = cluster.nodes, f"/v1/models/{federation.model}/versions/0/score"
+    query = query.format(federation.site().latest().score_turn)
+    (paused, other, _), path = cluster.nodes, f"/v1/models/{federation.model}/versions/0/score{query}"
     old, new = (json.dumps({"metrics": {"f1": value}, "examples": 1}) for value in (1, 2))
     headers = {"Authorization": f"Bearer {federation.tokens['a']}"}
     until(lambda: request(paused.url, "GET", "/v1/me", federation.tokens["a"]).status == 200, "the token")
@@ -385,6 +387,8 @@ def test_a_node_that_was_away_takes_no_score_over_one_that_it_missed(start_clust
         finally:
             os.kill(paused.pid, signal.SIGCONT)
         assert left.getresponse().status in (409, 503)  # It may not yet serve again.
+    repeats = (request(paused.url, "PUT", path, federation.tokens["a"], old).status for _ in count())
+    assert until(lambda: {next(repeats)} - {503}, "an answer from the node") == {409}
     assert rows(federation) == [("a", 0, {"f1": 2})]
 
 
