@@ -39,3 +39,15 @@ A real jump in data or rate is still refused, since nothing tells it from a mist
 A blocked `train` notices that within 20 s.
 
 `tests/rounds/test_precedents.py` has the rules, and `tests/train/test_short_rounds.py` the site's half.
+
+## On a cluster
+
+Three nodes and three `train` sites of 60,000 records ran under `--refuse-outliers`, at a rate of 2e-6, with a pause as soon as they began. A site hears of a pause within about 3 s, so each pushed about 10,000 records.
+
+| Release | Norms of round 1 | Round 2 |
+|---|---|---|
+| 0.7.0 | 0.039 | All three sites were refused as outliers. |
+| With the fact | 0.041 | All three counted, with norms of 0.26, and nothing was refused. |
+
+Our first try used the default rate and showed nothing, since the norms of a quarter of a round were nearly those of a whole one.
+In that run we then raised the rate. All three sites were blocked, `status` named them, and after `round clear-precedent` they published the round without a restart.
