@@ -18,7 +18,9 @@ The comparison lists the fields that it leaves out, so a safeguard that is added
 It first took in every field but those of timing. That refused 36 existing tests, mostly for a minimum of sites that rose from 1 to the default.
 A higher minimum only makes rounds wait, as a higher `close_at` does, so it now passes. So does `keep_uploads`, which a restore does not treat as a safeguard either.
 
-`--like` does not copy `--targets`, `--extras` or `--task`. A layout records the layers that they chose and not the words, and another architecture has other names.
+`--like` does not copy `--targets` or `--task`. A layout records the layers that they chose and not the words, and another architecture has other names. Without `--targets` every linear layer is trained, so none is lost.
+At first it left out `--extras` too. A classifier's successor was then created without a head, and the take-over passed. A layout does record the names of its extras, a head's among them, so they are now copied.
+A checkpoint that lacks one is refused, which also asks for a forgotten `--task`.
 
 ## Targets that the model lacks
 

@@ -2,12 +2,13 @@
 
 import msgspec
 import pytest
+from safetensors.numpy import save_file
 
 from exactmerge import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.rounds import differences
 from exactmerge.train.options import follow
-from tests.client.federation import Federation
+from tests.client.federation import Federation, make_base, weights
 from tests.ops.tools import request
 
 RECIPE = {"completions_only": True, "learning-rate": 5e-5, "epsilon": 3}
@@ -114,3 +115,19 @@ def test_an_archive_is_refused_for_targets_that_train_nothing(cluster, tmp_path)
     assert federation.site("b").latest() and request(federation.urls[0], "GET", path, token).status == 200
     cut = request(federation.urls[0], "GET", path + ",v_proj", token)
     assert cut.status == 400 and "not created to train 'v_proj'" in cut.json["message"]
+
+
+def test_a_model_like_another_trains_its_extras_or_is_refused(cluster, tmp_path, command):
+    old = Federation(cluster, tmp_path, 16, extras=["norm"])
+    admin, bare = old.admin, make_base(tmp_path / "bare", 16)
+    tensors = {key: value.astype("f4") for key, value in weights(bare).items() if "norm" not in key}
+    save_file(tensors, bare / "model.safetensors")
+
+    def extras(number, base, *options):
+        command(cluster, "model", "create", f"{old.model}-{number}", "--base", base, "--like", old.model, *options)
+        return admin._layout(f"{old.model}-{number}").extras
+
+    assert extras(2, old.base) == ("norm",) and extras(3, old.base, "--extras", "lm_head") == ("lm_head",)
+    with pytest.raises(Refused, match="also trains 'norm', which this checkpoint lacks"):
+        admin.create_model(f"{old.model}-4", bare, like=old.model)
+    assert extras(4, bare, "--extras", "none") == ()

@@ -231,3 +231,11 @@ def test_the_example_trains_a_head_with_plain_peft_and_a_learner(
     for row in classifiers.federate(cluster, tmp_path, args, CLINICS[::7]):
         assert row["error"] <= 1e-6
         assert row["sites_saw"] == pytest.approx([row["accuracy"]] * 2, abs=0.01)
+
+
+def test_a_classifiers_successor_is_not_created_without_a_head(cluster, encoder):
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        old = admin.create_model("triage", encoder, extras=["bias"], **TASK)
+        with pytest.raises(Refused, match="give --task and --labels again"):
+            admin.create_model("triage-2", encoder, like="triage")
+        assert admin.create_model("triage-2", encoder, like="triage", **TASK).matrices == old.matrices

@@ -23,7 +23,7 @@ from exactmerge.checkpoints.fused import rows_of_parts
 from exactmerge.checkpoints.quantized.scheme import Scheme, drop_settings, read_scheme
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.untrained import account
-from exactmerge.checkpoints.whole import BIAS, whole_matrices, within
+from exactmerge.checkpoints.whole import BIAS, tensors_of, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, File, FileName, Layout, Matrix, Tensor
@@ -114,6 +114,9 @@ class Checkpoint:
         if whole and self._inspection:
             self._inspection.check_extras(layout)
         return layout
+
+    def has_extra(self, extra: str) -> bool:
+        return bool(tensors_of(self._model, extra)) or any(within(module, [extra]) for module in self._tied)
 
     def _untie(self) -> None:
         from exactmerge.checkpoints.untying import untie  # It loads torch.

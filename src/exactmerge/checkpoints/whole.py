@@ -18,17 +18,20 @@ def within(name: str, extras: Sequence[str]) -> bool:
     return any(f".{extra}." in f".{name}." for extra in extras)
 
 
+def tensors_of(model: Architecture, extra: str) -> list[tuple[Tensor, str]]:
+    """The tensors that an extra names, each with its name in the loaded model."""
+    named = [(tensor, name) for tensor in model.tensors if (name := model.name_of(tensor))]
+    if extra == BIAS:
+        return [(tensor, name) for tensor, name in named if name.rpartition(".")[2] == BIAS]
+    return [(tensor, name) for tensor, name in named if within(name.rpartition(".")[0], [extra])]
+
+
 def whole_matrices(model: Architecture, extras: Sequence[str]) -> list[Matrix]:
-    named = [(tensor, model.name_of(tensor)) for tensor in model.tensors]
     chosen: dict[str, Tensor] = {}
     for extra in extras:
-        if extra == BIAS:
-            found = [(tensor, name) for tensor, name in named if name and name.rpartition(".")[2] == BIAS]
-        else:
-            found = [(tensor, name) for tensor, name in named if name and within(name.rpartition(".")[0], [extra])]
-            if tied := [module for module in model.tied if within(module, [extra])]:
-                raise Refused(f"extra {quote(extra)} cannot be trained: {tied[0]} is tied to another layer")
-        if not found:
+        if extra != BIAS and (tied := [module for module in model.tied if within(module, [extra])]):
+            raise Refused(f"extra {quote(extra)} cannot be trained: {tied[0]} is tied to another layer")
+        if not (found := tensors_of(model, extra)):
             raise Refused(f"extra {quote(extra)} matches no module of the model. For a new head, give --task")
         for tensor, name in found:
             if tensor.dtype not in MATRIX_DTYPES or not tensor.size:

@@ -94,15 +94,14 @@ def _register_models(commands: Commands) -> None:
         "--targets", type=names, metavar="A,B", help="name endings (by default every linear layer but the output head)"
     )
     create.add_argument(
-        "--like", metavar="MODEL", help="copy that model's settings, policy and largest rank, unless they are given"
+        "--like", metavar="MODEL", help="copy that model's settings, policy, extras and largest rank, unless given"
     )
     create.add_argument("--max-rank", type=int, metavar="N", help="the largest rank of a site (default 64)")
     create.add_argument(
         "--extras",
-        type=names,
-        default=(),
+        type=lambda text: [] if text == "none" else names(text),
         metavar="A,B",
-        help="modules that sites train whole, or `bias` for all biases",
+        help="modules that sites train whole, `bias` for all biases, or `none`",
     )
     create.add_argument(
         "--task", help="add a head that sites train, as for text-classification or token-classification"

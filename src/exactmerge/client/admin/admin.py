@@ -172,7 +172,7 @@ class Admin(Erasing, Scores):
         *,
         like: str | None = None,
         max_rank: int | None = None,
-        extras: Sequence[str] = (),
+        extras: Sequence[str] | None = None,
         task: str | None = None,
         labels: Sequence[str] | int | None = None,
         site_dtype: object = None,
@@ -182,7 +182,7 @@ class Admin(Erasing, Scores):
     ) -> api.ModelStatus:
         """Publish a checkpoint as version 0. `base` is its folder, or its name on the Hugging Face Hub.
 
-        `like` is a model whose settings, policy and `max_rank` hold where none are given. Else `max_rank` is 64.
+        `like` is a model whose settings, policy, `extras` and `max_rank` (else 64) hold where none are given.
         `extras` are modules that sites train whole, or "bias" for every bias. `task` gives the model that task's head
         for these `labels`, names or a number, and makes it an extra.
         `site_dtype` is the dtype of what sites pull, by default the checkpoint's.
@@ -195,6 +195,7 @@ class Admin(Erasing, Scores):
         from exactmerge.client.admin.creating import (
             base_folder,
             create_model,
+            extras_like,
             policy_like,
             served_in,
             with_source,
@@ -207,15 +208,18 @@ class Admin(Erasing, Scores):
             given.pop("allow_unverified", None)
         if like is None:
             given.setdefault("allow_unverified", os.environ.get(ALLOW_UNVERIFIED) == "1")
-            rules, usual_rank = api.NewPolicy(**given), 64
+            rules, earlier = api.NewPolicy(**given), None
         else:
-            rules, usual_rank = policy_like(self.model_status(like), given), self._layout(like).max_rank
+            rules, earlier = policy_like(self.model_status(like), given), self._layout(like)
+        usual_rank = earlier.max_rank if earlier else 64
         max_rank = whole_number(usual_rank if max_rank is None else max_rank, "max_rank", 1, limits.RANK)
         sizes = [
             None if value is None else whole_number(value, option, least, limits.MATRIX_ENTRIES)
             for option, value, least in (("tile_weights", tile_weights, 1), ("group_weights", group_weights, 0))
         ]
         checkpoint = Checkpoint(base_folder(base), task, target_list(labels) if isinstance(labels, str) else labels)
+        if earlier and extras is None:
+            extras = extras_like(earlier, checkpoint)
         layout = checkpoint.layout(target_list(targets), max_rank, extras or ())
         layout = with_source(served_in(layout, site_dtype), checkpoint.folder)
         (layout := layout.sharded(*sizes)).check()

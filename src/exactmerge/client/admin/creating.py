@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.base import CONFIG, INDEX, PICKLED, PICKLES, Checkpoint
+from exactmerge.checkpoints.whole import BIAS
 from exactmerge.client.admin.changing import change
 from exactmerge.client.admin.costs import experts_cost
 from exactmerge.client.admin.exporting import dtype_code
@@ -85,6 +86,17 @@ def policy_like(model: ModelStatus, given: Mapping[str, Any]) -> NewPolicy:
         fields["settings"] = settings.changed(model.policy.settings, given["settings"])
         settings.check_count(fields["settings"])
     return NewPolicy(**fields)
+
+
+def extras_like(earlier: Layout, checkpoint: Checkpoint) -> list[str]:
+    """What the earlier model's sites train whole, its head included. The new checkpoint must have it all."""
+    extras = [*earlier.extras, *([BIAS] if earlier.biases else [])]
+    if lacking := [extra for extra in extras if not checkpoint.has_extra(extra)]:
+        raise Refused(
+            f"the model in --like also trains {quote(','.join(lacking))}, which this checkpoint lacks. For a head, "
+            "give --task and --labels again. If the names have changed, give --extras, or `--extras none` (extras=[])"
+        )
+    return extras
 
 
 def served_in(layout: Layout, dtype: object) -> Layout:
