@@ -60,8 +60,10 @@ def test_a_history_marks_what_a_rollback_undid_and_where_an_earlier_release_left
     toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("row/")}
     for site, enrolment in toy.model().sites.items():
         toy.put(f"site/m/{site}", replace(enrolment, number=0))
-    assert toy.commit(retention.collect(toy.view(), "m")) and toy.commit(participation.number_sites(toy.view()))
-    assert participation.number_sites(toy.view()) is None
+    assert toy.commit(retention.collect(toy.view(), "m"))
+    toy.take([*participation.numbering(toy.view())] * 2)
+    assert [each.number for each in toy.model().sites.values()] == [1, 2, 3]
+    assert not list(participation.numbering(toy.view()))
     toy.round()
     toy.round()
     assert toy.commit(toy.accepting("x", "last")) and toy.commit(admin.rollback(toy.view(), "m", 6, 4, True, 0))

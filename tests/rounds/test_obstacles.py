@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.upload import adapter_name
-from exactmerge.rounds import admin, backup, ended_tokens, obstacles, refusals, rules, status, tokens
+from exactmerge.rounds import admin, backup, going_back, obstacles, refusals, rules, status, tokens
 from exactmerge.rounds.facts import Enrolment, Exposure
+from exactmerge.rounds.lasting import Lasting
 from exactmerge.rounds.ledger import Transaction
 from tests.rounds.toy import LAYOUT, Toy
 
@@ -312,8 +313,7 @@ def test_a_ledger_from_before_a_leavers_first_pull_keeps_the_minimum_once_recove
     assert toy.commit(admin.join(toy.view(), "m", "c"))
     assert toy.commit(admin.set_token(toy.view(), "m", "c", None, 0))
     later, toy.keys = toy.view(), older
-    for step in ended_tokens.carry_over(toy.view(), [later], 0):
-        assert not (transaction := step(toy.view())) or toy.commit(transaction)
+    toy.take(going_back.steps(toy.view(), [Lasting.of(later)], 0))
     assert (toy.model().valid_tokens, obstacles.min_sites(toy.model())) == (2, 3)
 
 

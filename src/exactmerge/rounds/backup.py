@@ -55,7 +55,7 @@ from exactmerge.rounds.facts import (
 )
 from exactmerge.rounds.history import Point
 from exactmerge.rounds.intents import Decide
-from exactmerge.rounds.lasting import Lasting
+from exactmerge.rounds.lasting import PREFIXES, Lasting
 from exactmerge.rounds.ledger import Is, NotWritten, Put, Transaction, joined
 from exactmerge.rounds.lineage import Lineage, Position, forked
 from exactmerge.rounds.view import Model, View
@@ -216,6 +216,7 @@ def lasting_of(backup: Backup) -> Lasting:
 
 def with_all_that_lasts(models: Sequence[SavedModel], home: Lasting, others: Sequence[Lasting]) -> list[SavedModel]:
     """For a restore: with all that is known of sites, and an id for each of theirs. `home` is of their snapshot."""
+    home.restored = frozenset(model.id for model in models)
     known, (*_, ids) = going_back.united([*others, home])
     facts = {key: value.decode() for key, value in known.facts()}
 
@@ -332,6 +333,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
     volumes = tuple(
         SavedBlob(each.round, each.hash, "records", each.size, each.rows) for each in books.volumes(view, books.LOG)
     )
+    lasting, of_log = (key for key in view.raw if key.startswith(PREFIXES)), tokens.ended(LOG_ID, "").key
     return Backup(
         now,
         models,
@@ -341,7 +343,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
         last_snapshots=_last_snapshots(view),
-        lasting={key: value.decode() for key, value in Lasting.of(view).facts() if f"/{LOG_ID}/" not in key},
+        lasting={key: (view.raw[key].value or b"").decode() for key in lasting if not key.startswith(of_log)},
         sources={
             model_id: msgspec.json.decode(fact.value, type=Position)
             for model_id in sorted(view.gone)

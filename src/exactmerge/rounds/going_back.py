@@ -82,6 +82,13 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
     return [*found, _drop_old_dates] if _drop_old_dates(view) else found
 
 
+def upgrade(view: View, now: float) -> list[Decide]:
+    """The steps that give a ledger from before 0.8.0 its records. A node takes them as it starts."""
+    sites = (each for model in view.models.values() if model.version >= 0 for each in model.sites.values())
+    is_older = _drop_old_dates(view) or not all(each.id or each.erased for each in sites)
+    return steps(view, [], now) if is_older else []
+
+
 def _put(_: View, facts: Iterable[Put]) -> Transaction:
     return Transaction((), tuple(facts))
 

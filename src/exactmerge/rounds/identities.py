@@ -47,7 +47,7 @@ def first_record(model_id: str, name: str, enrolment: Enrolment) -> Identity:
 
 
 def of(view: View, model: Model, site: str) -> tuple[str, Identity]:
-    """The id and the record of an enrolled site. Only what is left of an erased one has none yet."""
+    """The id and the record of an enrolled site. One of an older ledger may have none yet."""
     enrolment = model.sites[site]
     site_id = enrolment.id or new_id(model.id, site, view.identities)
     return site_id, view.identities.get(site_id) or first_record(model.id, model.name, enrolment)
@@ -168,6 +168,8 @@ def merged(own: Identity, other: Identity, ended: Container[str]) -> Identity:
 
     Clocks decide only between two changes of which neither history has seen the other. `ended` has tokens' digests.
     """
+    if own == other and own.home not in own.barred and not tokens.any_in(ended, [own.token_hash or ""]):
+        return own
     unseen = {id(own): set(own.events) - set(other.events), id(other): set(other.events) - set(own.events)}
 
     def last(side: Identity, kind: EventKind, model_id: str | None = None) -> tuple[Event, ...]:

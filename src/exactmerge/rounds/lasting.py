@@ -37,6 +37,7 @@ class Lasting:
     records: identities.Records = field(default_factory=dict)
     ended: dict[str, set[str]] = field(default_factory=dict)  # by model id; see tokens.py
     dates: dict[str, dict[str, bytes]] = field(default_factory=dict)  # by model id and item; see expiry.py
+    restored: frozenset[str] = frozenset()  # the ids of those of its models that are being restored
 
     @classmethod
     def of(cls, view: View) -> "Lasting":

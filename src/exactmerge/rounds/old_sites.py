@@ -54,11 +54,14 @@ def ended_by_name(sources: Sequence[Lasting], ended: Ended) -> Iterator[tuple[st
         sites = {
             site: each for site, each in model.sites.items() if each.token_hash and each.token_hash not in recorded
         }
+        heirs, listed = _linked(model.id, ended, both_ways=False), {each.id: each.sites for each in source.models}
         for kin in _linked(model.id, ended, both_ways=True) if sites else ():
             seen = source.ended.get(kin, set())
             unseen = ended.get(kin, set()) - seen
             occasions = {old: _occasions(ended.get(kin, set()), UNCOUNTED_DELETIONS * old) for old in (False, True)}
             for site, enrolment in sites.items() if unseen else ():
+                if kin not in heirs and kin in listed and not (site in listed[kin] and listed[kin][site].moved_to):
+                    continue  # It has not come from there.
                 marks = [digest(encode([site, each])) for each in occasions[not enrolment.id]]
                 marks += [] if enrolment.id else [tokens.next_erasure(site, seen)]
                 hashed, found = enrolment.token_hash or "", unseen & {mark[: tokens.DIGITS] for mark in marks}
@@ -108,6 +111,15 @@ def _match(record: Identity, erased_at: Set[str], known: identities.Records) -> 
     return next(same_token, None) or next(same_place, None)
 
 
+def _is_newer(record: Identity, known: Identity | None, ended: Ended) -> bool:
+    """Their restore of too old a snapshot listed a rotated site as revoked, and that of a later one let it in again."""
+    if not (known and record.token_hash and record.home in known.barred - record.barred):
+        return False
+    return not (
+        known.events or known.token_hash or any(tokens.any_in(each, [record.token_hash]) for each in ended.values())
+    )
+
+
 def records(source: Lasting, known: Lasting) -> Iterator[tuple[str, Identity, Ids]]:
     """For the source's sites that have none: the id, the record, and the enrolments that are to get that id."""
     groups, namesakes = dict[tuple[str, str], tuple[Roster, list[Roster]]](), dict[str, set[str]]()
@@ -135,4 +147,6 @@ def records(source: Lasting, known: Lasting) -> Iterator[tuple[str, Identity, Id
         taken.add(site_id)
         told = known.records[site_id].models.keys() if site_id in known.records else set()
         record = replace(record, barred=frozenset(record.barred - told | erased_at))
+        if home.id in source.restored and _is_newer(record, known.records.get(site_id), known.ended):
+            record = identities.after(record, "issued", home.id, 0.0)
         yield site_id, record, {(each.id, site): site_id for each in models}

@@ -1,7 +1,7 @@
 """Who counted in each version, for the model's life: a book with one bit for each site, by its number."""
 
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial
 
 import numpy as np
 from msgspec import Struct
@@ -11,9 +11,10 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
-from exactmerge.rounds import books, key_of
+from exactmerge.rounds import books
+from exactmerge.rounds.cutting import cut
 from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import NotWritten, Put, Transaction
+from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 ERASED = "erased-"  # how each alias begins
@@ -42,15 +43,18 @@ def numbered(sites: Mapping[str, Enrolment], round: int) -> Iterator[tuple[str, 
         yield site, replace(sites[site], number=number, numbered_in=round)
 
 
-def number_sites(view: View) -> Transaction | None:
-    """A node does it as it starts."""
-    for name, model in view.models.items():
-        sites = islice(numbered(model.sites, model.round.number), books.AT_ONCE * (model.version >= 0))
-        if writes := tuple(Put(key_of.site(name, site), encode(enrolment)) for site, enrolment in sites):
-            return Transaction(
-                (view.unchanged(key_of.model(name)), NotWritten(key_of.site(name, ""), view.revision)), writes
-            )
-    return None
+def numbering(view: View) -> Iterator[Callable[[View], Transaction | None]]:
+    """The steps that give those their numbers. Each node takes them as it starts, and all give the same."""
+
+    def step(view: View, name: str, sites: list[tuple[str, Enrolment]]) -> Transaction | None:
+        known = view.models[name].sites if name in view.models else {}
+        left = ((site, each) for site, each in sites if site in known and not known[site].number)
+        writes = tuple(Put(f"site/{name}/{site}", encode(each)) for site, each in left)
+        return Transaction(tuple(view.unchanged(write.key) for write in writes), writes) if writes else None
+
+    for model in [model for model in view.models.values() if model.version >= 0]:
+        for sites in cut(list(numbered(model.sites, model.round.number)), lambda item: len(encode(item))):
+            yield partial(step, name=model.name, sites=sites)
 
 
 def _bits(model: Model, receipts: Iterable[Receipt]) -> bytes:

@@ -141,7 +141,8 @@ async def finish_restore(call: Call) -> None:
     saved.check()
     if backup.is_restored(mirror.view, saved):
         return
-    finishing = backup.Finishing(mirror.view, saved, host.wall())
+    # With many sites that takes seconds, which would cost the node its lease.
+    finishing = await call.services.reporter.read(partial(backup.Finishing, saved=saved, now=host.wall()))
     for step in finishing.steps:
         if step(mirror.view):
             await mirror.transact(step)

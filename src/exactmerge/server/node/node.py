@@ -178,11 +178,12 @@ class Node:
 async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.take_up(services.hold_back)
     await persist(partial(tools.store.memory.take_up, services.hold_back), "reading this node's notes")
-    for rule in (migration.next_write, trail.chain_loose_lines, participation.number_sites):
+    for rule in (migration.next_write, trail.chain_loose_lines):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")
-    for step in going_back.steps(tools.store.mirror.view, [], host.wall()):
-        await persist(partial(tools.store.mirror.transact, step), "migrating the ledger")
+    for plan in (participation.numbering, partial(going_back.upgrade, now=host.wall())):
+        for step in plan(tools.store.mirror.view):
+            await persist(partial(tools.store.mirror.transact, step), "migrating the ledger")
     await services.presence.load()
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
