@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](site-identity.md), as far as tokens, restores and recoveries go.
+
 # A new model takes over another's sites
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # Open: a restore ends a valid token for a mark at a deleted heir
 
 - **Found by** a model-run test of [the fix for tokens that ended at a deleted heir](going-back-revives-a-token-ended-at-a-deleted-heir.md).

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # A raised cap is lost if too old a snapshot is restored first
 
 **Found by:** a model-run test of the recording of sites' limits at a deletion, which caused it.

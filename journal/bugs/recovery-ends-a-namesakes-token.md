@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # A recovery ended a token for a namesake's revocation at another model
 
 - **Found by** a model-run test of backups, as a lead.

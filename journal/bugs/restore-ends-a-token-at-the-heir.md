@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # Open: a restore ends the token of a site at the model that took it over
 
 - **Found by** a model-run test of going back.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # Open: a restore forgets the take-over of a site whose token was rotated
 
 - **Found by** a model-run check of the clients' record.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # A restore in place revived an expired token without a lock
 
 **Found by:** a model-run test of the operator's tools.

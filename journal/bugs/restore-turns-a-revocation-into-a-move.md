@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # Partly open: a restore turns a revocation into a move
 
 - **Found by** a model-run test of [a fix for rotated sites](restore-forgets-the-move-of-a-rotated-site.md).

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which mends this.
+
 # A node did not start in time with many capped sites
 
 - **Found by** a model-run test of going back. It came from [an earlier fix](restore-drops-a-sites-limits.md).

@@ -243,7 +243,8 @@ def test_a_restore_whose_model_the_nodes_refuse_leaves_none_of_its_lines_in_the_
     back_up(auditor(federation.admin), folder)
     ((_, saved),) = snapshots(folder)
     force_setattr(saved.models[0], "format", saved.models[0].NEWEST + 1)
-    monkeypatch.setattr(restoring, "_as_later_logs_say", lambda *_: saved.models)
+    monkeypatch.setattr(restoring, "_with_later_sites", lambda *_: saved.models)
+    monkeypatch.setattr(restoring, "replace", lambda model, **_: model)  # which would check the format here
     with pytest.raises(Refused, match="upgrade exactmerge"):
         restore(other, folder)
     assert saved.log and not [

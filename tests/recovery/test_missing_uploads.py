@@ -117,9 +117,9 @@ def test_nor_is_an_erased_sites_namesake_called_erased(scene, start_cluster, cap
     scene.admin.add_site(scene.model, "north"), scene.admin.erase_site(scene.model, "north")
     scene.site("north")
     past = Past(scene, start_cluster)
-    scene.admin.rotate_token(scene.model, "north")
+    scene.admin.revoke_token(scene.model, "north")
     past.go_back("deletion")
-    assert "tokens of 'north' were revoked or rotated" in caplog.text and "site erase" not in caplog.text
+    assert "tokens of 'north' have ended" in caplog.text and "site erase" not in caplog.text
     assert decide_and_publish(scene, ["north"]).sites == 3
 
 

@@ -178,7 +178,7 @@ def test_a_wrong_choice_can_be_undone_however_far_it_has_gone_until_it_is_pruned
     with pytest.raises(ExactMergeError, match="confirm"):
         scene.site("a", patience_s=1).whoami()
     scene.unlock()
-    assert not scene.works(leaver) and not scene.works(rotated)
+    assert not scene.works(leaver) and scene.works(rotated)
     scene.close()
     assert scene.admin.latest(scene.model).manifest != right[0]
     with pytest.raises(Refused) as refusal:

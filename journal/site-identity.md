@@ -1,0 +1,60 @@
+# One lasting record for each site
+
+## The problem
+
+A site was a name inside a model. A deletion took its token away, and a restore put an older one back. Three places then inferred what had happened since,
+from twelve kinds of mark in one set of digests, from positions in the ledger, and from the words of the log. Seven open bugs came from that, and most were made by the fix of another.
+
+No test searched this ground, so the first step was [a random walk](../tests/rounds/walks.py) of an admin's commands on the real rules, against a naive model.
+On the old rules, 308 of 1,000 walks failed:
+
+| The first disagreement | Walks |
+|---|---|
+| A site's newest token was shut out | 167 |
+| Sites were locked though the ledger knew everything | 76 |
+| A token that had ended worked again | 15 |
+| One that had expired worked again | 11 |
+| A command was refused or allowed against the model, or a cap had changed | 39 |
+
+Most of the first two rows were the old design, and no slip. That run also left out the client's reading of the log, which may have caught some of the third. The shortest walk of the fourth row is
+a lifetime that is set, a rebuilt cluster, a recovery, a restore and `site confirm`.
+
+## The design
+
+`identity/ID` has a site's token, its home, its cap and `epsilon`, the models that have shut it out, and a list of events. Nothing deletes it or puts it back.
+The dates of a model's tokens moved from its name to its id, and last in the same way. [going_back.py](../src/exactmerge/rounds/going_back.py) merges what any ledger, note or snapshot knows,
+and a restore, a recovery, a returning node and the upgrade all take its steps. Each step decides anew, so a revocation may land between two of them.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| Where does a request find the token? | A join of the enrolment and the record, in the view | The enrolment keeps a copy, and one function writes both. No reader and no guard of an upload had to change |
+| Which id? | A random one, with a table from names to ids | A digest of the name, and one of the first model and a count. Two histories that enrol one name then agree, and an erasure finds the ids by their prefix |
+| Two histories changed one site | The local token and the stricter limit win | The later change of each field wins, and a revocation in either holds. With "local wins", undoing a recovery would revive a token that the admin had replaced since |
+| A site is shut out of one model, has a token for another, and is rotated at the first | Refuse it | It becomes two sites, since that command worked before |
+| A token comes home to a model without a lifetime | Leave it with the deleted model | It comes, unless it is known to have expired. Then it ends |
+| A later `epsilon` meets 32 settings | Drop another setting | `epsilon` does not count |
+
+The model's own safeguards still go back to the stricter of two policies, and the names of erased sites are still digests in the set of ended tokens.
+
+## What the walks found in the new rules
+
+- A token that expired on its way home lost its record, but its digest was not ended. So a second merge with the same snapshot would have brought it back. That was 2 of the first 600 walks.
+- One walk in 3,000 showed a fault of the naive model, about a site that a copy of the ledger lists as revoked.
+- A restore at first ended only once a second plan was empty. Two histories' lists of lifetimes made that fail, and a restore that cannot end is worse than what the check guarded against. It now checks that each site is written, and is guarded by the records.
+
+`python -m tests.rounds.walks 10000` then held. The naive model and the rules were written by one author, so they can share a wrong idea. Where two clusters diverge, the walks check less, and [chosen stories](../tests/rounds/test_ended_tokens.py) stand in.
+
+## Older data
+
+A mark by name cannot be decoded, and does not say whose token it means. [old_sites.py](../src/exactmerge/rounds/old_sites.py) tries each site's name against the marks that its snapshot has not seen, and errs towards ending the token.
+[A test](../tests/upgrade/test_old_walks.py) has the last release make 300 random ledgers, and restore each model of each snapshot. The upgrade changed no token. A restore revived none of the 1,530 that the last release keeps ended.
+
+It first lost 70 of the 1,138 that the last release keeps. 21 were rotated sites, which a restore of too old a snapshot had listed as revoked. 36 met a namesake's mark at a model that they had never come from.
+Both are mended, and 13 remain, which `site rotate` lets back in. A lifetime that was set on a model that was deleted before the upgrade is still lost. Such snapshots come back locked.
+
+## Costs
+
+With 50,000 sites, a record takes 237 bytes beside the enrolment's 322, and each change adds an event. Records of deleted models stay for good. An import enrols 40 sites in a write, where it did 100.
+Planning a restore of those sites took 9 s on the node's loop, which is longer than its lease. Skipping equal records made that 4 s, and it runs in a thread.
+
+The aim was fewer lines, and it was missed. The files of these parts had 3,056 lines, and have 3,167. Of those, 223 only read older data.
