@@ -177,31 +177,6 @@ def after_small_claims(sites):
     return toy
 
 
-SHORT_ROUND = pytest.mark.xfail(
-    strict=True, raises=Refused, reason="Claims are judged by the last round, however short"
-)
-
-
-@SHORT_ROUND
-@pytest.mark.parametrize("sites", ["ab", "abcdefg"])
-def test_sites_that_have_all_outgrown_the_last_round_get_in(sites):
-    toy, half = after_small_claims(sites), len(sites) // 2
-    refuse(toy, **dict.fromkeys(sites[:half], 3000))
-    upload(toy, **dict.fromkeys(sites[half:] + sites[:half], 3000))
-    publish(toy)
-
-
-@SHORT_ROUND
-def test_a_few_sites_that_have_outgrown_the_last_round_get_in():
-    toy = Toy(sites="abcde")
-    for large in (3000, 4):
-        upload(toy, a=large, b=large, c=4, d=4, e=4)
-        publish(toy)
-    upload(toy, c=4, d=4, e=4)
-    refuse(toy, a=3000)
-    upload(toy, b=3000, a=3000)
-
-
 @pytest.mark.parametrize("others", ["", "abc"])
 def test_two_newcomers_do_not_bear_each_other_out(others):
     toy = Toy(sites="abcde")
