@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import quote
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, expiry, identities, old_sites, tokens
+from exactmerge.rounds import admin, expiry, identities, old_sites, tokens, withdrawal
 from exactmerge.rounds.cutting import BATCH_BYTES, cut, write_bytes
 from exactmerge.rounds.facts import Enrolment, Identity
 from exactmerge.rounds.intents import Decide
@@ -157,6 +157,10 @@ class _Merging:
             )
             record = identities.after(arrived, "moved", home.id, self.now, models=record.models | {home.id: home.name})
             further += [tokens.still_locked(view, home.id)] if is_in_doubt else []
+        for name in [name for name, each in enrolments.items() if each.withdrawals < record.withdrawals]:
+            model = self.restored if self.restored and self.restored.name == name else view.models[name]
+            record = withdrawal.covering(record, model.id, model.version)  # The model is from before a withdrawal.
+            enrolments[name] = replace(enrolments[name], withdrawals=record.withdrawals)
         lines = list[Transaction | None]()
         for name, each in enrolments.items():
             if view.models[name].version >= 0 and each.token_hash not in (None, record.token_hash):

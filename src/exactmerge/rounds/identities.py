@@ -70,6 +70,7 @@ def elsewhere(view: View, site: str, site_id: str, record: Identity, model_id: s
 
 def as_at(record: Identity, model_id: str, enrolment: Enrolment) -> Enrolment:
     """The enrolment at this model, with its copy of the record."""
+    enrolment = replace(enrolment, withdrawn=record.withdrawn.get(model_id))
     if model_id in record.barred:
         enrolment = replace(enrolment, moved_to=None)
     elif record.home != model_id:
@@ -127,7 +128,7 @@ def issued(view: View, model: Model, site: str, enrolment: Enrolment, now: float
         other: after(each, "ended", model.id, now, **_NO_TOKEN) for other, each in here.items() if each.token_hash
     }
     records[site_id] = after(record, "issued", model.id, now, **token, **places)
-    return recorded(view, site, records, {model.name: replace(enrolment, id=site_id)})
+    return recorded(view, site, records, {model.name: replace(enrolment, id=site_id, withdrawals=record.withdrawals)})
 
 
 def shut_out(view: View, site: str, records: Records, model_ids: Iterable[str], now: float) -> Records:

@@ -25,6 +25,9 @@ class Roster(Protocol):
     def name(self) -> str: ...
 
     @property
+    def version(self) -> int: ...
+
+    @property
     def policy(self) -> Policy: ...
 
     @property

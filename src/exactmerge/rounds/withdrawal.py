@@ -25,10 +25,7 @@ def declare(view: View, name: str, site: str, version: int, now: float) -> Trans
     record = covering(replace(record, withdrawals=record.withdrawals + 1), model.id, version)
     for each in models:
         record = covering(record, each.id, each.version)
-    heeded = {
-        each.name: replace(each.sites[site], withdrawals=record.withdrawals, withdrawn=record.withdrawn[each.id])
-        for each in models
-    }
+    heeded = {each.name: replace(each.sites[site], withdrawals=record.withdrawals) for each in models}
     keys = [f"{table}/{each.name}" for each in models for table in ("model", "asked")]
     keys += [f"entry/{each.name}/{site}" for each in models]
     steps = [identities.recorded(view, site, {site_id: record}, heeded), Transaction((*map(view.unchanged, keys),), ())]
