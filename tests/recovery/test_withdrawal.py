@@ -64,7 +64,7 @@ def test_it_outlasts(one_machine, start_cluster, way):
     folder, model = scene.folder / "backup", scene.model
     copy, snapshot = scene.copy_ledger(), back_up(auditor(scene.admin), folder).snapshot
     if way == "take-over":
-        scene.admin.create_model("heir", scene.base), scene.admin.take_over_sites("heir", model)
+        scene.admin.create_model("heir", scene.base, min_sites=1), scene.admin.take_over_sites("heir", model)
     elsewhere(scene).withdraw()
     if way == "rotation":
         scene.tokens["site"] = scene.admin.rotate_token(model, "site")
@@ -90,7 +90,7 @@ def test_one_at_the_heir_holds_at_the_deleted_model_when_that_is_restored(one_ma
     scene = one_machine()
     scene.push("site")
     back_up(auditor(scene.admin), scene.folder / "backup")
-    scene.admin.create_model("heir", scene.base), scene.admin.take_over_sites("heir", scene.model)
+    scene.admin.create_model("heir", scene.base, min_sites=1), scene.admin.take_over_sites("heir", scene.model)
     delete(scene)
     elsewhere(scene).withdraw()
     restore(scene.admin, scene.folder / "backup", [scene.model])
