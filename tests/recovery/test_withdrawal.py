@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -10,7 +11,7 @@ from exactmerge import Admin, Refused, Site, Unavailable
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.client.roles import auditor
-from tests.recovery.scenes import EXACTMERGE
+from tests.recovery.scenes import EXACTMERGE, recover, running
 
 
 def elsewhere(scene):
@@ -130,3 +131,42 @@ def test_and_one_that_was_down_at_the_time(one_machine):
     assert not site.workspace.outbox.names(1)
     up(scene.cluster.dir)
     assert scene.site("site").latest().set_aside
+
+
+def test_and_a_node_that_a_recovery_has_missed(one_machine):
+    scene = one_machine(nodes=3)
+    scene.push("site"), scene.push("stayer")
+    down(scene.cluster.dir)
+    copy = scene.copy_ledger()
+    for number in range(2):
+        shutil.copytree(scene.data(number), scene.folder / f"disk{number}")
+    up(scene.cluster.dir)
+    elsewhere(scene).withdraw()
+    scene.wait_until_noted(2, lambda model: model.sits_out("site"))
+    scene.roll_back(copy)
+    for number in range(2):
+        shutil.rmtree(scene.data(number))
+        shutil.move(scene.folder / f"disk{number}", scene.data(number))
+    two = ["--config", *(Path(node.dir, "node.toml") for node in scene.cluster.nodes[:2])]
+    recover(*two, "--from", recover(*two, "--list")["candidates"][0]["name"])
+    with running(scene.node(0)), running(scene.node(1)):
+        scene.wait_for('"ready"', scene.urls[:2])
+        admin = Admin(scene.urls[:2], scene.cluster.admin_token)
+        assert not admin.model_status(scene.model).excluded
+        with running(scene.node(2)):
+            scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
+            assert admin.model_status(scene.model).excluded == ("site",)
+            assert "without the withdrawn uploads of 'site'" in admin.log()[-1].detail
+
+
+def test_the_command_says_if_the_round_cannot_go_on_without_the_site(one_machine):
+    scene = one_machine(min_sites=3)
+    for site in "abc":
+        scene.push(site)
+    access = "--url", scene.urls[0], "--token", scene.tokens["a"], "--from", scene.folder / "a"
+    assert "waits for the admin to discard it" in subprocess.check_output([*EXACTMERGE, "withdraw", *access], text=True)
+    assert "'a', who withdrew records" in scene.admin.model_status(scene.model).waiting_for
+    scene.admin.discard_round(scene.model)
+    for site in "abc":
+        scene.push(site)
+    assert scene.close().sites == 3

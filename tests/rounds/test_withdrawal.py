@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.upload import Cover
 from exactmerge.limits import CARRIED_VERSIONS
-from exactmerge.rounds import admin, rules, sampling, status, withdrawal
+from exactmerge.rounds import admin, erasure, lineage, migration, obstacles, rules, sampling, status, withdrawal
 from exactmerge.rounds.scores import asking
 from tests.rounds.toy import Toy
 
@@ -101,4 +101,41 @@ def test_a_round_does_not_wait_for_it_and_says_so_if_it_must():
     upload(toy, "z")
     assert rules.is_due(toy.model(), 0)
     assert toy.commit(admin.set_policy(toy.view(), "m", {"min_sites": 3}, 0))
-    assert "withdrawn records" in status.waits_in_vain(toy.model())
+    assert "withdrew records" in status.waits_in_vain(toy.model())
+
+
+def test_a_nodes_start_does_not_take_it_out_of_a_version_that_was_fetched():
+    """The round has lost an erased site's upload, so each start looks for uploads to set aside."""
+    toy = Toy(sites="wxyz", hold=True)
+    upload(toy, "wy")
+    assert toy.commit(erasure.begin(toy.view(), "m", "w", 0))
+    toy.round()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["z"], 0))
+    assert toy.commit(asking.show(toy.view(), "m", "z", 1, 0)) and toy.commit(withdrawing(toy))
+    assert migration.next_write(toy.view()) is None and withdrawal.set_aside_overtaken(toy.view(), 0) is None
+
+
+def test_a_version_that_the_model_never_had_is_refused():
+    toy = Toy()
+    with pytest.raises(Refused, match="never had a version 1000"):
+        withdrawing(toy, version=1000)
+
+
+@pytest.mark.parametrize("state", ["before its upload", "open", "closed"])
+def test_a_federation_of_just_the_minimum_is_told_who_withdrew_and_what_to_do(state):
+    toy = Toy(min_sites=3)
+    upload(toy, "xz" if "before" in state else "xyz")
+    assert state != "closed" or toy.commit(toy.closing())
+    assert toy.commit(withdrawing(toy)) and obstacles.of(toy.model())
+    assert "'y', who withdrew records: run `exactmerge round discard m`" in status.waits_in_vain(toy.model())
+    assert status.told_to_sites(toy.model(), 0) == ("the admin to discard it, since too few sites can take part", True)
+    assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0)) and not status.waits_in_vain(toy.model())
+    toy.finish(), upload(toy, "xyz")
+    assert toy.commit(toy.closing())
+
+
+def test_and_how_many_rounds_that_takes_after_a_restore():
+    toy = Toy(min_sites=3)
+    toy.put("model/m", lineage.forked(toy.model().round, 0))
+    assert toy.commit(withdrawing(toy, version=4))
+    assert "for each round up to 5" in status.waits_in_vain(toy.model())

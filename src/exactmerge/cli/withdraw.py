@@ -13,9 +13,12 @@ def register(commands: Commands) -> None:
 
 
 def _withdraw(args: argparse.Namespace) -> None:
-    done = open_site(args, args.folder).withdraw()
+    site = open_site(args, args.folder)
+    done = site.withdraw()
     lines = [f"Withdrawn. This site trains again from version {done.version + 1} of {done.model}."]
     if done.receipt:
         fate = "is set aside" if done.set_aside else "stays, since that version is published or a site has fetched it"
         lines.append(f"Its upload to round {done.receipt.round} {fate}.")
+    if (latest := site.latest()).stalled:
+        lines.append(f"Round {latest.version + 1} waits for {latest.waiting_for}.")
     show(args, done, "\n".join(lines))

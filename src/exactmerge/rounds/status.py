@@ -84,13 +84,32 @@ def lack_of_mergers(view: View, layout: Layout) -> str | None:
     return None
 
 
+def _short_by_withdrawals(model: Model) -> str | None:
+    """Whether the round cannot reach its minimum without the sites that have withdrawn records, and the ways out."""
+    if not model.roll.withdrawn or model.round.restores is not None:
+        return None
+    least = obstacles.min_sites(model)
+    if len(model.counted) >= least or len(model.counted) + model.awaited >= least:
+        return None
+    absent = [site for site in model.roll.withdrawn if model.sits_out(site)]
+    if not (absent := sorted({*absent} - {receipt.site for receipt in model.counted})):
+        return None
+    last = min(model.roll.withdrawn[site] for site in absent) + 1
+    each = f" for each round up to {last}" if last > model.round.number else ""
+    enrol = ", or enrol more sites" if model.round.open else ""
+    return (
+        f"It cannot get {counted(least, 'upload')} (min_sites) without {obstacles.listed(absent)}, who withdrew "
+        f"records: run `exactmerge round discard {model.name}`{each}{enrol}. A lower --min-sites keeps the others' "
+        "uploads, but with fewer than three a site can work out another's update"
+    )
+
+
 def waits_in_vain(model: Model) -> str | None:
     """Whether a round that has begun needs more uploads than its sites can still send, and the ways out."""
-    if not (model.round.open and (model.accepted or model.sitting_out)):
-        return None
+    if (short := _short_by_withdrawals(model)) or not (model.round.open and model.accepted):
+        return short
     awaited, close_at = model.awaited, model.policy.close_at
     cause = f"Only {counted(awaited, 'more site')} can upload to it" if awaited else "No other site can upload to it"
-    cause += ", since some have withdrawn records" if model.sitting_out else ""
     if len(model.counted) + awaited < obstacles.min_sites(model):
         return f"{cause}: enrol more, discard the round, or lower --min-sites"
     if close_at and model.deadline is None and len(model.accepted) + awaited < close_at and not model.sitting_out:
@@ -217,6 +236,8 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
         return "the admin to confirm its sites, which are locked", True
     if model.policy.paused and model.round.open:
         return "the admin to resume the model, which is paused", True
+    if _short_by_withdrawals(model):
+        return "the admin to discard it, since too few sites can take part", True
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
         least = obstacles.min_sites(model)
         by_hand = (

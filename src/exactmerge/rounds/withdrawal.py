@@ -5,8 +5,8 @@ Its lasting record has, for each model, the newest version that it may have trai
 
 from msgspec.structs import replace
 
-from exactmerge.errors import quote
-from exactmerge.rounds import admin, identities
+from exactmerge.errors import Refused, quote
+from exactmerge.rounds import admin, identities, obstacles
 from exactmerge.rounds.facts import Identity, Round, tag
 from exactmerge.rounds.ledger import Transaction, joined
 from exactmerge.rounds.view import Model, View
@@ -21,6 +21,8 @@ def declare(view: View, name: str, site: str, version: int, now: float) -> Trans
     site_id, record = identities.of(view, model, site)
     if record.withdrawn.get(model.id, -1) >= version:
         return None
+    if version > model.version and not model.round.forks:  # Nothing could let the site back in before that version.
+        raise Refused(f"model {name} has never had a version {version}; its newest is {model.version}")
     models = [each for each in identities.enrolled_at(view, site, site_id, record) if each.version >= 0]
     record = covering(replace(record, withdrawals=record.withdrawals + 1), model.id, version)
     for each in models:
@@ -42,7 +44,9 @@ def covering(record: Identity, model_id: str, version: int) -> Identity:
 
 
 def overtaken_uploads(model: Model, current: Round) -> list[str]:
-    """The sites that count in this round, which has come back, though they have withdrawn records since."""
+    """The sites that count in this round, though another history has heard that they have withdrawn records since."""
+    if model.asked.shown == current.number:  # See `_can_take_back`.
+        return []
     barred = (
         site
         for site, each in model.sites.items()
@@ -50,6 +54,16 @@ def overtaken_uploads(model: Model, current: Round) -> list[str]:
     )
     uploaded = (site for site in barred if site in model.entries and model.entries[site].round == current.number)
     return [site for site in uploaded if not current.sets_aside(site, current.number)]
+
+
+def set_aside_overtaken(view: View, now: float) -> Transaction | None:
+    """For one model at a time, once a node has brought news of withdrawals that a recovery had missed."""
+    for model in view.models.values():
+        if model.version >= 0 and (sites := overtaken_uploads(model, model.round)):
+            without = replace(model.round, dropped=model.round.dropped.union(map(tag, sites)))
+            detail = f"round {without.number} goes on without the withdrawn uploads of {obstacles.listed(sites, 100)}"
+            return admin.logged(admin.redirect(view, model, without), now, "exclude", f"{model.name}: {detail}")
+    return None
 
 
 def _can_take_back(model: Model, site: str) -> bool:
