@@ -35,8 +35,9 @@ def long_life(cluster):
     restore(admin, cluster.folder / "backup")
     assert [admin.site_history("notes", name) for name in sites] == before
     assert admin.verify_log(head) and sum(line.action == "close" for line in admin.log()) == ROUNDS
-    rows = Counter(key.split("/")[2] for key in saved.backup.models[0].books if key.startswith("row/"))
-    assert rows.keys() >= {"counted", "receipts"}
+    keys = [key for key in saved.backup.models[0].books if key.startswith("row/")]
+    rows = Counter(key.startswith("row/notes/receipts/") for key in keys)
+    assert len(rows) == 2  # The bound is for the receipts by themselves, and for all other books together.
     loose = max(len(saved.backup.log), *rows.values())
     return [each.version for each in before[0].versions], loose, cluster.world.errors
 
