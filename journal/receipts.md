@@ -52,8 +52,13 @@ File times used to tell a repeat from the same bytes made again. The answer now 
 
 - We first answered `unknown` for every model that a site has left. That would have hidden `moved`, the ordinary refusal after a take-over. The new model now looks in the old one's book.
 - Uploads of 0.7.0 have no digest of their values. On a model made by that release, stamped adapters of kept rounds went from a receipt to `unknown`. The stamp gives the older digest without any download, so the question now has both.
+- We found the models that a site had left by its name and `moved_to`. A site then got the receipt of a namesake at an unrelated model, and a revocation, an erasure or a rotation hid where it had been, so that a counted adapter was called refused.
+  [The site's record](site-identity.md) names its models for good. One of those that can no longer answer is a gap.
+- To see whether a model had receipts to file, each node sorted through the rows of all books. For 100 models with 150 rows in each of two books, that held its loop for 237 ms, up to four times a second. Looking up the newest version's last page takes 0.5 ms.
 
 ## What remains
 
 - Without a stamp, or with extras, an upload of 0.7.0 is found only by the folder that sent it. Others get `unknown`. So does a saved copy of extras that were pushed from memory.
-- `recover --list` still names uploads as given up that a rebuilt ledger has counted. It works without running nodes, and would have to read the book's volumes from their disks.
+- `recover --list` reads only the pages that are still in the ledger, which are the last 100 rounds or more of a small model, and the last round of one with thousands of sites. It names an earlier upload as given up even if a rebuilt ledger has counted it.
+  It works without running nodes, and would have to read the book's volumes from their disks.
+- A form that is sent to a model which the site has left gets `moved` before it is read, as it would get `unauthorized` after a revocation.

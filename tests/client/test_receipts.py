@@ -115,3 +115,36 @@ def test_values_that_a_rollback_undid_are_not_taken_for_a_push_from_the_new_star
     site.pull(rank=0)
     with pytest.raises(Refused, match="counted in round 2, which was rolled back"):
         site.push(fresh, 1)
+
+
+def moved(federation):
+    """To a new model, which the federation then stands for. Returns the name of the old one."""
+    old, federation.model = federation.model, f"{federation.model}-heir"
+    federation.admin.create_model(federation.model, base=federation.base, like=old)
+    federation.admin.take_over_sites(federation.model, old)
+    return old
+
+
+def test_a_site_is_not_given_the_receipt_of_its_namesake_at_a_model_that_it_never_had(brief):
+    trained, _ = pushed(brief, "a")
+    brief.close()
+    brief.admin.create_model(unrelated := f"{moved(brief)}-unrelated", base=brief.base)
+    brief.model, brief.tokens = unrelated, {}
+    brief.site("a")
+    assert answers(brief, "a", trained) == ("wrong_start",) * 2
+
+
+@pytest.mark.parametrize("then", ["revoke", "erase", "delete"])
+def test_what_counted_at_a_model_that_the_site_has_left_is_never_called_refused(brief, then):
+    admin, (trained, receipt) = brief.admin, pushed(brief, "a")
+    unstamp(unstamped := shutil.copytree(trained, brief.folder / "unstamped"))
+    brief.close()
+    old = moved(brief)
+    if then == "delete":
+        admin.delete_model(old, admin.model_status(old).id)
+    else:
+        admin.revoke_token(brief.model, "a")
+        (admin.erase_site if then == "erase" else admin.revoke_token)(old, "a")
+    brief.tokens["a"] = admin.rotate_token(brief.model, "a")
+    expected = (receipt.upload,) * 2 if then == "revoke" else ("forgotten", "unknown")
+    assert answers(brief, "a", trained) == answers(brief, "a", unstamped) == expected

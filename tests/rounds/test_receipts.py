@@ -49,6 +49,14 @@ def test_a_round_of_50000_sites_is_filed_in_pages_that_each_fit_a_transaction(to
         assert sum(map(write_bytes, receipts.file(view, "m", page, model.version_blob(1)).writes)) < BATCH_BYTES
 
 
+def test_a_version_whose_filing_was_cut_between_two_pages_is_not_taken_for_filed(toy):
+    toy.put("site/m/far", Enrolment("hash", number=receipts.PAGE_SITES))
+    for page in receipts.pages(toy.model(), 1, receipts_of(["x", "far"])):
+        assert receipts.last_filed(toy.view(), toy.model()) == 0
+        assert toy.commit(receipts.file(toy.view(), "m", page, toy.model().version_blob(1)))
+    assert receipts.last_filed(toy.view(), toy.model()) == 1
+
+
 def test_a_version_expires_only_once_it_is_filed(toy):
     toy.round()
     assert retention.due(toy.view(), "m").versions == [1]

@@ -4,6 +4,7 @@ It only answers questions. No rule that accepts or counts an upload reads it.
 """
 
 from collections import defaultdict
+from collections.abc import Container, Iterator
 
 import msgspec
 from msgspec import Struct
@@ -57,10 +58,17 @@ def page_count(model: Model) -> int:
     return participation.next_number(model.sites) // PAGE_SITES + 1
 
 
-def last_filed(view: View, name: str) -> int:
-    """The newest round that has a page. A book's last row always stays in the ledger."""
-    rows = books.loose(view, books.Title(name, BOOK))
-    return int(rows[-1][0].partition(".")[0]) if rows else 0
+def last_filed(view: View, model: Model) -> int:
+    """The newest kept version whose last page is in the ledger, as a book's last row always is."""
+    rows, index = books.Title(model.name, BOOK).rows, page_count(model) - 1
+    return next((number for number in sorted(model.versions)[::-1] if rows + key(number, index) in view.rows), 0)
+
+
+def counted_in(view: View, model: Model, round: int) -> set[str]:
+    """The names of a round's uploads that counted, as far as its pages are still in the ledger."""
+    keys = (books.Title(model.name, BOOK).rows + key(round, index) for index in range(page_count(model)))
+    pages = (msgspec.json.decode(view.rows[each], type=Page) for each in keys if each in view.rows)
+    return {line.upload for page in pages for line in page.read() if not line.set_aside}
 
 
 def _line(model: Model, receipt: Receipt, measures: Measures, set_aside: bool) -> Line:
@@ -73,24 +81,19 @@ def latest_line(model: Model, site: str) -> Line | None:
     return _line(model, receipt, model.entries[site].measures, model.is_set_aside(site)) if receipt else None
 
 
-def line_in(model: Model, receipts: Receipts, site: str) -> Line | None:
+def lines_in(model: Model, receipts: Receipts, sites: Container[str]) -> Iterator[Line]:
     for set_aside, some in ((False, receipts.counted), (True, receipts.dropped)):
-        if receipt := next((each for each in some if each.site == site), None):
-            return _line(model, receipt, receipts.measures.get(site, Measures()), set_aside)
-    return None
+        for receipt in (each for each in some if each.site in sites):
+            yield _line(model, receipt, receipts.measures.get(receipt.site, Measures()), set_aside)
 
 
 def pages(model: Model, round: int, receipts: Receipts) -> list[Page]:
     """They leave erased sites out."""
     lines = defaultdict[int, list[Line]](list)
-    for set_aside, some in ((False, receipts.counted), (True, receipts.dropped)):
-        for receipt in some:
-            if (enrolment := model.sites.get(receipt.site)) is None or enrolment.erased:
-                continue
-            if not enrolment.number:
-                raise Unavailable("the sites of an earlier release have yet to get their numbers")
-            line = _line(model, receipt, receipts.measures.get(receipt.site, Measures()), set_aside)
-            lines[line.site // PAGE_SITES].append(line)
+    for line in lines_in(model, receipts, {site for site, each in model.sites.items() if not each.erased}):
+        if not line.site:
+            raise Unavailable("the sites of an earlier release have yet to get their numbers")
+        lines[line.site // PAGE_SITES].append(line)
     return [Page(round, index, msgspec.Raw(encode(lines[index]))) for index in range(page_count(model))]
 
 

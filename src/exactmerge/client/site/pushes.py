@@ -69,12 +69,8 @@ class Pushes:
             return
         shutil.rmtree(self.last_adapter, ignore_errors=True)
 
-    def of(self, saved_as: str | None, model_id: str, site: str, examples: int) -> list[Pushed]:
-        """The latest first."""
-        return [pushed for pushed in self.to_any_model(saved_as, site, examples) if pushed.model_id == model_id]
-
     def to_any_model(self, known_as: str | None, site: str, examples: int) -> list[Pushed]:
-        """Of an adapter with this digest of its files, or of its factors."""
+        """Of an adapter with this digest of its files, or of its factors. The latest first."""
         return [
             pushed
             for pushed in reversed(self._all())

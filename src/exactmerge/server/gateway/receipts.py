@@ -1,6 +1,6 @@
 """Answers whether a site's upload has counted: from its latest entry, and before that from the book of receipts."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from exactmerge import limits
 from exactmerge.errors import Unavailable
 from exactmerge.formats.receipts import Found
-from exactmerge.rounds import erasure, participation, receipts, rules
+from exactmerge.rounds import erasure, identities, participation, receipts, rules
 from exactmerge.rounds.books import Title
 from exactmerge.rounds.receipts import Line, Page
 from exactmerge.rounds.view import Model
@@ -52,7 +52,7 @@ async def lines_of(services: Services, model: Model, site: str, rounds: Collecti
         for round in (kept & earlier) - lines.keys():  # They have yet to be filed.
             if round not in model.versions:
                 raise Unavailable(f"version {round} has just expired; ask again", "busy")
-            lines[round] = receipts.line_in(model, await services.catalog.receipts(model, round), site)
+            lines[round] = next(receipts.lines_in(model, await services.catalog.receipts(model, round), {site}), None)
     is_erased = erasure.may_be_erased
     return {round: line for round, line in lines.items() if line or not is_erased(services.view, model, site, round)}
 
@@ -61,7 +61,7 @@ async def _search(services: Services, model: Model, site: str, sought: Sought, i
     """The named round goes first, and then the newest."""
     newest = model.entries[site].round if site in model.entries else model.version
     oldest = max(1, newest - SEARCHED_LINES // len(model.sites))
-    named = [sought.round] if sought.round and sought.model_id in ("", model.round.model_id) else []
+    named = [sought.round] if sought.round and sought.model_id in ("", model.id) else []
     lines = await lines_of(services, model, site, named)
     lines |= await lines_of(services, model, site, {*range(oldest, newest + 1)} - {*named})
     alike = {round: line for round, line in lines.items() if line and line.examples == sought.examples}
@@ -76,30 +76,30 @@ async def _search(services: Services, model: Model, site: str, sought: Sought, i
 
     if sought.round:
         return Found(unsure=any(map(is_unsure, named)))
-    has_namesake = erasure.may_be_erased(services.view, model, site, 1)
-    first = 1 if has_namesake or site not in model.sites else max(1, model.sites[site].first_round)
+    first = 1 if erasure.may_be_erased(services.view, model, site, 1) else max(1, model.sites[site].first_round)
     return Found(unsure=any(map(is_unsure, range(first, newest + 1))))
 
 
-def _left_behind(call: Call, site: str) -> Iterator[Model]:
-    models = call.services.view.models.values()
-    return (model for model in tuple(models) if site in model.sites and model.sites[site].moved_to)
-
-
 async def find(call: Call, sought: Sought) -> Found:
-    """In the caller's model, and in those that a take-over has moved a site of its name from."""
-    services, site, unsure = call.services, call.site or "", False
-    extras = {matrix.key for matrix in (await services.catalog.layout(call.model)).matrices if matrix.whole}
-    for model in (call.model, *_left_behind(call, site)):
-        if model is call.model or sought.model_id in ("", model.round.model_id):
+    """In the caller's model, and in the others that its record names. A namesake elsewhere is another site."""
+    services, site, own = call.services, call.site or "", call.model
+    site_id, record = identities.of(services.view, own, site)
+    left = [each for each in identities.enrolled_at(services.view, site, site_id, record) if each.version >= 0]
+    models = {each.id: each for each in (own, *left)}
+    lost = record.models.keys() - models.keys()  # They were deleted, or have erased the site.
+    if record.moved and record.moved.times >= len(record.models):  # 0.7.0 forgot the deleted ones.
+        lost |= services.view.gone
+    unsure = bool(lost) and sought.model_id in ("", *lost)
+    extras = {matrix.key for matrix in (await services.catalog.layout(own)).matrices if matrix.whole}
+    for model in models.values():
+        if model is own or sought.model_id in ("", model.id):
             # Which tensors a digest covers depends on the extras of the model that the adapter was read against.
             theirs = {matrix.key for matrix in (await services.catalog.layout(model)).matrices if matrix.whole}
             found = await _search(services, model, site, sought, theirs == extras)
             if found.receipt:
                 return found
             unsure |= found.unsure
-    has_moved = site in call.model.sites and call.model.sites[site].moved is not None
-    return Found(unsure=unsure or (has_moved and sought.model_id in services.view.gone))
+    return Found(unsure=unsure)
 
 
 @routes.add("GET", MODEL + "/receipts", Access.SITE, query=Sought, answer=Found)

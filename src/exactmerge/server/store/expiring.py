@@ -22,21 +22,18 @@ async def file_and_expire(store: Store, name: str, may_collect: bool) -> bool:
     view = store.mirror.view
     if (model := view.models.get(name)) is None or model.version < 0:
         return True
-    last, due = receipts.last_filed(view, name), retention.due(view, name).versions if may_collect else []
+    last, due = receipts.last_filed(view, model), retention.due(view, name).versions if may_collect else []
     wanted = sorted({*due, *(number for number in model.versions if number > last)})
-    filed = {number for number in wanted if await _is_filed(store, model, number)}
+    filed = set[int]()
+    for number in wanted:
+        try:
+            await _file(store, model, number)
+            filed.add(number)
+        except ExactMergeError as error:
+            log.debug("the receipts of version %d of model %s cannot be filed yet: %s", number, name, error)
     if may_collect and (rule := partial(retention.collect, name=name, filed=filed))(store.mirror.view):
         await store.mirror.transact(rule, "collect")
     return len(filed) == len(wanted)
-
-
-async def _is_filed(store: Store, model: Model, number: int) -> bool:
-    try:
-        await _file(store, model, number)
-    except ExactMergeError as error:
-        log.debug("the receipts of version %d of model %s cannot be filed yet: %s", number, model.name, error)
-        return False
-    return True
 
 
 async def _file(store: Store, model: Model, number: int) -> None:
