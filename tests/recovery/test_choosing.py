@@ -6,11 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.renewals import Renewal
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, expiry, lineage, retention, tokens, trail
+from exactmerge.rounds import admin, expiry, lineage, receipts, retention, tokens, trail
 from exactmerge.rounds.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.view import View
@@ -377,11 +378,18 @@ def test_a_deletion_since_the_listing_needs_a_new_word(was_restored):
     assert by_word(survey, survey.candidates[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/leads-of-recovery.md")
-def test_a_rebuilt_ledger_is_not_said_to_give_up_an_upload_that_it_has_counted():
+UNREAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/receipts.md")
+
+
+@pytest.mark.parametrize("fate", ["counted", "set aside", pytest.param("in a volume", marks=UNREAD)])
+def test_a_rebuilt_ledger_is_said_to_give_up_an_upload_only_if_it_has_not_counted_it(fate):
     old, new = with_uploads("x"), Toy()
     restore_in_place(new, snapshot(old))
+    accepted = tuple(new.model().accepted)
     assert new.commit(new.closing())
     new.finish("abc"), new.round()
+    (page,) = receipts.pages(new.model(), 2, Receipts((), accepted) if fate == "set aside" else Receipts(accepted, ()))
+    if fate != "in a volume":
+        assert new.commit(receipts.file(new.view(), "m", page, new.model().version_blob(2)))
     survey = survey_of(old.view(), new.view())
-    assert not [loss for loss in survey.given_up(survey.candidates[1]) if "the uploads of" in loss]
+    assert any("the uploads of" in loss for loss in survey.given_up(survey.candidates[1])) == (fate == "set aside")

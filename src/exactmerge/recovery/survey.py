@@ -15,6 +15,7 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
 from exactmerge.recovery.rewritten import expired, superseded
+from exactmerge.rounds import receipts
 from exactmerge.rounds.facts import BlobId
 from exactmerge.rounds.lineage import NOWHERE, STRETCH, Lineage, Position, is_fact
 from exactmerge.rounds.migration import OldWitness
@@ -358,7 +359,7 @@ def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
         if own is None or own.round.model_id != theirs.round.model_id:
             yield f"model {name}"
         else:
-            yield from _lacking_of_model(own, theirs, unlisted)
+            yield from _lacking_of_model(own, theirs, unlisted, receipts.counted_in(view, own, theirs.round.number))
     known = set(map(identity, view.log.values()))
     # Earlier lines have left its ledger. It lacks those of them that were written after the two histories parted.
     first = next(iter(view.log.values())).number if view.log else 0
@@ -377,7 +378,7 @@ def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
         yield f"{others:,}{' more' * bool(named)} of the admin's actions"
 
 
-def _lacking_of_model(own: Model, theirs: Model, unlisted: Container[BlobId]) -> Iterator[str]:
+def _lacking_of_model(own: Model, theirs: Model, unlisted: Container[BlobId], counted: Container[str]) -> Iterator[str]:
     forks = set(own.round.forks) ^ set(theirs.round.forks)  # They tell of versions that are no longer kept.
     shared = min([own.version, *(number for number, _ in forks)])
     numbers = [
@@ -394,7 +395,7 @@ def _lacking_of_model(own: Model, theirs: Model, unlisted: Container[BlobId]) ->
     sites = [
         receipt.site
         for receipt in theirs.accepted
-        if own.receipt(receipt.site) != receipt
+        if (own.receipt(receipt.site) != receipt and receipt.upload not in counted)
         or (theirs.blob(receipt.upload) in unlisted and own.round.number == theirs.round.number)
     ]
     if sites:
