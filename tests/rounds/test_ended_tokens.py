@@ -1,6 +1,6 @@
 """What two histories of one site come to, where the walks cannot say what is right."""
 
-from itertools import count
+from itertools import count, pairwise
 
 import pytest
 
@@ -146,6 +146,20 @@ def test_a_fleet_is_restored_and_moved_within_the_ledgers_limits():
     standby.delete("m", next(clock))
     standby.restore(taken, "m", [fleet.back_up(next(clock))], next(clock))
     assert places(standby, *tokens) == [None] * 100 + ["m"] * 100
+
+
+@pytest.mark.parametrize("generations", [3, 12])
+def test_so_is_one_whose_earlier_models_all_live_on(generations):
+    fleet, names = Fleet(), [f"m{number}" for number in range(generations)]
+    for name in names:
+        fleet.create(name, f"{name}id")
+    tokens = [add(fleet, names[0], f"site {number}") for number in range(60)]
+    for source, heir in pairwise(names):
+        fleet.take_over(heir, source, next(clock))
+    taken = fleet.back_up(next(clock))
+    fleet.delete(names[-1], next(clock))
+    fleet.restore(taken, names[-1], [], next(clock))
+    assert places(fleet, *tokens) == [names[-1]] * 60
 
 
 @pytest.mark.parametrize("facts", [{"admin/mallory": b"{}"}, {"identity/a-b": b"{}"}, {"token/m1/x": b"1"}])

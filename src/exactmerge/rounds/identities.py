@@ -103,9 +103,11 @@ def recorded(view: View, site: str, records: Records, enrolments: Mapping[str, E
         copies |= {model.name: model.sites[site] for model in enrolled_at(view, site, site_id, record)}
     for name, enrolment in {**copies, **enrolments}.items():
         model = view.models[name]
-        guards.append(f"site/{name}/{site}")
         copy = as_at(records[enrolment.id], model.id, enrolment) if enrolment.id in records else enrolment
-        if copy != model.sites.get(site):
+        is_changed = copy != model.sites.get(site)
+        if is_changed or copy.token_hash:  # The record's guard covers the models that it has left, which may be many.
+            guards.append(f"site/{name}/{site}")
+        if is_changed:
             writes.append(Put(guards[-1], encode(copy)))
     return Transaction(tuple(map(view.unchanged, guards)), tuple(dict.fromkeys(writes)))
 
