@@ -124,8 +124,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     else:
         token = json.loads((tmp_path / "open" / "tokens.json").read_text())["a"]
         refused = run_as(earlier, upgraded.url, token, "pull", "--out", tmp_path / "x")
-    takes_no_new_field = commit in SINCE_ROUNDING and commit not in (SHARDED, LAST)  # in a policy
-    assert refused.returncode and ("unknown field" if takes_no_new_field else "upgrade exactmerge") in refused.stderr
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
     refused = run_as(earlier, upgraded.url, upgraded.admin_token, "restore", "--from", folder, "--check")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
 

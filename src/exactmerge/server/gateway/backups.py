@@ -1,5 +1,6 @@
 """The routes that `exactmerge backup` and `exactmerge restore` use."""
 
+from collections.abc import Mapping
 from functools import partial
 from typing import Annotated, TypeVar
 
@@ -35,12 +36,19 @@ class BackupQuery(Struct):
     look: bool = False  # The caller will store no snapshot, and the log is to say so.
 
 
+def _check_client(headers: Mapping[str, str]) -> None:
+    """Releases before 0.7.0 would fail at the policy's new fields. They sent aiohttp's name, but not its encodings."""
+    if headers.get("User-Agent", "").startswith("Python/") and headers.get("Accept-Encoding") == "identity":
+        raise Refused("a release before 0.7.0 cannot read this cluster's snapshots; upgrade exactmerge", "upgrade")
+
+
 @routes.add("GET", "/v1/backup", Access.AUDITOR | Access.OWNER, query=BackupQuery, answer=Backup)
 async def snapshot(call: Call) -> Backup:
     """Every model's facts as of one revision of the ledger, and the blobs that they need.
 
     Only an auditor's lists uploads, and none that are sealed.
     """
+    _check_client(call.request.headers)
     now = host.wall()
     what = (
         ("read_facts", "of all models") if call.query(BackupQuery).look else ("backup", f"snapshot {backup.stamp(now)}")
