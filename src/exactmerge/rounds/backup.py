@@ -200,7 +200,7 @@ def _lasting(facts: Mapping[str, str], models: Sequence[SavedModel]) -> Lasting:
     dates = dict[str, bytes]()
     for model in models:
         dates |= expiry.from_format_7(
-            model.id, model.policy, {key: each.encode() for key, each in model.expiry.items()}
+            model.round, model.policy, {key: each.encode() for key, each in model.expiry.items()}
         )
     found = Lasting.read(dates | {key: value.encode() for key, value in facts.items()}, models)
     for model in models:

@@ -26,7 +26,7 @@ from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import CLUSTERS_HALF, Renewal
 from exactmerge.rounds import key_of
-from exactmerge.rounds.facts import Enrolment, Identity, Moved
+from exactmerge.rounds.facts import Enrolment, Identity, Moved, Round
 from exactmerge.rounds.ledger import Delete, Guard, Put, Transaction, Write
 from exactmerge.rounds.tokens import DIGITS
 from exactmerge.rounds.view import Model, View
@@ -319,11 +319,12 @@ def merged(own: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, by
     return kept | {item: max(own[item], other[item], key=lambda value: (len(value), value)) for item in both}
 
 
-def from_format_7(model_id: str, policy: Policy, items: Mapping[str, bytes]) -> dict[str, bytes]:
-    """By their keys, the facts that it had under `expiry/MODEL/`."""
-    facts = {key(model_id, item): value for item, value in items.items()}
-    if TERMS in items:
-        set_at = max((each.at for each in _decoded(items.get(CHANGES, b"{}")).lifetimes), default=0.0)
-        terms = replace(decode_terms(items[TERMS]), lifetime_s=policy.token_lifetime_s, set_at=set_at)
-        facts[key(model_id, TERMS)] = encode(terms)
+def from_format_7(current: Round, policy: Policy, items: Mapping[str, bytes]) -> dict[str, bytes]:
+    """By their keys, the facts that it had under `expiry/MODEL/`. Its restores and recoveries set the lifetime too."""
+    facts = {key(current.model_id, item): value for item, value in items.items()}
+    put_back = [at for _, at in current.forks if current.returned is None]
+    if TERMS in items or put_back:
+        set_at = max([0.0, *put_back, *(each.at for each in _decoded(items.get(CHANGES, b"{}")).lifetimes)])
+        terms = decode_terms(items[TERMS]) if TERMS in items else Terms(secrets.token_hex(32))
+        facts[key(current.model_id, TERMS)] = encode(replace(terms, lifetime_s=policy.token_lifetime_s, set_at=set_at))
     return facts

@@ -44,12 +44,12 @@ class Lasting:
 
     @classmethod
     def of(cls, view: View) -> "Lasting":
-        models: list[Roster] = [model for model in view.models.values() if model.version >= 0]
+        models = [model for model in view.models.values() if model.version >= 0]
         facts = {key: fact.value or b"" for key, fact in view.raw.items() if key.startswith((*PREFIXES, "expiry/"))}
         for model in models:
             old = f"expiry/{model.name}/"
             items = {key.removeprefix(old): value for key, value in facts.items() if key.startswith(old)}
-            facts = expiry.from_format_7(model.id, model.policy, items) | facts
+            facts = expiry.from_format_7(model.round, model.policy, items) | facts
         return cls.read({key: value for key, value in facts.items() if key.startswith(PREFIXES)}, models)
 
     @classmethod
