@@ -7,10 +7,11 @@ import sys
 from pathlib import Path
 
 import pytest
+import torch
 import transformers
 
 from exactmerge.checkpoints import passed_over
-from tests.train.architectures import tiny
+from tests.train.architectures import outputs, tiny
 from tests.verify.pulled import LLAMA, Pulled, alone
 
 __all__ = ["alone"]
@@ -76,3 +77,41 @@ def test_a_setting_of_a_newer_release_that_this_one_never_reads_is_named():
 def test_a_newer_release_may_add_settings_that_are_off_and_a_publisher_may_leave_notes():
     assert not objections_to(LLAMA, "99.1.0", qk_shift=None, use_qk_shift=False, unsloth_fixed=True)
     assert not objections_to(LLAMA, transformers.__version__, is_llama_config=True)
+
+
+COMPARE = """
+import sys, torch, transformers
+from pathlib import Path
+from exactmerge.checkpoints import passed_over
+from tests.train.architectures import apart, outputs
+
+for folder in map(Path, sys.argv[1:]):
+    kind, published = torch.load(folder / "outputs")
+    is_same = apart(outputs(getattr(transformers, kind).from_pretrained(folder)), published) < 1e-5
+    print(folder.name, is_same, not list(passed_over.objections(folder)))
+"""
+UNTIED = {"tie_word_embeddings": False}
+# Each with whether transformers 4 makes the same model of it.
+SAVED_BY_5 = {
+    "t5": ("T5ForConditionalGeneration", {}, True),
+    "t5-v1.1": ("T5ForConditionalGeneration", UNTIED, False),
+    "mt5": ("MT5ForConditionalGeneration", {}, False),
+    "umt5": ("UMT5ForConditionalGeneration", UNTIED, False),
+    "pegasus": ("PegasusForConditionalGeneration", {}, True),
+    "untied-pegasus": ("PegasusForConditionalGeneration", UNTIED, False),
+    "falcon": ("FalconForCausalLM", {}, True),
+    "esm": ("EsmForMaskedLM", {}, True),
+    "gpt-oss": ("GptOssForCausalLM", {}, True),
+    "other-gpt-oss": ("GptOssForCausalLM", {"swiglu_limit": 0.01}, False),
+    "qwen3-moe": ("Qwen3MoeForCausalLM", {"num_local_experts": 128}, True),
+}
+
+
+@pytest.mark.skipif(not OLDER.exists(), reason="it needs the older libraries that `make test-setup` installs")
+def test_transformers_4_gets_an_objection_just_where_its_answers_differ():
+    for name, (kind, settings, _) in SAVED_BY_5.items():
+        (model := tiny(kind, **settings)).save_pretrained(name)
+        torch.save((kind, outputs(model)), f"{name}/outputs")
+    variables = os.environ | {"PYTHONPATH": f"{OLDER}:{OLDER.parents[1]}", "HF_HUB_OFFLINE": "1"}
+    printed = subprocess.check_output([sys.executable, "-c", COMPARE, *SAVED_BY_5], env=variables, text=True)
+    assert printed.splitlines() == [f"{name} {is_same} {is_same}" for name, (*_, is_same) in SAVED_BY_5.items()]

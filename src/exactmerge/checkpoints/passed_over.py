@@ -6,7 +6,7 @@ Such a site trains another model than the others. See journal/bugs/older-transfo
 import functools
 import inspect
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,17 @@ from exactmerge.errors import quote
 from exactmerge.formats.proof import Verdict
 
 ROPE = "rope_parameters"
+SCALED = "scale_decoder_outputs"
 Settings = dict[str, Any]
+# What a release that does not read a setting computes with. It goes by the model's type, or by "" for all types.
+IN_ITS_PLACE: dict[tuple[str, str], Callable[[Any], object]] = {
+    ("", SCALED): lambda config: config.tie_word_embeddings,
+    ("", "num_local_experts"): lambda config: getattr(config, "num_experts", None),
+    ("falcon", "num_key_value_heads"): lambda config: config.num_key_value_heads,  # No release computes with it.
+    ("esm", "rope_theta"): lambda _: 10_000,
+    ("gpt_oss", "swiglu_alpha"): lambda _: 1.702,
+    ("gpt_oss", "swiglu_limit"): lambda _: 7,
+}
 
 
 def objections(base: Path) -> Iterator[Verdict]:
@@ -47,10 +57,18 @@ def objections(base: Path) -> Iterator[Verdict]:
 
 
 def _unread(stated: Settings, config: Any, within: str = "") -> Iterator[tuple[str, Any, Any]]:
-    """Each with its value, and the config that should read it. A new setting that is off asks for nothing new."""
+    """Each with its value, and the config that should read it. A new setting that is off mostly asks for nothing."""
+    if RELEASE < (5, 0) and config.model_type == "mt5":
+        stated = {SCALED: False} | stated  # transformers 5 never scales its outputs, and saves no word of that.
     for name, value in stated.items():
         if isinstance(value, dict) and isinstance(part := getattr(config, name, None), transformers.PretrainedConfig):
             yield from _unread(value, part, f"{within}{name}.")
+        elif built := IN_ITS_PLACE.get((config.model_type, name)) or IN_ITS_PLACE.get(("", name)):
+            yield from [(within + name, value, config)] * (
+                name not in _words_of(type(config)) and value != built(config)
+            )
+        elif name == "tie_word_embeddings" and RELEASE < (5, 0) and config.is_encoder_decoder and SCALED not in stated:
+            yield from [(within + name, value, config)] * (not value)  # Encoder and decoder may share a table anyway.
         elif value not in (None, False, "", [], {}) and not (FREE.fullmatch(name) or name in IN_TRAINING):
             is_unread = RELEASE < (5, 0) if name == ROPE else name not in _words_of(config.__class__)
             yield from [(within + name, value, config)] * is_unread
