@@ -4,7 +4,7 @@ The processes leave that in the store of their process group, where it can be re
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 
 import torch.distributed as dist
 from msgspec.structs import replace
@@ -35,15 +35,15 @@ def name_of_shards(held: Held, own: Proof) -> str:
 
 
 def tell_code(name: str, own_code: Collection[str]) -> None:
-    if name and dist.is_initialized():
-        dist.distributed_c10d._get_default_store().set(f"{name}/code/{dist.get_rank()}", ",".join(own_code))
+    if name and own_code and dist.is_initialized():
+        dist.distributed_c10d._get_default_store().append(f"{name}/code", " ".join(own_code) + " ")
 
 
-def code_of_others(name: str) -> Iterator[str]:
-    for rank in range(dist.get_world_size()) if name and dist.is_initialized() else ():
-        store, key = dist.distributed_c10d._get_default_store(), f"{name}/code/{rank}"
-        if rank != dist.get_rank() and store.check([key]):
-            yield from store.get(key).decode().split(",")
+def code_of_all(name: str) -> list[str]:
+    """It is under one key, since each step asks."""
+    if name and dist.is_initialized() and (store := dist.distributed_c10d._get_default_store()).check([f"{name}/code"]):
+        return list(store.get(f"{name}/code").decode().split())
+    return []
 
 
 def tell_copies(name: str, objection: str) -> None:

@@ -266,10 +266,10 @@ class Verifier:
     def _note_pass(self, stepper: Any, run: Run) -> None:
         """Each process tells the others of its code, so that whichever saves the adapter knows of all."""
         run.gradients.note(stepper)
-        known = self.own_code
         self.note_code(self._namer.names(), self.allowed_code)
-        if self.own_code != known:
-            peers.tell_code(self._among_peers or peers.name_of_shards(run.held, run.origin), self.own_code)
+        told = peers.code_of_all(name := self._name_among_peers(run))
+        peers.tell_code(name, self.own_code.difference(told))
+        self.note_code(told)
         if not self.own_code <= self._advised and (advice := own_code.advice(self.own_code, self._allowed_code)):
             switch.log.warning("exactmerge will not push what this run trains as it stands: %s", advice)
         self._advised = self.own_code
@@ -286,7 +286,10 @@ class Verifier:
     def _hear_peers(self, run: Run) -> None:
         """What they said is kept, since a script may end the process group before it saves."""
         self._peers_objection = self._peers_objection or peers.objection_of_copies(self._among_peers) or ""
-        self.note_code(peers.code_of_others(self._among_peers or peers.name_of_shards(run.held, run.origin)))
+        self.note_code(peers.code_of_all(self._name_among_peers(run)))
+
+    def _name_among_peers(self, run: Run) -> str:
+        return self._among_peers or peers.name_of_shards(run.held, run.origin)
 
     def _meet(self, stepper: Any, run: Run) -> None:
         if stepper in run.steppers or run.origin.state == "wrong":
