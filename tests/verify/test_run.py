@@ -13,9 +13,10 @@ import pytest
 import torch
 import transformers
 
-from exactmerge import Admin, Site
+from exactmerge import Admin, Refused, Site
 from exactmerge.formats.proof import PROOF_FILE
-from exactmerge.verify import switch
+from exactmerge.formats.upload import Cover
+from exactmerge.verify import proofs, switch
 from tests.verify import training
 from tests.verify.test_devices import SIZES
 
@@ -204,3 +205,27 @@ def test_momentum_is_no_cover_for_the_one_site_that_trains_a_matrix(site, cluste
                 own.push("trained", 1)
         found = admin.model_status(site.model).obstacles
     assert [(each.code, each.sites, len(each.matrices)) for each in found] == [("exposed_update", ("rare",), 1)]
+
+
+def as_of_format_1():
+    proof = json.loads((path := Path("trained", PROOF_FILE)).read_text())
+    kept = {name: proof[name] for name in proof.keys() - {"own_code", "allowed_code", "unreached", "carried"}}
+    path.write_text(json.dumps(kept | {"format": 1}))
+
+
+@pytest.mark.parametrize("way", ["no proof", "older proof", "older site"])
+def test_a_policy_that_limits_own_code_is_not_passed_by_a_push_that_names_none(site, cluster, way, monkeypatch):
+    training.loop(training.pulled())
+    monkeypatch.setattr(proofs, "known", lambda *_: [])
+    if way == "no proof":
+        Path("trained", PROOF_FILE).unlink()
+    elif way == "older proof":
+        as_of_format_1()
+    else:
+        monkeypatch.setattr(Cover, "NEWEST", 3)
+    with Admin(cluster.url, cluster.admin_token) as admin:
+        admin.set_policy(site.model, own_code=["wandb*"])
+        with pytest.raises(Refused, match=r"no proof of what code.*--own-code 'wandb\*,unseen'"):
+            site.push("trained", 1, assume_start=way == "no proof")
+        admin.set_policy(site.model, own_code=["wandb*", "unseen"])
+    assert site.push("trained", 1, assume_start=way == "no proof").round == 1

@@ -20,6 +20,7 @@ PATTERNS = 64
 PROOF_NAME_BYTES, COVER_NAME_BYTES = 1 << 16, 1024  # The ledger keeps a cover's names for each site.
 NAMES_SHOWN = 8
 ANY = ("*",)
+UNSEEN = "unseen"  # stands for the code of a run that has no proof, or one from before 0.8.0
 
 Name = Annotated[str, Meta(pattern=rf"^[{LETTERS}]{{1,{NAME_LETTERS}}}\Z")]
 Names = Annotated[tuple[Name, ...], Meta(max_length=PROOF_NAME_BYTES)]
@@ -97,9 +98,15 @@ def check_allowed_by_site(names: Collection[str], patterns: Collection[str]) -> 
 def check_allowed_by_policy(model: str, names: Collection[str], patterns: Collection[str]) -> None:
     if left := unallowed(names, patterns):
         option = shlex.quote(",".join((*patterns, *left)))
+        cause = f"does not let sites train with this own code: {_listed(left)}. Train without it"
+        if left == [UNSEEN]:
+            cause = (
+                "limits own code, and this push has no proof of what code it was trained with. Train under the "
+                "verifier of exactmerge 0.8.0 or later"
+            )
         raise Refused(
-            f"the policy of {model} does not let sites train with this own code: {_listed(left)}. Train without it, "
-            f"or push again once the admin has run `exactmerge model policy {model} --own-code {option}`",
+            f"the policy of {model} {cause}, or push again once the admin has run "
+            f"`exactmerge model policy {model} --own-code {option}`",
             OWN_CODE,
         )
 

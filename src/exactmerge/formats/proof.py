@@ -13,7 +13,7 @@ from msgspec.structs import force_setattr
 from exactmerge import limits
 from exactmerge.arithmetic.types import FLOATS, Array, Factors, raw_bytes
 from exactmerge.formats.documents import Document
-from exactmerge.formats.own_code import Names, patterns_of
+from exactmerge.formats.own_code import UNSEEN, Names, patterns_of
 
 PROOF_FILE = "exactmerge-proof.json"
 PROOF_BYTES = limits.MIB
@@ -35,10 +35,16 @@ class Extra(Struct, frozen=True, array_like=True):
     moved: bool
 
 
-class Proof(Document, frozen=True):
-    """Of one state of an adapter. Format 2 adds fields by which a push may be refused."""
+class _OfFormat2(Document, frozen=True, kw_only=True):
+    """A new one states that format. msgspec lets only a class without positional fields change the default."""
 
     NEWEST: ClassVar[int] = 2
+    format: int = NEWEST
+
+
+class Proof(_OfFormat2, frozen=True):
+    """Of one state of an adapter. Format 2 adds fields by which a push may be refused."""
+
     stamp: Annotated[str, Meta(max_length=STAMP_LETTERS)]  # of the pull that the model was compared with
     marks: Marks  # of the factors
     state: State
@@ -57,6 +63,9 @@ class Proof(Document, frozen=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        if self.format < 2:  # It named no code. The site cannot know that either, so only a policy may object.
+            force_setattr(self, "own_code", (UNSEEN,))
+            force_setattr(self, "allowed_code", (UNSEEN,))
         force_setattr(self, "format", self.NEWEST)  # One that was read in an older format may be added to.
 
 

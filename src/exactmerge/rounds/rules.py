@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Against, Manifest, Receipt
-from exactmerge.formats.own_code import check_allowed_by_policy
+from exactmerge.formats.own_code import UNSEEN, check_allowed_by_policy
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.formats.withdrawal import check_later
@@ -206,6 +206,8 @@ def _training_key(training: str) -> str:
 def check_proof(model: Model, offer: Offer) -> None:
     if not (offer.cover.verified or offer.cover.vouched or model.policy.allow_unverified):
         raise lack_of_proof(model.name, offer.why_unverified or "it came with none")
+    if not offer.cover.verified or offer.cover.format < 4:
+        check_allowed_by_policy(model.name, [UNSEEN], model.policy.own_code)
 
 
 def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction | None:
