@@ -65,7 +65,7 @@ def _unread(stated: Settings, config: Any, within: str = "") -> Iterator[tuple[s
             yield from _unread(value, part, f"{within}{name}.")
         elif built := IN_ITS_PLACE.get((config.model_type, name)) or IN_ITS_PLACE.get(("", name)):
             yield from [(within + name, value, config)] * (
-                name not in _words_of(type(config)) and value != built(config)
+                name not in _words_of(config.__class__) and value != built(config)
             )
         elif name == "tie_word_embeddings" and RELEASE < (5, 0) and config.is_encoder_decoder and SCALED not in stated:
             yield from [(within + name, value, config)] * (not value)  # Encoder and decoder may share a table anyway.

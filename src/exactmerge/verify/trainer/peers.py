@@ -5,6 +5,7 @@ The processes leave that in the store of their process group, where it can be re
 
 import math
 from collections.abc import Collection
+from typing import Any
 
 import torch.distributed as dist
 from msgspec.structs import replace
@@ -36,7 +37,8 @@ def name_of_shards(held: Held, own: Proof) -> str:
 
 def tell_code(name: str, own_code: Collection[str]) -> None:
     if name and own_code and dist.is_initialized():
-        dist.distributed_c10d._get_default_store().append(f"{name}/code", " ".join(own_code) + " ")
+        store: Any = dist.distributed_c10d._get_default_store()  # Its stub lacks `append`.
+        store.append(f"{name}/code", " ".join(own_code) + " ")
 
 
 def code_of_all(name: str) -> list[str]:
