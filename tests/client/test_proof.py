@@ -147,16 +147,16 @@ def test_a_forms_refusal_says_how_to_send_it_under_the_policy_and_a_late_copy_of
     assert curl(federation, trained, "&again=2")["unverified"] is True
 
 
-def test_the_gateway_refuses_an_older_sites_pack_and_status_gives_the_command(federation):
+def test_the_gateway_refuses_a_pack_without_proof_and_status_names_its_site(federation):
     site, admin, model = federation.site(), federation.admin, federation.model
     header, buffers = upload_buffers(Cover("a", 0, site.latest().manifest, 1, True), fresh_factors(1))
     command = f"exactmerge model policy {model} --allow-unverified"
-    assert command not in model_text(admin.model_status(model))
+    assert "Pushes of 'a' were refused" not in model_text(admin.model_status(model))
     assert refusal(send_pack, site, model, 1, header.name, buffers, False).code == "unverified"
-    assert command in model_text(admin.model_status(model))
+    assert "Pushes of 'a' were refused" in model_text(admin.model_status(model))
     connection = ["--url", federation.urls[0], "--token", federation.cluster.admin_token]
     subprocess.run([sys.executable, "-m", *command.split(), *connection], check=True)
-    assert command not in model_text(admin.model_status(model))
+    assert "Pushes of 'a' were refused" not in model_text(admin.model_status(model))
     assert send_pack(site, model, 1, header.name, buffers, False).unverified is True
 
 
