@@ -1,6 +1,7 @@
 """Real clusters whose ledgers are lost, rolled back and recovered with the real command."""
 
 import json
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -94,7 +95,8 @@ class Scene(Federation):
     def unlock(self):
         self.admin.confirm_sites(self.model)
         if (status := self.admin.model_status(self.model)).returned and status.open:
-            self.admin.approve(self.model, accept_exposure=True)
+            last = re.search(r"--round (\d+)", status.waiting_for)
+            self.admin.approve(self.model, last and int(last[1]), accept_exposure=True)
         shutil.rmtree(self.folder / "other", ignore_errors=True)  # `advance` then begins in a new folder.
 
     def state(self):

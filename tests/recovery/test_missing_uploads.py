@@ -188,3 +188,22 @@ def test_a_command_that_accepts_the_exposure_lets_the_round_go_on_unattended(sce
     scene.admin.set_policy(scene.model, close_at=3)
     until(lambda: scene.admin.model_status(scene.model).version, "the version")
     assert sum("exposure is accepted" in line.detail for line in scene.admin.log()) == 1
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, reason="nothing records how far the lost history came")
+
+
+@pytest.mark.parametrize("way", [*WAYS, pytest.param("empty disks", marks=UNRECORDED)])
+def test_the_round_after_it_is_held_if_that_was_published_too(scene, start_cluster, way):
+    past = Past(scene, start_cluster)
+    scene.close()
+    for site in ("a", "b", "c", "leaver"):
+        scene.push(site)
+    scene.close()
+    if way == "empty disks":
+        scene.admin = Admin((cluster := start_cluster(nodes=1)).url, cluster.admin_token)
+    past.go_back(way)
+    decide_and_publish(scene, missing=())
+    assert scene.admin.model_status(scene.model).returned
+    assert not scene.admin.approve(scene.model, accept_exposure=True).published
+    assert not scene.admin.model_status(scene.model).returned

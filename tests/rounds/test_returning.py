@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, lineage, migration, report, rules, status
+from exactmerge.rounds import admin, backup, lineage, migration, report, rules, status
 from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.scores import asking, filing
 from tests.rounds.toy import LAYOUT, Toy
@@ -126,3 +126,65 @@ def test_one_that_an_earlier_release_put_back_is_held_and_loses_the_erased_uploa
     assert [each.site for each in toy.model().counted] == ["x"] and toy.commit(approve(toy))
     toy.round()
     assert toy.model().version == 2
+
+
+def restored_after(rounds, **policy):
+    """To version 0, once that many rounds were published."""
+    toy = Toy(**policy)
+    (saved,) = backup.snapshot(toy.view(), 0).models
+    for _ in range(rounds):
+        toy.round()
+    return toy, lambda: (toy.delete(), toy.restore(saved, accepts_exposure=False))
+
+
+@pytest.mark.parametrize("first", ["approved when held", "approved when open", "discarded"])
+def test_each_round_that_was_given_up_is_held(first):
+    """If the first comes out as before, the second is trained from the same start as its lost twin."""
+    toy, restore = restored_after(3)
+    restore()
+    assert "add --round 3" in status.model_status(toy.view(), toy.model(), LAYOUT, 0).waiting_for
+    if first == "discarded":
+        discard(toy), toy.finish()
+    elif first == "approved when open":
+        assert toy.commit(approve(toy))
+        toy.round()
+    else:
+        toy.round()
+        assert toy.commit(approve(toy))
+    for version in (1, 2):
+        toy.round()
+        assert toy.model().version == version and toy.commit(approve(toy))
+    toy.round()
+    assert toy.model().version == 4
+
+
+def test_one_approval_can_cover_them_all():
+    toy, restore = restored_after(3)
+    restore()
+
+    def accepting(last, accepts=True):
+        return admin.approve(toy.view(), "m", last, None, 0, accepts_exposure=accepts)
+
+    for wrong in ((4, True), (3, False)):
+        with pytest.raises(Refused, match="has no round"):
+            accepting(*wrong)
+    assert toy.commit(accepting(3)) and accepting(3) is None
+    for version in (1, 2, 3):
+        toy.round()
+        assert toy.model().version == version and accepting(3) is None
+
+
+def test_a_second_restore_remembers_how_far_the_first_history_came():
+    toy, restore = restored_after(3)
+    restore(), restore()
+    assert toy.model().round.last_returned == 3
+
+
+def test_a_held_version_that_a_site_has_fetched_was_reached_too():
+    toy, restore = restored_after(1)
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"hold": True}, 0))
+    toy.round()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["y"], 0))
+    assert toy.commit(asking.show(toy.view(), "m", "y", 2, 0))
+    restore()
+    assert toy.model().round.last_returned == 2

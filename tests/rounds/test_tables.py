@@ -49,6 +49,7 @@ def live_on(toy, n):
         volume.blob.key("records"): {"kind": "records", "size": 1, "holders": ["a", "b", "c"]},
         "source/m1": NOWHERE._replace(revision=n),
         "sealed/m1": 1,
+        "reached/m1": n,
         "lifetime/m1": expiry.Lifetime(n, n),
         "safeguards/m1": Policy(),
         tokens.ended("m1", f"{n}" * 64).key: 1,

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
+from exactmerge.formats.proof import Proof, verdict_of
 from exactmerge.formats.upload import Cover
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.rounds import admin, erasure, lineage, migration, obstacles, rules, sampling, status, withdrawal
@@ -139,3 +140,19 @@ def test_and_how_many_rounds_that_takes_after_a_restore():
     toy.put("model/m", lineage.forked(toy.model().round, 0))
     assert toy.commit(withdrawing(toy, version=4))
     assert "for each round up to 5" in status.waits_in_vain(toy.model())
+
+
+def test_work_that_an_earlier_release_carried_past_it_is_refused_by_its_proof():
+    toy = Toy()
+    assert toy.commit(withdrawing(toy))
+    toy.round(), toy.round()
+    model = toy.model()
+
+    def offer(since):
+        cover = Cover("y", 2, model.versions[2].manifest, 1, True, format=Cover.NEWEST)
+        cover = cover.with_verdict(verdict_of(Proof("stamp", (), "verified", since=since)))
+        rules.check_offer(model, rules.Offer("m", "old", cover, "old", "hash", 1.0))
+
+    offer(1), offer(None)
+    with pytest.raises(Refused, match="withdrawn"):
+        offer(0)

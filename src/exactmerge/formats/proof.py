@@ -81,6 +81,7 @@ class Verdict:
     unreached: bytes = field(default=b"", compare=False)
     carried: str = field(default="", compare=False)  # as in a proof
     carried_extras: Mapping[int, Array] | None = field(default=None, compare=False)  # those, if they are at hand
+    since: int | None = field(default=None, compare=False)  # as in a proof
 
     def allowing(self, own_code: str | Iterable[str]) -> "Verdict":
         return replace(self, allowed_code=self.allowed_code + patterns_of(own_code))
@@ -104,7 +105,7 @@ class Verdict:
 def verdict_of(proof: Proof) -> Verdict:
     casts = {extra.matrix: extra.casts for extra in proof.extras}
     of_steps = (proof.training, proof.site, proof.own_code, proof.allowed_code, proof.unreached)
-    return Verdict(proof.state, proof.reason, casts, *of_steps, proof.carried)
+    return Verdict(proof.state, proof.reason, casts, *of_steps, proof.carried, since=proof.since)
 
 
 def proof_of(verdict: Verdict, stamp: str, marks: Marks = ()) -> Proof:

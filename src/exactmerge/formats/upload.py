@@ -85,10 +85,16 @@ class Cover(Document, frozen=True):
     own_code: Annotated[tuple[Name, ...], Meta(max_length=COVER_NAME_BYTES)] = ()  # that the site allows
     unreached: Mask = b""  # as in that proof
     cut_short: bool = False  # A pause, a signal or a late start left the site under half of a round's work.
+    since: Annotated[int, Meta(ge=0)] | None = None  # as in that proof
+
+    @property
+    def oldest_start(self) -> int:
+        """The first version that some of its steps may have been taken on."""
+        return self.version if self.since is None else min(self.version, self.since)
 
     def with_verdict(self, verdict: Verdict, is_private: bool = False) -> "Cover":
         """A private upload must not show which matrices its records have reached."""
-        cover = replace(self, own_code=shortened(verdict.own_code, COVER_NAME_BYTES))
+        cover = replace(self, own_code=shortened(verdict.own_code, COVER_NAME_BYTES), since=verdict.since)
         if verdict.state != "verified":
             return replace(cover, verified=False, training="")
         unreached = b"" if is_private else verdict.unreached

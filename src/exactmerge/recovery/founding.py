@@ -79,7 +79,8 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
         if without:
             _delete(view, admin.redirect(view, model, model.round).writes)
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
-        current = current if is_lossless else lineage.forked(current, now, accepts_exposure)
+        if not is_lossless:
+            current = lineage.forked(current, now, accepts_exposure, returning.reached(view, model.id))
         put(Put(f"model/{model.name}", encode(current)))
     if not is_lossless:  # A revocation may be among the losses.
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)

@@ -145,7 +145,8 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     if model.version >= 0:
         writes += (safeguards.at_deletion(model),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
-    transaction = Transaction((view.unchanged(key_of.model(name)),), writes)
+    deletion = Transaction((view.unchanged(key_of.model(name)), view.unchanged(key_of.asked(name))), writes)
+    transaction = joined([deletion, returning.note_reached(view, model_id, returning.seen(model))])
     return logged(transaction, now, "delete_model", f"{name}: id {model_id}, {state}")
 
 
@@ -396,9 +397,13 @@ def approve(
     """Publish the held version, whose manifest must begin like this one, if one is given.
 
     A round that has come back takes `accepts_exposure`. While it is open, that lets it go on by its policy.
+    If it is yet to begin, that goes for each round up to it.
     `answering` are the nodes that were just heard from: one that has died keeps its lease for some seconds.
     """
     model = view.model(name)
+    if model.round.number < number <= model.round.last_returned and accepts_exposure and manifest is None:
+        detail = f"{name}: rounds {model.round.number} to {number}{returning.ACCEPTED}"
+        return logged(returning.release(view, model, number), now, "approve", detail)
     rules.check_round(model, number)
     published = number < model.round.number
     check_not_set_aside(model, number, "approve")
@@ -407,7 +412,7 @@ def approve(
     despite = returning.ACCEPTED if not published and model.round.has_returned else ""
     if not published:
         if model.round.open and accepts_exposure and manifest is None:
-            return logged(returning.release(view, model), now, "approve", f"{name}: round {number}{despite}")
+            return logged(returning.release(view, model, number), now, "approve", f"{name}: round {number}{despite}")
         if model.round.open:
             raise Refused(f"no version is held: round {number} is still open", "conflict")
         if despite and not accepts_exposure:

@@ -496,9 +496,8 @@ class Finishing:
     def end(self, view: View, now: float, accepts_exposure: bool = False) -> Transaction | None:
         saved = self._saved
         # An open round gets its whole time again, or the outage would have used it up.
-        current = forked(
-            replace(saved.round, opened_at=now) if saved.round.open else saved.round, now, accepts_exposure
-        )
+        current = replace(saved.round, opened_at=now) if saved.round.open else saved.round
+        current = forked(current, now, accepts_exposure, returning.reached(view, saved.id))
         current, without = erasure.set_aside_again(view, view.model(saved.name, unfinished=True), current, saved.ended)
         last = Transaction(
             (NotWritten("identity/", view.revision),), (Put(self._begun.key, encode(current)), _policy(view, saved))

@@ -154,13 +154,18 @@ class Round(Struct, frozen=True):
     draw: Draw | None = None
     sealed_until: int = 0  # the round in which the policy seal_uploads was last lifted, whose uploads stay sealed
     erased: tuple[str, ...] = ()  # hashes of its blobs that went with a site, and that no write may name again
-    returned: int | None = None  # the round that is held since the model was put back, or 0; see lineage.forked
+    returned: int | None = None  # the last round that is held since the model was put back, or 0; see lineage.forked
+    released: int = 0  # the last round whose hold an admin has ended ahead of its merge
 
     @property
     def has_returned(self) -> bool:
         """Whether sites may have another version of this round, so that only an admin may publish it."""
-        last_fork = self.forks[-1][0] + 1 if self.forks else None  # Releases before 0.8.0 recorded only that.
-        return self.restores is None and 0 < self.number == (last_fork if self.returned is None else self.returned)
+        return self.restores is None and self.released < self.number <= self.last_returned
+
+    @property
+    def last_returned(self) -> int:
+        last_fork = self.forks[-1][0] + 1 if self.forks else 0  # Releases before 0.8.0 recorded only that.
+        return last_fork if self.returned is None else self.returned
 
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""

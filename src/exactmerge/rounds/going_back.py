@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import quote
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, expiry, identities, old_sites, tokens, withdrawal
+from exactmerge.rounds import admin, expiry, identities, old_sites, returning, tokens, withdrawal
 from exactmerge.rounds.cutting import BATCH_BYTES, cut, write_bytes
 from exactmerge.rounds.facts import Enrolment, Identity
 from exactmerge.rounds.intents import Decide
@@ -31,6 +31,8 @@ def united(sources: Sequence[Lasting]) -> tuple[Lasting, list[old_sites.Ids]]:
             known.ended.setdefault(model_id, set()).update(marks)
         for model_id, items in source.dates.items():
             known.dates[model_id] = expiry.merged(known.dates.get(model_id, {}), items)
+        for model_id, version in (*source.reached.items(), *((it.id, returning.seen(it)) for it in source.models)):
+            known.reached[model_id] = max(version, known.reached.get(model_id, 0))
     for model_id, digest in list(old_sites.ended_by_name(sources, known.ended)):
         known.ended.setdefault(model_id, set()).add(digest)
     ended = set[str]().union(*known.ended.values())
@@ -70,7 +72,11 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
         changed, lambda item: sum(map(write_bytes, item[1])) + (len(item[1]) + 2) * BATCH_BYTES // WRITES_AT_ONCE
     )
     marks = (tokens.ended(model_id, mark) for model_id, marks in known.ended.items() for mark in sorted(marks))
+    living = {model.id: returning.seen(model) for model in models}
+    beyond = ((model_id, version) for model_id, version in known.reached.items() if version > living.get(model_id, 0))
+    notes = (partial(returning.note_reached, model_id=model_id, version=version) for model_id, version in beyond)
     found: list[Decide] = [
+        *(step for step in notes if step(view)),
         *(step for model_id in known.dates for step in merging.dates(view, model_id)),
         *(partial(merging.sites, site_ids=[site_id for site_id, _ in batch]) for batch in batches),
         # Last, since a ledger that has an old mark by name is taken to have heeded it.

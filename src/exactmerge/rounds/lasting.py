@@ -7,8 +7,8 @@ from typing import Protocol
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode, encode
-from exactmerge.rounds import expiry, identities
-from exactmerge.rounds.facts import Enrolment, Identity
+from exactmerge.rounds import expiry, identities, key_of
+from exactmerge.rounds.facts import Asked, Enrolment, Identity
 from exactmerge.rounds.tables import MERGE, TABLES
 from exactmerge.rounds.view import View
 
@@ -28,6 +28,9 @@ class Roster(Protocol):
     def version(self) -> int: ...
 
     @property
+    def asked(self) -> Asked: ...
+
+    @property
     def policy(self) -> Policy: ...
 
     @property
@@ -40,6 +43,7 @@ class Lasting:
     records: identities.Records = field(default_factory=dict)
     ended: dict[str, set[str]] = field(default_factory=dict)  # by model id; see tokens.py
     dates: dict[str, dict[str, bytes]] = field(default_factory=dict)  # by model id and item; see expiry.py
+    reached: dict[str, int] = field(default_factory=dict)  # by model id; see returning.py
     restored: frozenset[str] = frozenset()  # the ids of those of its models that are being restored
 
     @classmethod
@@ -63,12 +67,15 @@ class Lasting:
                     found.ended.setdefault(model_id, set()).add(mark)
                 case [expiry.TABLE, model_id, item]:
                     found.dates.setdefault(model_id, {})[item] = value
+                case ["reached", model_id]:
+                    found.reached[model_id] = decode(value, int, "a version's number")
                 case _:
                     raise Refused(f"{quote(key)} is no fact about sites")
         return found
 
     def facts(self) -> Iterator[tuple[str, bytes]]:
         yield from ((identities.key(site_id), encode(record)) for site_id, record in self.records.items())
+        yield from ((key_of.reached(model_id), encode(version)) for model_id, version in self.reached.items())
         for model_id, marks in self.ended.items():
             yield from ((f"token/{model_id}/ended/{mark}", b"1") for mark in sorted(marks))
         for model_id, items in self.dates.items():

@@ -69,11 +69,12 @@ def following(seen: Position, stretch: str, transaction: Transaction, written: P
     return Transaction((*transaction.guards, *guards), (*transaction.writes, *marks))
 
 
-def forked(current: Round, now: float, accepts_exposure: bool = False) -> Round:
+def forked(current: Round, now: float, accepts_exposure: bool = False, reached: int = 0) -> Round:
     """The round as a restore or a recovery puts it back. A site that saw a later version can tell by `forks`.
 
-    Two versions of one round that differ by a site give its update away, so the round is held for an admin. A rollback
-    merges no uploads, and passes the hold on to the next round. See journal/rounds-that-come-back.md.
+    Two versions of one round that differ by a site give its update away, so the round is held for an admin, and so is
+    each up to the version that any history is known to have `reached`. A rollback merges no uploads, and passes the
+    hold on to the next round. See journal/rounds-that-come-back.md.
     """
-    held = current.number if current.restores is None else current.number + 1
-    return replace(current, forks=(*current.forks, (current.number - 1, now)), returned=0 if accepts_exposure else held)
+    last = 0 if accepts_exposure else max(current.number + (current.restores is not None), reached)
+    return replace(current, forks=(*current.forks, (current.number - 1, now)), returned=last, released=0)

@@ -1,14 +1,33 @@
-"""What an admin is told of a round that has come back, and how it is let go. See `lineage.forked`."""
+"""Which rounds have come back, what an admin is told of them, and how they are let go. See `lineage.forked`."""
 
 from msgspec.structs import replace
 
-from exactmerge.formats.documents import encode
+from exactmerge.formats.documents import decode, encode
 from exactmerge.rounds import key_of, obstacles, sampling
+from exactmerge.rounds.lasting import Roster
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 UNLISTED = "Sites that are erased, or were enrolled in the history that was given up, cannot be listed."
 ACCEPTED = "; the exposure is accepted"  # ends a line of the log
+
+
+def seen(model: Roster) -> int:
+    """The highest version of this history that a site may have, published or held."""
+    return max(model.version, model.asked.shown)
+
+
+def reached(view: View, model_id: str) -> int:
+    """The same for all histories that the ledger knows to have been given up."""
+    fact = view.raw.get(key_of.reached(model_id))
+    return decode(fact.value or b"", int, "a version's number") if fact else 0
+
+
+def note_reached(view: View, model_id: str, version: int) -> Transaction | None:
+    if version <= reached(view, model_id):
+        return None
+    key = key_of.reached(model_id)
+    return Transaction((view.unchanged(key),), (Put(key, encode(version)),))
 
 
 def missing(model: Model) -> tuple[str, ...]:
@@ -29,16 +48,18 @@ def decision(model: Model) -> str:
     number, absent = model.round.number, missing(model)
     lacks = f"It lacks {obstacles.listed(absent)}" if absent else "It lacks no enrolled site"
     wait = "Wait for the same sites to push again, discard the round," if model.awaited else "Discard the round,"
+    last = model.round.last_returned
+    later = f". Each round up to {last} is held so; add --round {last} to accept them all" if last > number else ""
     return (
         f"round {number} has come back with a restore or a recovery. If sites already have a version {number}, a new "
         f"one with a site more or less gives that site's update away. {lacks}. {UNLISTED} {wait} or run "
-        f"`exactmerge round approve {model.name} --accept-exposure`"
+        f"`exactmerge round approve {model.name} --accept-exposure`{later}"
     )
 
 
-def release(view: View, model: Model) -> Transaction | None:
-    """Ends the hold on an open round."""
-    if not model.round.has_returned:
+def release(view: View, model: Model, number: int) -> Transaction | None:
+    """Ends the hold on each round up to this one."""
+    if not model.round.released < number <= model.round.last_returned:
         return None
     key = key_of.model(model.name)
-    return Transaction((view.unchanged(key),), (Put(key, encode(replace(model.round, returned=0))),))
+    return Transaction((view.unchanged(key),), (Put(key, encode(replace(model.round, released=number))),))

@@ -147,8 +147,8 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"
         )
-    # A site of this release carries no work past a withdrawal. An earlier one may have.
-    check_later(cover.version - (CARRIED_VERSIONS if cover.format < 4 else 0), enrolment.withdrawn)
+    # A cover of an earlier format does not say how far its work was carried.
+    check_later(cover.version - CARRIED_VERSIONS if cover.format < 4 else cover.oldest_start, enrolment.withdrawn)
     if cover.rounding_error > model.policy.upload_tolerance:
         raise Refused(
             f"the update was rounded by {cover.rounding_error:.3g} of its norm, and the model's upload_tolerance is "
@@ -399,6 +399,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         discarded=whole.intersection(set_aside.values()),
         forks=current.forks,
         returned=current.returned,
+        released=current.released,
         sealed_until=current.sealed_until,
         draw=sampling.next_draw(model) if current.number else None,
     )

@@ -104,6 +104,7 @@ _DECLARED = (
     Table("safeguards/PATH", "Policy | safeguards.Limits", MODEL_ID, STRICTER),  # MODELID; format 7 added /DIGEST
     Table("token/MODELID/ended/DIGEST", Mark, MODEL_ID, MERGE),  # of a token that has ended, or an erased name
     Table("dates/MODELID/ITEM", "expiry.Terms | expiry.Changes | list[expiry.Lifetime] | int", MODEL_ID, MERGE),
+    Table("reached/MODELID", int, MODEL_ID, MERGE),  # the highest version that sites may have of a history given up
     Table("identity/ID", facts.Identity, CLUSTER, MERGE, "identities"),
     Table("locked/MODELID", "Mark | str | list[str]", MODEL_ID, UNITE, "locked"),  # until the admin confirms its sites
 )

@@ -280,7 +280,7 @@ class Sender:
         check_verdict(offer.verdict, cover.site, cover.vouched)
         dropped.check(self._workspace.folder, offer.verdict.training)
         for withdrawn in (now.withdrawn, self._workspace.history(offer.origin).withdrawn.get(cover.site)):
-            check_later(cover.version, withdrawn)
+            check_later(cover.oldest_start, withdrawn)
         is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
         if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
             # The refusal offers --assume-start, so it must not hide a fault that this would let through.

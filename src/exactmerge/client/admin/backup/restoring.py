@@ -98,13 +98,15 @@ def _warn_of_restore(admin: Oversight, model: SavedModel) -> None:
 
 
 def _warn_of_hold(restored: SavedModel) -> None:
-    if number := restored.round.returned:
+    if last := restored.round.returned:
+        first = restored.round.number + (restored.round.restores is not None)
         log.warning(
-            "round %d of %s is held. If sites have already pulled its version, making it anew with one site more or "
+            "round %d of %s is held%s. If sites have already pulled its version, making it anew with one site more or "
             "less will give away that site's update to them. `exactmerge status` lists who is missing. Wait for the "
             "same sites to push again, discard the round, or run `exactmerge round approve %s --accept-exposure`",
-            number,
+            first,
             restored.name,
+            f", and so is each up to {last}" if last > first else "",
             restored.name,
         )
 
