@@ -68,6 +68,9 @@ class Fleet:
     def cap(self, name, site, cap, now):
         self.commit(admin.set_cap(self.view, name, site, cap, now))
 
+    def set_epsilon(self, name, site, epsilon, now):
+        self.commit(admin.set_site_settings(self.view, name, site, {"epsilon": epsilon}, now))
+
     def set_lifetime(self, name, seconds, now):
         self.commit(admin.set_policy(self.view, name, {"token_lifetime_s": seconds}, now))
 

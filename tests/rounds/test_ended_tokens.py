@@ -113,6 +113,40 @@ def test_a_cap_in_one_history_and_a_rotation_in_the_other_both_hold(fleet):
     assert places(fleet, token) == ["m"] and fleet.view.models["m"].sites["x"].max_examples == 5
 
 
+def test_a_revocation_holds_against_a_history_that_moved_the_site_and_rotated_it_there(fleet):
+    add(fleet)
+    copy = fleet.copy()
+    fleet.set_token("m", "x", None, next(clock))
+    left = go_back(fleet, copy)
+    places(fleet)
+    fleet.take_over("heir", "m", next(clock))
+    token = rotate(fleet, "heir")
+    fleet.hear(left, next(clock))
+    assert places(fleet, token) == [None]
+
+
+@pytest.mark.parametrize("epsilons", [(None, 2), (8, 2), (2, None)])
+def test_a_node_that_returns_brings_the_later_epsilon(fleet, epsilons):
+    add(fleet)
+    fleet.set_epsilon("m", "x", epsilons[0], next(clock))
+    copy = fleet.copy()
+    fleet.set_epsilon("m", "x", epsilons[1], next(clock))
+    fleet.hear(go_back(fleet, copy), next(clock))
+    assert fleet.view.models["m"].sites["x"].settings.get("epsilon") == epsilons[1]
+
+
+def test_a_site_that_is_enrolled_again_after_too_old_a_restore_keeps_its_limits(fleet):
+    too_old = fleet.back_up(next(clock))
+    add(fleet), fleet.cap("m", "x", 10, next(clock)), fleet.set_epsilon("m", "x", 2, next(clock))
+    for taken in (too_old, fleet.back_up(next(clock))):
+        fleet.delete("m", next(clock))
+        fleet.restore(taken, "m", [], next(clock))
+        if taken is too_old:
+            add(fleet)
+        site = fleet.view.models["m"].sites["x"]
+        assert (site.max_examples, site.settings) == (10, {"epsilon": 2})
+
+
 def test_a_step_that_was_planned_before_a_revocation_does_not_undo_it(fleet):
     add(fleet)
     copy, token = fleet.copy(), rotate(fleet)

@@ -3,7 +3,7 @@
     python -m tests.rounds.walks 10000      # on all cores
 
 `Alone` has one line of clusters, each of which learns all that the last one knew. So the naive model, in which nothing
-about a site is ever rolled back, says exactly where each token works, until when, and with which cap.
+about a site is ever rolled back, says exactly where each token works, until when, and with which limits.
 `Rivals` has two clusters that go on side by side, and recoveries that lose writes. It keeps only what each has heard.
 """
 
@@ -21,6 +21,8 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.names import named_in, new_site_token, token_hash
+from exactmerge.rounds.safeguards import Limits
+from exactmerge.rounds.tokens import has_ended
 from tests.rounds.fleet_rules import Fleet
 
 DAY, STEPS = 86400, 70
@@ -38,7 +40,7 @@ class Site:
     token: str | None
     home: str  # the id of a model, which begins with its name
     end: float
-    cap: int | None = None
+    cap: int | None = None  # and its epsilon
     been_at: list = field(default_factory=list)
     barred: set = field(default_factory=set)
 
@@ -80,6 +82,7 @@ class Alone(Walk):
     def __init__(self, seed):
         super().__init__(seed)
         self.sites, self.lifetimes, self.locked = [], {}, set()  # None of these goes back.
+        self.unconfirmed = set()  # The models in `locked` may be locked, and these must be.
         self.ids, self.rosters = {}, {}  # by a living model's name: its id, and its sites' places in `sites`
         self.copies, self.known = [], 0  # of the snapshots, those from `known` on are this ledger's own
 
@@ -127,7 +130,7 @@ class Alone(Walk):
             left = [each for each in here if model_id not in each.barred]
             self.sites += [] if left else [Site(site, None, model_id, 0)]
             cap, own = own and self.fleet.view.models[name].sites[site].max_examples, (left or self.sites[-1:])[0]
-            own.cap = cap
+            own.cap = cap or own.cap
         for each in here:
             each.token = None
         own.token, own.home, own.end = token, model_id, self.full_life(model_id)
@@ -174,6 +177,7 @@ class Alone(Walk):
         if not (self.is_elsewhere(own, self.ids[name]) or (own.token and self.ids[name] in own.barred)):
             own.cap = cap
         self.fleet.cap(name, site, cap, self.now)
+        self.fleet.set_epsilon(name, site, cap, self.now)
 
     def set_lifetime(self, name, _):
         model_id, lifetime = self.ids[name], self.pick(LIFETIMES)
@@ -209,7 +213,7 @@ class Alone(Walk):
         self.fleet.delete(name, self.now)
 
     def confirm(self, name, _):
-        self.locked.discard(self.ids[name])
+        self.locked.discard(self.ids[name]), self.unconfirmed.discard(self.ids[name])
         self.fleet.confirm(name, self.now)
 
     def back_up(self, *_):
@@ -239,6 +243,7 @@ class Alone(Walk):
         if name in self.ids:
             self.back_up()
             self.fleet, self.ids, self.rosters, self.locked = Fleet(), {}, {}, set()
+            self.unconfirmed = set(self.lifetimes)
             self.copies, self.known = [], len(self.snapshots)
             self.restore(name, site, [each[0] for each in self.snapshots])
 
@@ -256,7 +261,7 @@ class Alone(Walk):
                 homes = {was.home}
             if homes and own.home not in homes:
                 self.move(own, next(each for each in own.been_at if each in homes))
-        self.locked, self.known = set(self.lifetimes), len(self.snapshots)
+        self.locked, self.unconfirmed, self.known = set(self.lifetimes), set(self.ids.values()), len(self.snapshots)
         self.fleet.recover(chosen, [self.fleet.view], self.now)
 
     def check(self):
@@ -265,6 +270,7 @@ class Alone(Walk):
             site = holders.get(token)
             if site is None:
                 assert found not in MODELS, "a token that has ended works again"
+                assert has_ended(self.fleet.view, token_hash(token)), "a token that has ended can be enrolled again"
             elif not (name := self.place(site)):
                 assert found not in MODELS, "a token works at a model that should not have it"
             elif found == "locked":
@@ -273,7 +279,9 @@ class Alone(Walk):
                 assert found not in MODELS, "a token that has expired works again"
             else:
                 assert found == name, f"a site's newest token is shut out of {name}: {found}"
-                assert self.fleet.view.models[name].sites[site.name].max_examples == site.cap, "its cap has changed"
+                assert site.home not in self.unconfirmed, "a token works that the admin has yet to confirm"
+                limits = Limits.of(self.fleet.view.models[name].sites[site.name])
+                assert limits == Limits(site.cap, site.cap), "its limits have changed"
 
 
 @dataclass

@@ -115,15 +115,17 @@ def recorded(view: View, site: str, records: Records, enrolments: Mapping[str, E
 def issued(view: View, model: Model, site: str, enrolment: Enrolment, now: float) -> Transaction:
     """Gives the site the token of this enrolment, and ends any other that the name has at this model.
 
-    A site that a restore has left out is the same site when it is added again. One that was shut out here, and has a
-    token for another model, keeps that one: it is two sites from then on.
+    A site that a restore has left out is the same site when it is added again, and keeps the limits that it is not
+    given anew. One that was shut out here, and has a token for another model, keeps that one: it is two sites then.
     """
     here = {site_id: each for site_id, each in named(view, site).items() if each.home == model.id}
     site_id, record = of(view, model, site) if site in model.sites else ("", None)
     if record is None or (record.token_hash and model.id in record.barred):
         left_out = (each for each in here if model.id not in here[each].barred)
         site_id, first = next(left_out, new_id(model.id, site, view.identities)), first_record(model.id, "", enrolment)
-        record = limited(here.get(site_id, first), model.id, enrolment, now)
+        record = here.get(site_id, first)
+        cap, epsilon = first.max_examples or record.max_examples, first.epsilon or record.epsilon
+        record = limited(record, model.id, Enrolment(None, cap, settings=with_epsilon({}, epsilon)), now)
     token = {"token_hash": enrolment.token_hash, "expires_at": enrolment.expires_at, "moved": None}
     places = {"home": model.id, "models": record.models | {model.id: model.name}, "barred": record.barred - {model.id}}
     records = {
