@@ -56,6 +56,10 @@ File times used to tell a repeat from the same bytes made again. The answer now 
   [The site's record](site-identity.md) names its models for good. One of those that can no longer answer is a gap.
 - To see whether a model had receipts to file, each node sorted through the rows of all books. For 100 models with 150 rows in each of two books, that held its loop for 237 ms, up to four times a second. Looking up the newest version's last page takes 0.5 ms.
 
+## Under faults
+
+`tests/simulation/test_records.py` kills or pauses a node at a different moment after each publish, with one version kept, and then asks for every receipt.
+
 ## What remains
 
 - Without a stamp, or with extras, an upload of 0.7.0 is found only by the folder that sent it. Others get `unknown`. So does a saved copy of extras that were pushed from memory.

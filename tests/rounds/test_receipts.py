@@ -12,7 +12,7 @@ from exactmerge.formats.review import Measures
 from exactmerge.limits import EXAMPLES
 from exactmerge.rounds import books, erasure, receipts, retention
 from exactmerge.rounds.cutting import BATCH_BYTES, write_bytes
-from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds.facts import Enrolment, Identity, Moved
 from tests.rounds.toy import Toy
 
 TITLE = books.Title("m", receipts.BOOK)
@@ -79,3 +79,21 @@ def test_an_erasure_takes_its_site_out_and_no_late_page_brings_it_back(toy):
     assert not toy.commit(late) and filing(toy, "xy") is None and numbers_in_the_book(toy) == [y]
     with pytest.raises(Unavailable):
         receipts.file(toy.view(), "m", stale, blob)
+
+
+@pytest.mark.parametrize(
+    ("models", "moved", "in_doubt"),
+    [
+        ({"m1": "m"}, None, set()),
+        ({"m1": "m", "deleted": "old"}, None, {"", "deleted"}),
+        ({"m1": "m"}, Moved("old", 1, None), {"", "deleted", "foreign"}),  # as 0.7.0 left it after the deletion
+        ({"m1": "m", "living": "old"}, Moved("old", 1, None), set()),
+        ({"m1": "m", "living": "heir"}, Moved("m", 2, None), set()),
+    ],
+)
+def test_an_adapter_is_in_doubt_if_it_may_be_of_a_model_that_the_site_had_and_that_is_gone(
+    toy, models, moved, in_doubt
+):
+    record = Identity("hash", "m1", models, moved=moved)
+    is_in_doubt = partial(receipts.may_be_elsewhere, toy.view(), record, {"m1", "living"})
+    assert set(filter(is_in_doubt, ("", "m1", "deleted", "foreign"))) == in_doubt

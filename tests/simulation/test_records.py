@@ -4,6 +4,8 @@ import time
 from collections import Counter
 
 from exactmerge.client.admin.backup import back_up, restore, snapshots
+from exactmerge.client.http.transport import route
+from exactmerge.formats.api import UploadState
 from exactmerge.rounds import books
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.runner import simulate
@@ -45,3 +47,35 @@ def long_life(cluster):
 def test_records_leave_the_ledger_and_are_all_still_there():
     versions, loose, errors = simulate(long_life)
     assert versions == list(range(3, ROUNDS + 1, 3)) and loose <= 6 and not errors
+
+
+def struck_after_each_publish(cluster):
+    """Returns the number of uploads, the kept versions, and the rounds whose receipt is not given again."""
+    books.LOOSE_ROWS, books.AT_ONCE, books.VOLUME_BYTES = 4, 3, 300
+    nodes, admin = cluster.add_nodes(3), cluster.admin()
+    policy = {"min_sites": 1, "keep_versions": 1, "keep_uploads": 0}
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy=policy))
+    site = Trainer(load, *load.create().popitem())
+    for number in range(1, ROUNDS + 1):
+        site.pull()
+        site.train()
+        site.push()
+        admin.close_round("notes", number, wait=True)
+        time.sleep(number // 6 * 0.08)  # A node looks for receipts to file four times a second.
+        node = nodes[number % 3]
+        strike, heal = (node.kill, node.start) if number % 2 else (node.pause, node.resume)
+        strike()
+        time.sleep(3)
+        heal()
+        time.sleep(5)
+
+    def told(receipt):
+        path = route("models", "notes", "rounds", receipt.round, "uploads", receipt.upload)
+        return site.client.run(site.client.transport.get(path, UploadState)).receipt
+
+    given = [push.receipt for push in load.record.pushes]
+    return len(given), site.client.latest().kept, [each.round for each in given if told(each) != each]
+
+
+def test_every_receipt_is_filed_whichever_node_fails_after_its_publish():
+    assert simulate(struck_after_each_publish) == (ROUNDS, [0, ROUNDS], [])

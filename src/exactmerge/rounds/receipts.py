@@ -4,7 +4,7 @@ It only answers questions. No rule that accepts or counts an upload reads it.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Set
 
 import msgspec
 from msgspec import Struct
@@ -15,7 +15,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.review import Measures
 from exactmerge.rounds import books, key_of, participation
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.facts import BlobId, Identity
 from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.view import Model, View
 
@@ -69,6 +69,14 @@ def counted_in(view: View, model: Model, round: int) -> set[str]:
     keys = (books.Title(model.name, BOOK).rows + key(round, index) for index in range(page_count(model)))
     pages = (msgspec.json.decode(view.rows[each], type=Page) for each in keys if each in view.rows)
     return {line.upload for page in pages for line in page.read() if not line.set_aside}
+
+
+def may_be_elsewhere(view: View, record: Identity, searched: Set[str], model_id: str) -> bool:
+    """Whether an adapter of that model, or of any if none is named, may have counted at one that cannot tell."""
+    lost, moved = record.models.keys() - searched, record.moved
+    if moved and moved.times >= len(record.models) and moved.made_for != record.models[record.home]:
+        lost |= {model_id} - {each.id for each in view.models.values()}  # 0.7.0 kept no id of those that it deleted.
+    return model_id in lost if model_id else bool(lost)
 
 
 def _line(model: Model, receipt: Receipt, measures: Measures, set_aside: bool) -> Line:

@@ -86,10 +86,7 @@ async def find(call: Call, sought: Sought) -> Found:
     site_id, record = identities.of(services.view, own, site)
     left = [each for each in identities.enrolled_at(services.view, site, site_id, record) if each.version >= 0]
     models = {each.id: each for each in (own, *left)}
-    lost = record.models.keys() - models.keys()  # They were deleted, or have erased the site.
-    if record.moved and record.moved.times >= len(record.models):  # 0.7.0 forgot the deleted ones.
-        lost |= services.view.gone
-    unsure = bool(lost) and sought.model_id in ("", *lost)
+    unsure = receipts.may_be_elsewhere(services.view, record, models.keys(), sought.model_id)
     extras = {matrix.key for matrix in (await services.catalog.layout(own)).matrices if matrix.whole}
     for model in models.values():
         if model is own or sought.model_id in ("", model.id):
