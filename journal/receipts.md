@@ -60,6 +60,9 @@ File times used to tell a repeat from the same bytes made again. The answer now 
 
 `tests/simulation/test_records.py` kills or pauses a node at a different moment after each publish, with one version kept, and then asks for every receipt.
 
+The script `lost_upload_gets_receipt_after_upgrade` makes its model on 0.4.0 with today's client, which no longer serves old clusters. With 0.4.0's own commands for that step, it passes.
+`test_another_coding_gets_no_receipt_while_the_upload_is_lost` has its fault without the old release.
+
 ## What remains
 
 - Without a stamp, or with extras, an upload of 0.7.0 is found only by the folder that sent it. Others get `unknown`. So does a saved copy of extras that were pushed from memory.

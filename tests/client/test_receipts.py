@@ -148,3 +148,10 @@ def test_what_counted_at_a_model_that_the_site_has_left_is_never_called_refused(
     brief.tokens["a"] = admin.rotate_token(brief.model, "a")
     expected = (receipt.upload,) * 2 if then == "revoke" else ("forgotten", "unknown")
     assert answers(brief, "a", trained) == answers(brief, "a", unstamped) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/receipts.md")
+def test_a_form_that_counted_is_not_refused_at_the_model_that_the_site_has_left(brief):
+    trained, _ = pushed(brief, "a")
+    brief.model = moved(brief)
+    assert curl(brief, trained).get("outcome") != "refused"
