@@ -17,6 +17,7 @@ from safetensors.torch import load_file, save_file
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Factors, Site
+from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.train import Learner
 from tests.verify import training
 from tests.verify.training import QUIET, TOKENS, base, fit, fresh, loop, pulled, redrawn, resumed, trainable, wrapped
@@ -1029,6 +1030,51 @@ carried("rank 0, pushed as it is", lambda: loop(fresh()), as_it_is, **AT_RANK_0)
 carried("from rank 0 to rank 8", lambda: loop(fresh()), go_on(), onto=8, **AT_RANK_0)
 carried("on an earlier base", go_on(), go_on(path="stale"), OTHER_BASE)
 carried("the late adapter is resumed instead", go_on(), go_on(adapter="trained"), "stopped: .*trained from version 1")
+
+
+def carried_extra(title, load, train, processes=1, base="bf16"):
+    """The version must gain the late steps and the new ones, once each, and the proof must keep the work's age."""
+
+    def noting(name, load, train):
+        def script():
+            norm = (model := load()).base_model.model.model.norm.modules_to_save["default"].weight
+            if os.environ.get("RANK", "0") == "0":
+                torch.save(norm.detach().double(), name)
+            train(model)
+
+        return script
+
+    def learnt(name):
+        saved = load_file("trained/adapter_model.safetensors")["base_model.model.model.norm.weight"]
+        return saved.double() - torch.load(name)
+
+    @case(MERGED, f"carried: {title}")
+    def _(trial):
+        trial.begin(first=None, base=base, extras=["model.norm"])
+        trial.train(noting("late.pt", lambda: widened(pulled()), lambda model: loop(model, 2, 5e-5)))
+        late = learnt("late.pt")
+        trial.miss_round()
+        trial.admin("export", "before", dtype="float64")
+        trial.pull(8, carry="trained")
+        trial.train(noting("own.pt", load, train), processes)
+        if (outcome := trial.push()) == MERGED:
+            trial.admin("export", "merged", dtype="float64")
+            start, end = (load_file(f"{each}/model.safetensors")["model.norm.weight"] for each in ("before", "merged"))
+            assert (end - start - learnt("own.pt") - late).norm() < 0.02 * late.norm()
+            assert json.loads(Path("trained", PROOF_FILE).read_text()).get("since") == 0
+        return outcome
+
+
+def resuming(model):
+    fit(model, 2, save_steps=2)
+    fit(pulled().float(), 4, "out/checkpoint-2")
+
+
+carried_extra("extras, through a Trainer's checkpoint", lambda: pulled().float(), resuming)
+carried_extra("extras, through both halves", lambda: pulled(dtype=torch.float16).bfloat16().float(), loop)
+for kind in ("fsdp1", "fsdp2"):
+    carried_extra(f"extras, under {kind}", lambda: pulled().float(), partial(wrapped, kind), 2)
+carried_extra("extras of float32, under fsdp2", pulled, partial(wrapped, "fsdp2"), 2, "llama")
 
 
 def after_a_checkpoint(title, expected, then):

@@ -8,7 +8,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from exactmerge.arithmetic.types import FLOATS
+from exactmerge.arithmetic.types import FLOATS, Factors
 from exactmerge.checkpoints import passed_over
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.checkpoints.saved_config import check_held_config
@@ -72,6 +72,8 @@ class Examination:
             reached = self._as_loaded(reached, casts)
         elif not (reached or objections or strange or self._borrowers) and (carried := self._carried()):
             reached = self._as_loaded(carried, casts)
+        if not (reached or objections or self._borrowers) and (reached := self._of_pulled_adapter(casts)):
+            strange = []
         origin = reached or Proof(stamp=self._start.stamp.text(), marks=(), state="verified")
         if not origin.extras:
             extras = (Extra(at, held.extra_marks(at), found or (), found is None) for at, found in casts.items())
@@ -103,6 +105,25 @@ class Examination:
         """A pull that carries work has that in its own adapter, so a run on it looks like one on a plain pull."""
         known = [proof for proof in proofs.known(self._start.stamp, self._start.work) if proof.since is not None]
         return judging.resumed(self._held.trained(), self._start.stamp, known) if known else None
+
+    def _of_pulled_adapter(self, casts: dict[int, Casts | None]) -> Proof | None:
+        """The proof of the work that the pull carries, for a model with its factors that no mark fits, as a shard."""
+        held, start = self._held, self._start
+        known = [proof for proof in proofs.known(start.stamp, start.work) if proof.since is not None]
+        if not (known and start.base and start.stamp.rank):
+            return None
+        saved = judging.read_trained(start.base.with_name("adapter"), start.layout)
+        if not (proof := judging.resumed(saved, start.stamp, known)):
+            return None
+        moved, extras = {extra.matrix for extra in proof.extras if extra.moved}, []
+        for at, weight in held.extras.items():
+            found = casts[at]
+            if at in moved and not isinstance(values := saved[at], Factors):
+                found = casts_between(weight.cut(as_tensor(values)), weight.values())
+            if found is None:
+                return None
+            extras.append(Extra(at, held.extra_marks(at), found, at in moved))
+        return replace(proof, marks=held.factor_marks(), extras=tuple(extras))
 
     def _as_loaded(self, resumed: Proof, casts: dict[int, Casts | None]) -> Proof:
         """A checkpoint's extras may have been rounded on their way here. `casts` has those that are at the start."""
