@@ -28,6 +28,7 @@ The first rule made the precedent from the whole uploads, and kept the old one i
 | Two large sites of eight are short. The six small ones would set a measure that blocks both. | If some were short and the rest hold under three quarters of the old total, the old claims stay. |
 | Short uploads made later ones of the same round outliers. | They are left out of the round's own usual norm. |
 | A round is discarded since short claims made a true one dominant, and they became the measure. | The old one stays. |
+| One site of three is short in every round, or says so. The model then never got a precedent, and that site's update of 200 times the usual size was accepted. | The first precedent needs only a majority of whole uploads. If they are too few for a usual norm, the short ones fill up, and the median is still a whole one's. |
 | A site's own claim is taken off the last total, which no longer has it. | Not if it was short. |
 
 ## What it costs

@@ -125,3 +125,32 @@ def test_after_a_real_jump_the_status_counts_the_refused_sites_and_one_change_le
     assert precedents.clear(toy.view(), "m", 2) is None and not charges.standing(toy.model(), "a").has_precedent
     send(toy, "ab", 3000)
     assert precedents.refused_sites(toy.model()) == ["c"]
+
+
+def test_a_site_that_always_says_it_was_cut_short_is_guarded_like_the_others():
+    toy = Toy(sites="abc", refuse_outliers=True)
+    send(toy, "ab", 100)
+    send(toy, "c", 100, cut_short=True)
+    publish(toy)
+    with pytest.raises(Refused, match=OUTLIER):
+        send(toy, "c", 100, 200.0, cut_short=True)
+    with pytest.raises(Refused, match=DOMINANT):
+        send(toy, "c", 10_001, cut_short=True)
+
+
+def test_one_short_upload_of_three_in_the_first_round_blocks_nobody():
+    toy = Toy(sites="abc", refuse_outliers=True)
+    send(toy, "ab", 3000, 200.0)
+    send(toy, "c", 4, cut_short=True)
+    publish(toy)
+    send(toy, "cab", 3000, 200.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short round and two wrong claims leave equal numbers")
+def test_two_wrong_claims_do_not_bear_each_other_out_after_a_short_first_round():
+    toy = Toy(sites="abcde")
+    send(toy, "abcde", 4, cut_short=True)
+    publish(toy)
+    send(toy, "abc", 100)
+    send(toy, "de", 2_000_000)
+    assert obstacles.of(toy.model())

@@ -22,10 +22,14 @@ def after(model: Model) -> Precedent | None:
     if not receipts.counted:
         return obstacles.precedent_after_discard(model)
     whole = [receipt for receipt in receipts.counted if not receipts.measures[receipt.site].cut_short]
-    if len(whole) < WHOLE_SHARE * len(receipts.counted):
+    # Any measure is better than none, or one site of three could keep the guards off for good.
+    is_first = not last and 2 * len(whole) > len(receipts.counted)
+    if len(whole) < WHOLE_SHARE * len(receipts.counted) and not is_first:
         return last
     claims = obstacles.claims_of(whole)
+    # Two whole uploads give no usual norm by themselves. With a third, the median is still one of theirs.
     norms = outliers.usual_norms(receipts.measures[receipt.site] for receipt in whole)
+    norms = norms or outliers.usual_norms(receipts.measures[receipt.site] for receipt in receipts.counted)
     if last and len(whole) < len(receipts.counted) and claims.total < WHOLE_SHARE * last.claims.total:
         return replace(last, norms=norms)  # The few that were cut short may be the large sites.
     return Precedent(model.round.number, claims, norms)
