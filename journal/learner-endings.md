@@ -12,9 +12,11 @@ With `overlap`, `push` returns before the answer. `break` drops the generator, a
 | Raise in the main thread from outside | The error would appear at any later line. |
 | **Register C's `_exit` to run after Python has shut down** | Chosen. |
 
+A forked child inherits the handlers. It waited for an upload that only its parent had, and would have taken its exit code, so a child now forgets both.
+
 ## A loop that has ended was listed as alive
 
-A generator cannot tell `break` from a crash in the loop's body. It tells the cluster `finished` if its round was pushed, and else `stopped`. At the exit, an uncaught error adds `failed`.
+A generator cannot tell `break` from a crash in the loop's body. It tells the cluster `finished` if its round was pushed, and else `stopped`. At the exit, an uncaught error adds `failed`, unless it was at a prompt or in a notebook.
 We install no signal handler in a user's program, so one that a signal kills is listed as `silent` five minutes later.
 
 ## Late work and `max_update`
@@ -34,6 +36,9 @@ With several processes it heard no news, since they would have stopped at differ
 | A collective call in each read | One process may read it alone, as for a log. |
 | Agree by the count of reads | That reader would be out of step for good. |
 | **The first reader after each step sets the value in the launcher's store** | Chosen. The adapter's hash names the step, and nobody waits. |
+
+At first a second read after the same step gave the agreed value less the time since. With gradient accumulation, one process could then see 0 a batch before another, which would wait for its gradients.
+Now the answer stands until the next step. It is agreed anew after 100 reads, or a loop whose steps are all skipped would never end.
 
 ## The reference's biases
 

@@ -1,6 +1,7 @@
 """How a Learner's loop ends: its exit code, and what the admin sees."""
 
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -36,6 +37,8 @@ def start(federation, *command):
         ("holds", 1e-6, 3, ("stopped", True)),
         ("holds", 10, 0, ("finished", False)),
         ("crashes", 10, 1, ("stopped", True)),
+        ("forks", 1e-6, 3, ("stopped", True)),
+        ("mistypes in a notebook", 10, 0, ("finished", False)),
     ],
 )
 def test_a_programs_end_shows_in_its_exit_code_and_in_the_list_of_sites(federation, way, max_update, code, state):
@@ -44,6 +47,16 @@ def test_a_programs_end_shows_in_its_exit_code_and_in_the_list_of_sites(federati
         assert process.wait(400) == code
     assert listed(federation) == state
     assert (federation.folder / "site/notes.txt").read_text() == ("" if way == "crashes" else "still in the buffer")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a library installs no signal handler in a program")
+def test_a_program_that_a_signal_kills_is_listed_as_stopped(federation):
+    with start(
+        federation, Path(__file__).with_name("ends_early.py"), federation.folder / "site", "is killed"
+    ) as process:
+        if process.wait(400) != -signal.SIGTERM:
+            pytest.fail("it ended in another way")
+    assert listed(federation)[0] == "stopped"
 
 
 @pytest.mark.parametrize(("way", "state"), [("runs out", "finished"), ("pushes", "finished"), ("gives up", "stopped")])
@@ -80,3 +93,12 @@ def test_two_processes_that_go_by_the_seconds_left_stop_at_the_same_step_for_a_p
         finally:
             process.terminate()
     assert federation.admin.round_report(federation.model).sites[0].examples >= 3
+
+
+def test_two_processes_get_the_same_seconds_left_however_long_after_the_step_they_ask(federation):
+    federation.admin.set_policy(federation.model, round_every_s=600)
+    torchrun = ["-m", "torch.distributed.run", "--standalone", "--nproc-per-node", 2]
+    with start(
+        federation, *torchrun, Path(__file__).with_name("two_accumulate.py"), federation.folder / "site"
+    ) as process:
+        assert process.wait(400) == 0

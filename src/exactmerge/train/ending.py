@@ -3,6 +3,7 @@
 import atexit
 import ctypes
 import logging
+import os
 import sys
 import threading
 import weakref
@@ -23,6 +24,8 @@ HEARD = "_was_heard"  # on an error that has been raised to the program
 
 _endings: weakref.WeakSet["Ending"] = weakref.WeakSet()
 _lost: list[Exception] = []  # These outlive their Learners.
+os.register_at_fork(after_in_child=_endings.clear)
+os.register_at_fork(after_in_child=_lost.clear)
 
 
 def note_heard(error: Exception) -> None:
@@ -87,8 +90,8 @@ class Rounds(Generator[T, None, None], Generic[T]):
 
 
 def _crash() -> BaseException | None:
-    """The last error that nothing has caught."""
-    return getattr(sys, "last_value", None)
+    """The last error that nothing has caught. At a prompt or in a notebook, none ends the program."""
+    return None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
 
 
 def _at_exit() -> None:

@@ -7,7 +7,7 @@ import itertools
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -44,6 +44,7 @@ log = logging.getLogger(__name__)
 UNTOLD_PROGRESS = (
     0.25  # So the work of a loop that does not tell its progress goes at once when it has missed two rounds.
 )
+READS_OF_AN_ANSWER = 100  # Then several processes agree anew, so that a loop whose steps change nothing ends too.
 _serials = itertools.count()  # of a process's rounds, which every process of a site makes in the same order
 
 
@@ -88,7 +89,8 @@ class Round:
         self.bring: Callable[[Round, Trip[Arrival | None]], Arrival | None] | None = None
         self._learner, self._stamp, self._until, self._awaited = learner, learner.start, until, awaited
         self._pace, self._serial = pace, next(_serials)
-        self._agreed: dict[str, float] = {}  # when to stop, by the key under which the processes have agreed on that
+        self._agreed: dict[str, float] = {}  # the seconds left, by the key under which the processes have agreed
+        self._reads = Counter[str]()  # of the seconds left, by the adapter's hash
         self._deadline: Deadline | None = None
         self._followed: Deadline | None = None  # by `seconds_left`; it may be of a version that is not switched in yet
         self._upload_bytes, self._begun_at = 0.0, time.monotonic()
@@ -169,14 +171,14 @@ class Round:
         return max(0.0, self._stop_at() - time.monotonic())
 
     def _agreed_seconds_left(self, own_s: float) -> float:
-        """Processes hear news at different times, and must stop at the same step. The adapter's hash names it."""
+        """Processes must stop at the same batch, so the answer stands until the next step, which the hash shows."""
         learner = self._learner
-        key = f"{self._serial}/{frozen.fingerprint(learner.live.trained())}"
-        if key in self._agreed:
-            return max(0.0, self._agreed[key] - time.monotonic())
-        left_s = learner.group.first_word(key, own_s)
-        self._agreed[key] = time.monotonic() + left_s
-        return left_s
+        step = frozen.fingerprint(learner.live.trained())
+        self._reads[step] += 1
+        key = f"{self._serial}/{step}/{self._reads[step] // READS_OF_AN_ANSWER}"
+        if key not in self._agreed:
+            self._agreed[key] = learner.group.first_word(key, own_s)
+        return self._agreed[key]
 
     def time_is_up(self) -> bool:
         """Ask after each step. True if another would make the push late, or the round has ended.
@@ -260,6 +262,7 @@ class Round:
             return self.receipt
         learner.group.forget_words(self._agreed)
         self._agreed.clear()
+        self._reads.clear()
         is_private = self._is_private(metrics)
         learner.scorer.may_file = learner.send_losses and not is_private
         if self._awaited:

@@ -4,6 +4,7 @@ import atexit
 import contextlib
 import functools
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -49,13 +50,15 @@ class Schedule:
         self._is_sampled = False  # Then the next round is unlikely to draw this site, so it does not train ahead.
 
     def rounds(self, count: int | None) -> Iterator[Round]:
-        learner, done = self._learner, 0
+        learner, done, process = self._learner, 0, os.getpid()
         last: Round | None = None  # the last that took place
         round: Round | None = None
         state: Activity = "stopped"
         trouble: Trouble | None = None
 
         def leave() -> None:
+            if os.getpid() != process:  # A forked child has no upload under way, and does not speak for the site.
+                return
             self._site.transport.presence.say("active")
             try:
                 learner.settle()
