@@ -536,3 +536,25 @@ def test_an_adapter_in_another_format_is_not_called_cut_short(site, has_a_checkp
     if has_a_checkpoint:
         (saved / "checkpoint-2").mkdir()
     assert refusal(site.pull, 4, carry=saved) == "invalid"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a push sends its folder as it is")
+def test_carried_work_does_not_take_the_new_steps_past_max_update(federation, site):
+    late = step(site, 0)
+    close(federation)
+    site.pull(4, carry=late)
+    pull = pull_in(site.workspace.folder)
+    own = next(
+        each for at, each in read_trained(late, pull.layout).items() if pull.layout.matrices[at].module == MODULE
+    )
+    one_step = 1e-4 * own.scale * np.linalg.norm(own.a.sum(0)) / np.linalg.norm(federation.merged)
+    federation.admin.set_policy(federation.model, max_update=1.2 * float(one_step))
+    try:
+        site.push(step(site, 1), 1)
+    except Refused as refused:
+        if "max_update" not in str(refused):
+            raise
+        # Two steps must be too large, and one not, or this test shows nothing.
+        site.push(step(site, 1, site.pull(4).adapter), 1)
+        raise AssertionError("the round's own step was refused with the late one") from refused
+    assert close(federation) == [1]

@@ -1,6 +1,8 @@
 """A pull writes again only what can have changed."""
 
 import contextlib
+import errno
+import fcntl
 import json
 import mmap
 import os
@@ -143,3 +145,17 @@ def test_a_file_that_is_opened_during_a_pull_writes_into_no_new_start(in_two_fil
                 site.pull(rank=4)
         held = path.stat()
         assert site.pull(rank=4).version == 1 and not os.path.samestat(held, path.stat())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a lease shows that nobody can write to a file")
+def test_fixed_tensors_are_written_once_without_leases_too(in_two_files, monkeypatch):
+    def without_leases(file, command, *rest, real=fcntl.fcntl):
+        if command == fcntl.F_SETLEASE:
+            raise OSError(errno.EINVAL, "no leases here")
+        return real(file, command, *rest)
+
+    monkeypatch.setattr(fcntl, "fcntl", without_leases)
+    site = in_two_files.site()
+    with (site.pull(rank=4).base / FIXED).open("rb") as first:
+        in_two_files.advance()
+        assert os.path.samestat(os.fstat(first.fileno()), (site.pull(rank=4).base / FIXED).stat())

@@ -182,3 +182,16 @@ def test_a_push_gets_through_a_proxy_that_resets_large_bodies(cluster, tmp_path,
     relay.rule = reset_if_large
     assert federation.site(urls=relay.url, patience_s=10).push(trained, examples=1).round == 1
     assert federation.close().sites == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="libuv joins the parent's threads when a process exits")
+def test_a_forked_child_can_end_as_a_program_does(cluster):
+    script = (
+        "import os, sys; from exactmerge import Admin; Admin(*sys.argv[1:]).whoami()\n"
+        "sys.exit(os.wait()[1] if os.fork() else 0)"
+    )
+    url = cluster.url.replace("127.0.0.1", "localhost")  # Those threads look up names.
+    done = subprocess.run([sys.executable, "-c", script, url, cluster.admin_token])
+    if done.returncode not in (0, signal.SIGSEGV):
+        pytest.fail("the parent has failed")
+    assert done.returncode == 0

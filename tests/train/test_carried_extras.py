@@ -1,6 +1,7 @@
 """A fresh adapter may leave some of the model's extras alone, and a pulled one trains them all."""
 
 import shutil
+import subprocess
 
 import pytest
 import torch
@@ -8,6 +9,7 @@ from peft import LoraConfig, PeftModel, get_peft_model
 from transformers import AutoModelForCausalLM
 
 from exactmerge import Refused
+from exactmerge.formats.proof import PROOF_FILE
 from tests.train.federation import TOKENS, Federation, gap
 from tests.train.test_experts import site_of
 from tests.train.test_overlap import push_for
@@ -105,3 +107,23 @@ def test_such_work_is_refused_if_the_folder_has_lost_it(cluster, tmp_path, tiny_
     shutil.copy(tmp_path / "on/adapter_config.json", kept)
     with pytest.raises(Refused, match="only the folder of that pull keeps the work whole"):
         site.push(tmp_path / "on", 1)
+
+
+@pytest.mark.parametrize("loaded", ["float32", "bfloat16"])
+def test_curl_sends_such_work_once_or_is_refused(cluster, tmp_path, tiny_model, loaded):
+    federation = Federation(cluster, tmp_path, tiny_model("llama", "bfloat16"), ["q_proj"], max_rank=4, extras=["norm"])
+    site = site_of(federation, "site")
+    work = small_step(site.pull(4), tmp_path / "late", "bfloat16", True)
+    push_for(federation.learner("other", rank=4))
+    federation.close()
+    work += small_step(site.pull(4, carry=tmp_path / "late"), tmp_path / "on", loaded, True)
+    before = federation.merged().model.norm.weight
+    files = {"config": "adapter_config.json", "weights": "adapter_model.safetensors", "proof": PROOF_FILE}
+    curl = ["curl", "-sS", "-H", f"Authorization: Bearer {federation.token('site')}"]
+    curl += [f"-F{field}=@{tmp_path / 'on' / name}" for field, name in files.items()]
+    answer = subprocess.check_output([*curl, f"{cluster.url}/v1/models/{federation.model}/adapters?examples=1"])
+    assert (b"only the folder of that pull" if loaded == "bfloat16" else b'"round":2') in answer
+    assert site.push(tmp_path / "on", 1).round == 2
+    federation.close()
+    assert (federation.merged().model.norm.weight - before - work).norm() < 0.01 * work.norm()
+    assert site.pull(4, carry=tmp_path / "on").carried.state == "counted"
