@@ -44,6 +44,17 @@ The model's own safeguards still go back to the stricter of two policies, and th
 
 `python -m tests.rounds.walks 10000` then held. The naive model and the rules were written by one author, so they can share a wrong idea. Where two clusters diverge, the walks check less, and [chosen stories](../tests/rounds/test_ended_tokens.py) stand in.
 
+## What the walks missed
+
+A second, model-run review ran the naive model against real clusters, widened the walks to 86 sites, and planted ten bugs in the rules. The walks found four, and other tests of the rules three.
+They did not look at `epsilon`, at whether a model that must be locked is, or at the set of ended tokens. They now do, and a story covers a revocation beside a rival's take-over.
+
+- With two sites, no write came near the ledger's limit. Each was guarded by the site's enrolment at every model that it had been at, so after two take-overs a restore of 40 sites was refused. The record's own guard covers the models that a site has left.
+- Enrolling a site again, after too old a restore, lifted its cap and `epsilon`, and a restore of the right snapshot kept that. The naive model shared the idea.
+- A restore changed the sites of a running model without a word, if another cluster had backed up to the same place. It now names them.
+
+An erasure leaves the cap and `epsilon` in the record. If it cleared them, a site that is let back in after a restore would train without its `epsilon`.
+
 ## Older data
 
 A mark by name cannot be decoded, and does not say whose token it means. [old_sites.py](../src/exactmerge/rounds/old_sites.py) tries each site's name against the marks that its snapshot has not seen, and errs towards ending the token.
@@ -60,5 +71,7 @@ Letting a running ledger always win would not have helped a restore onto empty d
 
 With 50,000 sites, a record takes 237 bytes beside the enrolment's 322, and each change adds an event. Records of deleted models stay for good. An import enrols 40 sites in a write, where it did 100.
 Planning a restore of those sites took 9 s on the node's loop, which is longer than its lease. Skipping equal records made that 4 s, and it runs in a thread.
+
+On etcd with those sites, beside the last release on a busy machine, a snapshot took 33 MB against 16, an import 34 s against 14, a restore 40 s against 30, and a recovery 12 s against 3. A request cost the same.
 
 The aim was fewer lines, and it was missed. The files of these parts had 3,056 lines, and have 3,167. Of those, 223 only read older data.

@@ -184,6 +184,23 @@ def test_a_backup_that_has_lost_every_snapshot_does_not_pass_for_a_new_one(feder
     assert back_up(federation.admin, folder)
 
 
+def test_a_restore_names_what_it_has_changed_of_a_model_that_was_there(federation, start_cluster, caplog):
+    admin, drill, model = federation.admin, admin_of(start_cluster(nodes=1)), federation.model
+    admin.add_sites(model, ["capped", "revoked", "untouched"]), admin.cap_site(model, "capped", 10)
+    admin.set_policy(model, token_lifetime_s=86400)
+    other = admin.create_model("other", federation.base)
+    first = back_up(admin, folder := federation.folder / "backup").snapshot
+    restore(drill, folder)
+    drill.cap_site(model, "capped", None), drill.revoke_token(model, "revoked")
+    drill.set_policy(model, token_lifetime_s=None)
+    back_up(drill, folder)
+    admin.delete_model("other", other.id)
+    restore(admin, folder, ["other"], first)
+    assert [site.revoked for site in admin.sites(model)] == [False, True, False]
+    (said,) = (line for line in caplog.messages if "was here already" in line)
+    assert model in said and "token_lifetime_s=None, the token, cap or epsilon of 'capped', 'revoked'" in said
+
+
 def status_of(cluster, token):
     return request(cluster.url, "GET", "/v1/me", token).status
 

@@ -159,6 +159,19 @@ def _warn_of_safeguards(saved: SavedModel, restored: SavedModel) -> None:
         log.warning("%s keeps what was set after the snapshot: %s", restored.name, ", ".join(kept))
 
 
+def _warn_of_bystander(was: SavedModel, now: SavedModel) -> None:
+    """For a model that the cluster had before the restore. What lasts of its sites is merged too."""
+    before, after = (
+        {site: (each.token_hash, Limits.of(each)) for site, each in model.sites.items()} for model in (was, now)
+    )
+    lifetime_s = now.policy.token_lifetime_s
+    changed = [f"token_lifetime_s={lifetime_s}"] if lifetime_s != was.policy.token_lifetime_s else []
+    if sites := [site for site in sorted(before) if after.get(site, before[site]) != before[site]]:
+        changed.append(f"the token, cap or epsilon of {listed(sites, 100)}")
+    if changed:
+        log.warning("%s was here already, and has changed during the restore: %s", now.name, ", ".join(changed))
+
+
 def _put_back_admins(admin: Oversight, source: Backup) -> None:
     if source.admins:
         admin.run(admin.transport.ask("POST", route("restore", "admins"), object, source.admins, WORK_S))
@@ -255,7 +268,10 @@ def restore(
             admin, archive, lacking, taken.backup, found.snapshots, cluster, accept_exposure
         )
     ids, restored = {model.id for model in chosen}, tuple(model.name for model in lacking)
-    present = [model for model in facts_of(admin, look=True).models if model.id in ids]
+    afterwards = facts_of(admin, look=True)
+    for was in cluster.models:
+        _warn_of_bystander(was, afterwards.model(was.id) or was)
+    present = [model for model in afterwards.models if model.id in ids]
     for model in present:
         if model.name in restored:
             saved = next(each for each in picked if each.id == model.id)
