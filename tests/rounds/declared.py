@@ -11,6 +11,10 @@ from exactmerge.rounds import tables
 _PARTS = {"PATH": ".+", "NUMBER": r"\d+", "ROUND": r"\d+"}
 
 
+def table_of(key):
+    return tables.TABLES[key.partition("/")[0]]
+
+
 @cache
 def _forms(name):
     table = tables.TABLES[name]
@@ -30,6 +34,6 @@ def _is_of(value, kind):
 
 
 def check_fact(key, value):
-    pattern, kinds = _forms(key.partition("/")[0])
-    assert pattern.fullmatch(key), f"{key} is not {tables.table_of(key).key}"
+    pattern, kinds = _forms(table_of(key).name)
+    assert pattern.fullmatch(key), f"{key} is not {table_of(key).key}"
     assert any(_is_of(value, kind) for kind in kinds), f"{key} is declared as {kinds}, and has {value[:200]}"

@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
-from exactmerge.rounds import admin, history, identities, retention
+from exactmerge.rounds import admin, history, key_of, retention
 from exactmerge.rounds.facts import BlobId, Enrolment, Placed
 from tests.rounds.toy import LAYOUT, Toy
 
@@ -54,7 +54,7 @@ def test_no_write_that_was_decided_before_the_deletion_lands_after_it(toy):
     late.append(toy.publishing())
     assert toy.commit(deleting(toy))
     assert not any(map(toy.commit, late))
-    assert keys_of_models(toy) == {"deleted/m1", "safeguards/m1", "reached/m1", *map(identities.key, view.identities)}
+    assert keys_of_models(toy) == {"deleted/m1", "safeguards/m1", "reached/m1", *map(key_of.identity, view.identities)}
     assert toy.commit(creating(toy, "m2"))
     assert not any(map(toy.commit, late))
 

@@ -12,7 +12,7 @@ from exactmerge.rounds.facts import Asked, Outcome, Person, Ranking, Refusals, V
 from exactmerge.rounds.ledger import Delete, Put, Transaction
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.tables import KEEP, MERGE, MODEL, MODEL_ID, NODE, ROLL_BACK, STRICTER, TABLES, UNITE, owned_by
-from tests.rounds.declared import check_fact
+from tests.rounds.declared import check_fact, table_of
 from tests.rounds.toy import Toy
 
 # A restore writes down in these what it has done, and each write moves a stretch on.
@@ -20,7 +20,7 @@ MARKED = {"model", "restored", "source", "stretch"}
 
 
 def facts_of(toy, table):
-    return {key: json.loads(fact.value) for key, fact in toy.keys.items() if tables.table_of(key) is table}
+    return {key: json.loads(fact.value) for key, fact in toy.keys.items() if table_of(key) is table}
 
 
 def live_on(toy, n):
@@ -103,7 +103,7 @@ def test_a_deletion_leaves_nothing_that_the_model_owns(states, table):
 def test_what_is_kept_by_a_models_id_outlives_it(states, table):
     _, later, deleted, restored = states[table.name]
     assert any(states[table.name]), "live_on does not write this table"
-    assert later.keys() <= deleted.keys() or table.name in ("sealed", "lifetime")  # The deletion says what held last.
+    assert later.keys() <= deleted.keys()
     assert deleted.keys() <= restored.keys()
 
 

@@ -19,6 +19,7 @@ from exactmerge.rounds import (
     erasure,
     expiry,
     going_back,
+    key_of,
     lineage,
     people,
     retention,
@@ -81,7 +82,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
             apply(admin.logged(Transaction((), ()), now, "exclude", f"{model.name}: {without}"))
         if not is_lossless:
             current = lineage.forked(current, now, accepts_exposure, returning.reached(view, model.id))
-        put(Put(f"model/{model.name}", encode(current)))
+        put(Put(key_of.model(model.name), encode(current)))
     if not is_lossless:  # A revocation may be among the losses.
         ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):

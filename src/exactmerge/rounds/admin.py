@@ -48,8 +48,6 @@ from exactmerge.rounds.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
-SEALED = "sealed/"  # with a model's id: it was deleted under `seal_uploads`, which a restore must not lift
-
 
 def logged(transaction: Transaction | None, now: float, action: str, detail: str) -> Transaction | None:
     if transaction is None:
@@ -140,8 +138,6 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
         *leftovers(model),
         Put(key_of.deleted(model_id), encode(view.deletions.get(model_id, 0) + 1)),
     )
-    if model.version >= 0 and model.policy.seal_uploads != (SEALED + model_id in view.raw):
-        writes += (Put(SEALED + model_id, b"1") if model.policy.seal_uploads else Delete(SEALED + model_id),)
     if model.version >= 0:
         writes += (safeguards.at_deletion(model),)
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"

@@ -30,6 +30,7 @@ from exactmerge.rounds import (
     going_back,
     history,
     identities,
+    key_of,
     participation,
     people,
     returning,
@@ -65,7 +66,6 @@ Withheld = Literal["role", "sealed"]
 STORED = "backed_up"  # the key of the time of the newest snapshot that a backup is known to hold
 LAST_SNAPSHOTS = "last_snapshots"  # the id of the last one that was stored in each place
 PLACES = 100  # of which the ledger keeps that
-SOURCE = "source/"  # with a model's id: the position of the snapshot that it was last restored from. It outlives it.
 FIRST_WITH_RECORDS = 8  # of the formats: the first in which each site has an Identity
 PAST_LIVES = 4  # of a model, that the ledger keeps. A snapshot from before those counts as a rival history.
 
@@ -242,7 +242,7 @@ def _lineage(view: View) -> Lineage:
 
 
 def lives_of(view: View, model: Model) -> tuple[Life, ...]:
-    fact = view.raw.get(f"restored/{model.name}")
+    fact = view.raw.get(key_of.restored(model.name))
     past = msgspec.json.decode(fact.value, type=tuple[Life, ...]) if fact and fact.value else ()
     return (*past, Life(view.generation(model).deletions, _lineage(view)))
 
@@ -260,7 +260,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         or (blob.model_id == model.round.model_id and copies.kind == "records")
         or (blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions)
     ]
-    order = sorted(model.entries, key=lambda site: (view.revision_of(f"entry/{model.name}/{site}"), site))
+    order = sorted(model.entries, key=lambda site: (view.revision_of(key_of.entry(model.name, site)), site))
     # A site that was asked to score the held version may fetch it after the backup.
     may_be_shown = any(ask.version == model.round.number for ask in model.asked.requests.values())
     return SavedModel(
@@ -347,7 +347,7 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         sources={
             model_id: msgspec.json.decode(fact.value, type=Position)
             for model_id in sorted(view.gone)
-            if (fact := view.raw.get(SOURCE + model_id)) and fact.value
+            if (fact := view.raw.get(key_of.source(model_id))) and fact.value
         },
     )
 
@@ -374,7 +374,7 @@ def is_restored(view: View, saved: SavedModel) -> bool:
 
 
 def begin(view: View, saved: SavedModel) -> Transaction | None:
-    model, key = view.models.get(saved.name), f"model/{saved.name}"
+    model, key = view.models.get(saved.name), key_of.model(saved.name)
     if is_restored(view, saved) or (model and model.round == _placeholder(saved)):
         return None
     writes = (Put(key, encode(_placeholder(saved))), *(admin.leftovers(model) if model else ()))
@@ -392,7 +392,7 @@ def restoring(view: View, name: str, model_id: str) -> Is:
     model = view.model(name, unfinished=True)
     if model.version >= 0 or model.round.model_id != model_id:
         raise Refused(f"model {name} is not being restored from this backup", "conflict")
-    return view.unchanged(f"model/{name}")
+    return view.unchanged(key_of.model(name))
 
 
 def _check_same(view: View, name: str, model_id: str, begun: Is) -> None:
@@ -421,7 +421,7 @@ def _site_steps(view: View, saved: SavedModel, now: float) -> list[Decide]:
         record, later = heard.records.get(enrolment.id), safeguards.as_format_7_knew(view, saved.id, site, enrolment)
         if record and later and not record.events:
             heard.records[enrolment.id] = identities.limited(record, saved.id, later, 0.0)
-    erased = (Put(f"site/{saved.name}/{site}", encode(each)) for site, each in saved.sites.items() if each.erased)
+    erased = (Put(key_of.site(saved.name, site), encode(each)) for site, each in saved.sites.items() if each.erased)
     return [*going_back.steps(view, [heard], now, saved), *_writing(view, batches(erased))]
 
 
@@ -431,10 +431,9 @@ def _writing(view: View, some: Iterable[Sequence[Put]]) -> list[Decide]:
 
 def _policy(view: View, saved: SavedModel) -> Put:
     policy = safeguards.as_the_ledger_knows(view, saved.id, saved.policy)
-    policy = replace(policy, seal_uploads=policy.seal_uploads or admin.SEALED + saved.id in view.raw)
     if terms := expiry.terms_of(view, saved.id):
         policy = replace(policy, token_lifetime_s=terms.lifetime_s)
-    return Put(f"policy/{saved.name}", encode(policy))
+    return Put(key_of.policy(saved.name), encode(policy))
 
 
 def _is_in_doubt(view: View, saved: SavedModel) -> bool:
@@ -455,16 +454,16 @@ def _book_facts(saved: SavedModel) -> Iterator[Put]:
 def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
     """Those that go back. Uploads of the round under way go one by one, as revisions give their order."""
     name = saved.name
-    entries = {site: Put(f"entry/{name}/{site}", encode(entry)) for site, entry in saved.entries.items()}
+    entries = {site: Put(key_of.entry(name, site), encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
-    yield [Put(f"history/{name}", encode(saved.history))]
+    yield [Put(key_of.history(name), encode(saved.history))]
     yield from batches([tokens.still_locked(view, saved.id)] * _is_in_doubt(view, saved))
-    yield from batches([Put(f"version/{name}/{number}", encode(item)) for number, item in saved.versions.items()])
-    yield from batches([Put(f"pin/{name}/{number}", b"1") for number in saved.pins])
-    yield [Put(f"asked/{name}", encode(saved.asked)), Put(f"ranking/{name}", encode(saved.ranking))]
-    yield [Put(f"restored/{name}", encode(saved.lives[-PAST_LIVES:]))]
-    yield from batches(Put(SOURCE + saved.id, encode(life.lineage.position)) for life in saved.lives[-1:])
-    yield from batches([Put(f"means/{name}/{item.round}", encode(item)) for item in saved.metrics])
+    yield from batches([Put(key_of.version(name, number), encode(item)) for number, item in saved.versions.items()])
+    yield from batches([Put(key_of.pin(name, number), b"1") for number in saved.pins])
+    yield [Put(key_of.asked(name), encode(saved.asked)), Put(key_of.ranking(name), encode(saved.ranking))]
+    yield [Put(key_of.restored(name), encode(saved.lives[-PAST_LIVES:]))]
+    yield from batches(Put(key_of.source(saved.id), encode(life.lineage.position)) for life in saved.lives[-1:])
+    yield from batches([Put(key_of.means(name, item.round), encode(item)) for item in saved.metrics])
     yield from batches(_book_facts(saved))
     yield from batches(list(entries.values()))
     yield from ([entry] for entry in current)

@@ -19,6 +19,7 @@ from exactmerge.rounds import (
     admin,
     exposure,
     identities,
+    key_of,
     obstacles,
     participation,
     rules,
@@ -32,16 +33,14 @@ from exactmerge.rounds.ledger import Delete, Put, Transaction, Write, joined
 from exactmerge.rounds.scores.sheets import Batch
 from exactmerge.rounds.view import Model, View
 
-SITE_TABLES = ("entry", "refusal")  # with a key TABLE/MODEL/SITE
-
 
 def _own_keys(name: str, site: str) -> list[str]:
-    return [f"{table}/{name}/{site}" for table in SITE_TABLES]
+    return [key_of.entry(name, site), key_of.refusal(name, site)]
 
 
 def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     """Ends its token, and takes it out of the round under way."""
-    model, key = view.model(name), f"site/{name}/{site}"
+    model, key = view.model(name), key_of.site(name, site)
     if (old := model.sites.get(site)) is None:  # The ledger keeps this refusal, and so must not get the name.
         raise Refused(f"model {name} has no site of that name", "not_found")
     alias, current = participation.alias(model, old), model.round
@@ -61,7 +60,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     writes.append(tokens.ended(current.model_id, mark))
     if not old.erased:
         writes.append(
-            Put(f"site/{name}/{alias}", encode(replace(left, unused=old.unused and site not in model.entries)))
+            Put(key_of.site(name, alias), encode(replace(left, unused=old.unused and site not in model.entries)))
         )
     current = replace(
         current,
@@ -75,12 +74,12 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         doomed = (entry.upload, model.held.blob) if model.held else (entry.upload,)
         dropped = current.dropped - {site, tag(site)} | {tag(alias)}
         current = replace(current, dropped=dropped, erased=(*current.erased, *doomed))
-        writes += [Put(f"entry/{name}/{alias}", encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
+        writes += [Put(key_of.entry(name, alias), encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
         writes += admin.redirect(view, model, current).writes
         detail += f"; its upload to round {entry.round} is set aside"
     elif current != model.round:
-        writes.append(Put(f"model/{name}", encode(current)))
-    guards = tuple(map(view.unchanged, (f"model/{name}", f"asked/{name}", key, *_own_keys(name, site))))
+        writes.append(Put(key_of.model(name), encode(current)))
+    guards = tuple(map(view.unchanged, (key_of.model(name), key_of.asked(name), key, *_own_keys(name, site))))
     return admin.logged(
         Transaction(tuple(dict.fromkeys((*guards, *revoking.guards))), tuple(writes)), now, "erase_site", detail
     )
@@ -217,7 +216,7 @@ def leave_version(
         raise Unavailable(f"version {number} or the round changed during the erasure", "busy")
     alias = participation.alias(model, admin.enrolment_of(view, name, receipt.site))
     version = exposure.renamed(version, receipts, receipt.site, alias)
-    (guards, copies), key = rules.register(view, placed, "records"), f"version/{name}/{number}"
+    (guards, copies), key = rules.register(view, placed, "records"), key_of.version(name, number)
     writes: list[Write] = [
         Put(key, encode(replace(version, blob=placed.blob.hash, moved_to=placed.blob.round))),
         copies,
@@ -225,8 +224,8 @@ def leave_version(
         Delete(model.blob(receipt.upload, number).key("upload")),
     ]
     if old.round == model.round.number:
-        writes.append(Put(f"model/{name}", encode(replace(model.round, erased=(*model.round.erased, old.hash)))))
-    return Transaction((view.unchanged(f"model/{name}"), view.unchanged(key), *guards), tuple(writes))
+        writes.append(Put(key_of.model(name), encode(replace(model.round, erased=(*model.round.erased, old.hash)))))
+    return Transaction((view.unchanged(key_of.model(name)), view.unchanged(key), *guards), tuple(writes))
 
 
 def leave_upload(view: View, name: str, receipt: Receipt) -> Transaction | None:
@@ -252,10 +251,11 @@ def next_write(view: View, name: str, site: str, alias: str) -> Transaction | No
     if alias_during(view.model(name), site) != alias:
         return None
     old, new = (encode(quote(each))[1:-1] for each in (site, alias))
-    facts = (fact for key, fact in view.raw.items() if key.startswith((f"outcome/{name}/", f"refusal/{name}/")))
+    prefixes = key_of.outcome(f"{name}/"), key_of.refusal(name, "")
+    facts = (fact for key, fact in view.raw.items() if key.startswith(prefixes))
     naming = (Put(fact.key, fact.value.replace(old, new)) for fact in facts if fact.value and old in fact.value)
     writes: tuple[Write, ...] = tuple(next(cut(naming, write_bytes), ()))
-    writes = writes or tuple(map(Delete, (f"site/{name}/{site}", *_own_keys(name, site))))
+    writes = writes or tuple(map(Delete, (key_of.site(name, site), *_own_keys(name, site))))
     return Transaction(tuple(view.unchanged(write.key) for write in writes), writes)
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import quote
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, expiry, identities, old_sites, returning, tokens, withdrawal
+from exactmerge.rounds import admin, expiry, identities, key_of, old_sites, returning, tokens, withdrawal
 from exactmerge.rounds.cutting import BATCH_BYTES, cut, write_bytes
 from exactmerge.rounds.facts import Enrolment, Identity
 from exactmerge.rounds.intents import Decide
@@ -128,7 +128,7 @@ class _Merging:
         for model in view.models.values() if expiry.TERMS in kept else ():
             policy = replace(model.policy, token_lifetime_s=expiry.decode_terms(kept[expiry.TERMS]).lifetime_s)
             if model.id == model_id and model.version >= 0 and policy != model.policy:
-                writes.append(Put(f"policy/{model.name}", encode(policy)))
+                writes.append(Put(key_of.policy(model.name), encode(policy)))
         return Transaction(tuple(view.unchanged(write.key) for write in writes), tuple(writes)) if writes else None
 
     def sites(self, view: View, site_ids: Sequence[str]) -> Transaction | None:

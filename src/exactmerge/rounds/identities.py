@@ -12,17 +12,13 @@ from msgspec.structs import replace
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import asked_epsilon, with_epsilon
-from exactmerge.rounds import tokens
+from exactmerge.rounds import key_of, tokens
 from exactmerge.rounds.facts import Enrolment, Event, EventKind, Identity
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
 
 Records = dict[str, Identity]  # by id
 _NO_TOKEN = {"token_hash": None, "moved": None}
-
-
-def key(site_id: str) -> str:
-    return f"identity/{site_id}"
 
 
 def name_digest(site: str) -> str:
@@ -95,9 +91,9 @@ def recorded(view: View, site: str, records: Records, enrolments: Mapping[str, E
     """
     guards, writes, copies = list[str](), list[Put](), dict[str, Enrolment]()
     for site_id, record in records.items():
-        guards.append(key(site_id))
+        guards.append(key_of.identity(site_id))
         if record != (was := view.identities.get(site_id)):
-            writes.append(Put(key(site_id), encode(record)))
+            writes.append(Put(key_of.identity(site_id), encode(record)))
         if was and was.token_hash and was.token_hash != record.token_hash:
             writes.append(tokens.ended(was.home, was.token_hash))
         copies |= {model.name: model.sites[site] for model in enrolled_at(view, site, site_id, record)}
@@ -106,7 +102,7 @@ def recorded(view: View, site: str, records: Records, enrolments: Mapping[str, E
         copy = as_at(records[enrolment.id], model.id, enrolment) if enrolment.id in records else enrolment
         is_changed = copy != model.sites.get(site)
         if is_changed or copy.token_hash:  # The record's guard covers the models that it has left, which may be many.
-            guards.append(f"site/{name}/{site}")
+            guards.append(key_of.site(name, site))
         if is_changed:
             writes.append(Put(guards[-1], encode(copy)))
     return Transaction(tuple(map(view.unchanged, guards)), tuple(dict.fromkeys(writes)))

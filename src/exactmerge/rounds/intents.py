@@ -79,7 +79,7 @@ def same_model(view: View, intent: Intent) -> tuple[Guard, ...]:
     """Version 0 is written when a model is created or restored, and goes only with the model."""
     if intent.model is None:
         return ()
-    first = view.unchanged(f"version/{view.model(intent.model).name}/0")
+    first = view.unchanged(key_of.version(view.model(intent.model).name, 0))
     if first.revision > intent.revision:
         raise Refused(f"the request was made before this model {intent.model} existed; look again", "conflict")
     return (first,)

@@ -74,9 +74,9 @@ class Lasting:
         return found
 
     def facts(self) -> Iterator[tuple[str, bytes]]:
-        yield from ((identities.key(site_id), encode(record)) for site_id, record in self.records.items())
+        yield from ((key_of.identity(site_id), encode(record)) for site_id, record in self.records.items())
         yield from ((key_of.reached(model_id), encode(version)) for model_id, version in self.reached.items())
         for model_id, marks in self.ended.items():
-            yield from ((f"token/{model_id}/ended/{mark}", b"1") for mark in sorted(marks))
+            yield from ((key_of.token(model_id, mark), b"1") for mark in sorted(marks))
         for model_id, items in self.dates.items():
             yield from ((expiry.key(model_id, item), value) for item, value in items.items())

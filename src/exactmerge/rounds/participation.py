@@ -11,7 +11,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
-from exactmerge.rounds import books
+from exactmerge.rounds import books, key_of
 from exactmerge.rounds.cutting import cut
 from exactmerge.rounds.facts import Enrolment
 from exactmerge.rounds.ledger import Put, Transaction
@@ -49,7 +49,7 @@ def numbering(view: View) -> Iterator[Callable[[View], Transaction | None]]:
     def step(view: View, name: str, sites: list[tuple[str, Enrolment]]) -> Transaction | None:
         known = view.models[name].sites if name in view.models else {}
         left = ((site, each) for site, each in sites if site in known and not known[site].number)
-        writes = tuple(Put(f"site/{name}/{site}", encode(each)) for site, each in left)
+        writes = tuple(Put(key_of.site(name, site), encode(each)) for site, each in left)
         return Transaction(tuple(view.unchanged(write.key) for write in writes), writes) if writes else None
 
     for model in [model for model in view.models.values() if model.version >= 0]:

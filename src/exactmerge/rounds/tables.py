@@ -99,7 +99,7 @@ _DECLARED = (
     Table("blob/MODELID.ROUND/KIND/HASH", facts.Copies, MODEL, ROLL_BACK),  # So do the log's blobs.
     Table("deleted/MODELID", int, MODEL_ID, STRICTER, "deletions"),  # how often, since a restore can bring it back
     Table("source/MODELID", "lineage.Position", MODEL_ID, ROLL_BACK),  # of the snapshot that it was last restored from
-    Table("sealed/MODELID", Mark, MODEL_ID, KEEP),  # Its uploads were sealed when it was last deleted.
+    Table("sealed/MODELID", Mark, MODEL_ID, KEEP),  # left by format 7, whose `safeguards` say the same
     Table("lifetime/MODELID", object, MODEL_ID, KEEP),  # left by format 7
     Table("safeguards/PATH", "Policy | safeguards.Limits", MODEL_ID, STRICTER),  # MODELID; format 7 added /DIGEST
     Table("token/MODELID/ended/DIGEST", Mark, MODEL_ID, MERGE),  # of a token that has ended, or an erased name
@@ -109,10 +109,6 @@ _DECLARED = (
     Table("locked/MODELID", "Mark | str | list[str]", MODEL_ID, UNITE, "locked"),  # until the admin confirms its sites
 )
 TABLES = {table.name: table for table in _DECLARED}
-
-
-def table_of(key: str) -> Table:
-    return TABLES[key.partition("/")[0]]
 
 
 def check_declared(transaction: Transaction) -> None:

@@ -14,6 +14,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
+from exactmerge.rounds import key_of
 from exactmerge.rounds.ledger import Put
 from exactmerge.rounds.view import Model, View
 
@@ -21,7 +22,7 @@ DIGITS = 32  # of a digest
 
 
 def ended(model_id: str, token_hash: str) -> Put:
-    return Put(f"token/{model_id}/ended/{token_hash[:DIGITS]}", b"1")
+    return Put(key_of.token(model_id, token_hash[:DIGITS]), b"1")
 
 
 def erased(site: str) -> str:
@@ -42,7 +43,7 @@ def was_erased_since(site: str, seen: Collection[str], later: Collection[str]) -
 
 
 def all_ended(view: View, model_id: str) -> frozenset[str]:
-    prefix = ended(model_id, "").key
+    prefix = key_of.token(model_id, "")
     return frozenset(key.removeprefix(prefix) for key in view.raw if key.startswith(prefix))
 
 
@@ -71,7 +72,7 @@ def as_listed(view: View, model: Model, site: SiteStatus) -> SiteStatus:
 
 
 def lock(model_id: str) -> Put:
-    return Put(f"locked/{model_id}", b"1")
+    return Put(key_of.locked(model_id), b"1")
 
 
 def awaited(model: Model) -> Put:
@@ -80,12 +81,12 @@ def awaited(model: Model) -> Put:
     It has the model's name, and after that the names in the tokens that it has taken over.
     """
     made_for = {each.moved.made_for for each in model.sites.values() if each.moved and each.token_hash}
-    return Put(lock(model.round.model_id).key, encode([model.name, *sorted(made_for)] if made_for else model.name))
+    return Put(key_of.locked(model.id), encode([model.name, *sorted(made_for)] if made_for else model.name))
 
 
 def still_locked(view: View, model_id: str) -> Put:
     """For a restore under way, whose sites are awaited until it ends."""
-    key = lock(model_id).key
+    key = key_of.locked(model_id)
     return Put(key, view.raw[key].value or b"") if key in view.raw else lock(model_id)
 
 
@@ -93,7 +94,7 @@ def _unrestored(view: View) -> Iterator[tuple[str, object, list[str]]]:
     """Each lock without a finished model: its id, its name if it is awaited, and the names in the tokens it took."""
     finished = {each.round.model_id for each in view.models.values() if each.version >= 0}
     for model_id in view.locked - view.gone - finished:
-        names = msgspec.json.decode(view.raw[lock(model_id).key].value or b"1")
+        names = msgspec.json.decode(view.raw[key_of.locked(model_id)].value or b"1")
         own, *made_for = names if isinstance(names, list) else [names]
         yield model_id, own, made_for
 

@@ -6,7 +6,7 @@ Its lasting record has, for each model, the newest version that it may have trai
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused, quote
-from exactmerge.rounds import admin, identities, obstacles
+from exactmerge.rounds import admin, identities, key_of, obstacles
 from exactmerge.rounds.facts import Identity, Round, tag
 from exactmerge.rounds.ledger import Transaction, joined
 from exactmerge.rounds.view import Model, View
@@ -29,7 +29,7 @@ def declare(view: View, name: str, site: str, version: int, now: float) -> Trans
         record = covering(record, each.id, each.version)
     heeded = {each.name: replace(each.sites[site], withdrawals=record.withdrawals) for each in models}
     keys = [f"{table}/{each.name}" for each in models for table in ("model", "asked")]
-    keys += [f"entry/{each.name}/{site}" for each in models]
+    keys += [key_of.entry(each.name, site) for each in models]
     steps = [identities.recorded(view, site, {site_id: record}, heeded), Transaction((*map(view.unchanged, keys),), ())]
     detail = f"{name}: {quote(site)}, up to version {record.withdrawn[model.id]}"
     for each in (each for each in models if _can_take_back(each, site)):

@@ -262,7 +262,7 @@ def rank(view: View, name: str, newest: int, sheets: Sequence[Sheet], now: float
     ends = policy.plateau is not None and len(stale) >= policy.plateau and not policy.ended
     if ranking == was and not ends:
         return None
-    relied_on = (key_of.ranking(name), key_of.policy(name), key_of.asked(name), f"version/{name}/{best or 0}")
+    relied_on = (key_of.ranking(name), key_of.policy(name), key_of.asked(name), key_of.version(name, best or 0))
     guards, writes = tuple(map(view.unchanged, relied_on)), (Put(key_of.ranking(name), encode(ranking)),)
     if not ends:
         return Transaction(guards, writes)
