@@ -31,9 +31,23 @@ These were judged by reading, and none was built.
 | The same cluster recorded the first version's sites, and they are the same | A site may have sent other work. If not, the version is identical, and the old uploads to the next round are valid again. |
 | The same cluster recorded at the deletion that it had published nothing since | This is sound unless a standby cluster went on from the snapshot. It needs a fact that outlives the model and that each recovery must clear, and it does not help on empty disks, where most restores happen. |
 
+## The rounds after the first
+
+At first only one round was held. But the careful admin, who waits for the same sites, makes the same version again. The next round then starts where its lost twin did, and was published unasked with whoever came.
+
+The table `reached` now has the highest version that sites may have of each model. A deletion writes it, and so does `going_back.steps`, from every ledger, note and snapshot that it unites. Each round up to that version is held.
+A discard does not end this, since the rounds after it start from much the same weights as lost ones.
+
+| Option, judged by reading | Why not |
+|---|---|
+| Stop holding once a version differs from its twin | A start that differs by one upload still gives a close estimate, and the twin's hash may be lost |
+| Hold every later round until the admin ends it | It needs no fact, but it stops each restore that lost nothing for a second decision, which the admin has nothing to base on |
+| Let an approval of the open round cover them all | The same command, run twice, would accept fifty rounds. They take `--round` with the last one's number |
+| Let sites report what they have seen | One site could then hold any number of rounds, and a read would write |
+
 ## What it does not cover
 
-Only one round is held. If its version comes out identical to the first, the next round starts from weights that the sites have trained from before, as after a rollback. The manual says so.
+A new cluster knows only the backup. Rounds that were published after its newest snapshot are not held, but for the first. That is a known issue, with a test.
 
 ## Tests
 

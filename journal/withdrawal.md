@@ -9,14 +9,18 @@ In the first two, the calls are the same whether or not a record has gone. The m
 ## The decision
 
 The site's lasting record has, for each model, the newest version at its last withdrawal. The cluster refuses an upload that starts from that version or an earlier one.
-Work can reach a later start only by being carried, and each carry asks the cluster first, so `fates.decide` drops it. A cover therefore needs no new field.
-A release before 0.8.0 carries without asking, so its covers are taken to be four versions older than they say. That leaves one way past: an old release carries, and curl or a new release sends the result.
+Work can reach a later start only by being carried, and each carry asks the cluster first, so `fates.decide` drops it.
+A release before 0.8.0 carries without asking, so its covers are taken to be four versions older than they say.
+Curl or a new release can send its work too, so a cover has the proof's `since`. We took that to be enough, until a run of the old release showed that its verifier drops `since` at the first step on carried work. So its proofs get the four versions too.
 
 - **The upload in the round under way is set aside.** Leaving it would count withdrawn records for as long as a round stays open or held, and a lost copy would stop the round. It stays only where a held version was fetched, since the second merge would then hand over exactly that update.
 - **The site sits out that round.** A checkpoint from before and one from after have the same start, and nothing else in them tells the time.
 - **The record also counts withdrawals, and each enrolment notes how many it has heeded.** A model that comes back with fewer is of a time before one, whatever its version numbers, so its own newest version is barred too.
 - **The barred version never falls.** A restored round can give the very same version again, and old work on that would fit it. This costs the site the rounds that the restore lost.
 - **The folder keeps a note,** and declares again if the cluster lacks it. After a restore on empty disks that may be the only record.
+
+- **A version that the model never had is refused,** unless the model has been put back. A mistyped 1000 would have stopped a federation of three for as many rounds.
+- **A node that a recovery has missed sets the upload aside** as it brings its news. That uses the same rule as a restore. The rule once lacked the exception for a fetched version, so in a round that had lost an erased upload, any node's start gave the update away.
 
 ## Options that were not built
 

@@ -148,11 +148,13 @@ def test_work_that_an_earlier_release_carried_past_it_is_refused_by_its_proof():
     toy.round(), toy.round()
     model = toy.model()
 
-    def offer(since):
+    def offer(since, format=Proof.NEWEST):
         cover = Cover("y", 2, model.versions[2].manifest, 1, True, format=Cover.NEWEST)
-        cover = cover.with_verdict(verdict_of(Proof("stamp", (), "verified", since=since)))
+        cover = cover.with_verdict(verdict_of(Proof("stamp", (), "verified", since=since, format=format)))
         rules.check_offer(model, rules.Offer("m", "old", cover, "old", "hash", 1.0))
 
     offer(1), offer(None)
     with pytest.raises(Refused, match="withdrawn"):
         offer(0)
+    with pytest.raises(Refused, match="withdrawn"):
+        offer(None, format=1)  # That verifier leaves `since` out of a run that began on carried work.

@@ -26,7 +26,7 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import bundle
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.own_code import COVER_NAME_BYTES, Name, check_allowed_by_site, shortened
+from exactmerge.formats.own_code import COVER_NAME_BYTES, UNSEEN, Name, check_allowed_by_site, shortened
 from exactmerge.formats.pack import ROW, Buffer, Header, digest
 from exactmerge.formats.proof import Mask, TrainingId, Verdict
 
@@ -90,6 +90,8 @@ class Cover(Document, frozen=True):
     @property
     def oldest_start(self) -> int:
         """The first version that some of its steps may have been taken on."""
+        if self.verified and UNSEEN in self.own_code:  # A verifier before 0.8.0 forgot a carry at the next step.
+            return self.version - limits.CARRIED_VERSIONS
         return self.version if self.since is None else min(self.version, self.since)
 
     def with_verdict(self, verdict: Verdict, is_private: bool = False) -> "Cover":
