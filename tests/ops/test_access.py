@@ -159,6 +159,14 @@ def test_a_caller_gets_nothing_that_is_not_its_own(world, caller):
     assert world.state() == before
 
 
+def test_a_program_with_the_user_agent_of_aiohttp_sees_the_whole_policy(world):
+    def policy(agent):
+        path, headers = MODEL.format(model=world.federation.model), {"User-Agent": agent}
+        return request(world.cluster.url, "GET", path, world.tokens["admin"], headers=headers).json["policy"]
+
+    assert policy("Python/3.12 aiohttp/3.12.0") == policy("curl/8.5.0")
+
+
 def test_no_site_can_read_or_take_over_an_upload(world):
     pack = world.call(f"GET {UPLOAD}/pack", "auditor").body
     assert pack.startswith(b"EMPK")

@@ -70,12 +70,14 @@ def test_a_revocation_after_the_restore_of_an_older_snapshot_holds_for_a_later(f
 
 def test_a_snapshot_from_before_a_lifetime_comes_back_with_it(federation, caplog):
     admin, model, folder = federation.admin, federation.model, federation.folder / "backup"
-    back_up(admin, folder)
+    before = back_up(admin, folder).snapshot
     admin.set_policy(model, token_lifetime="1d")
-    ends = [site.expires_at for site in admin.sites(model)]
-    delete(admin, model)
-    assert restore(admin, folder).locked == () and "token_lifetime_s=86400" in caplog.text
-    assert all(ends) and [site.expires_at for site in admin.sites(model)] == ends
+    after, ends = back_up(admin, folder).snapshot, [site.expires_at for site in admin.sites(model)]
+    for snapshot in (after, before):
+        delete(admin, model)
+        assert restore(admin, folder, snapshot=snapshot).locked == ()
+        assert ("token_lifetime_s=86400" in caplog.text) == (snapshot == before)
+        assert all(ends) and [site.expires_at for site in admin.sites(model)] == ends
 
 
 def test_a_revocation_at_a_later_heir_reaches_a_rebuilt_cluster(federation, start_cluster):

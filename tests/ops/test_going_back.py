@@ -229,7 +229,7 @@ def test_a_snapshot_that_has_a_model_from_an_earlier_one_revives_no_token(federa
     restore(other, folder)
     other.confirm_sites(model)
     assert [status_of(cluster, federation.tokens[site]) for site in ("stayer", "revoked", "erased")] == [200, 401, 401]
-    assert "erased" in other.round_report(model).missing
+    assert other.round_report(model).missing == ("erased", "revoked", "stayer")
     assert [(row.site, row.excluded) for row in other.round_report(model).sites] == [("erased", True)]
     assert other.model_status(model).policy.seal_uploads or "0.7.0" in earlier
 

@@ -53,14 +53,19 @@ def fleet():
 @pytest.mark.parametrize("heirs", [["heir"], ["heir", "last"]])
 @pytest.mark.parametrize("ending", ENDINGS)
 def test_a_token_stays_ended_though_a_deleted_model_had_taken_it_over(fleet, ending, heirs):
-    tokens, before = (add(fleet), add(fleet, site="y"), add(fleet, "other")), fleet.copy()
+    tokens, before = (*(add(fleet, site=site) for site in "xyz"), add(fleet, "other")), fleet.copy()
     for source, heir in zip(["m", *heirs], heirs, strict=False):
         fleet.take_over(heir, source, next(clock))
     for heir in heirs:
         fleet.delete(heir, next(clock))
-    ENDINGS[ending](fleet, "m")
-    go_back(fleet, before, fleet.view)
-    assert places(fleet, *tokens) == [None, "m", "other"]
+    own, after = ENDINGS[ending](fleet, "m"), fleet.copy()
+    fleet.set_token("m", "y", None, next(clock))
+    latest = fleet.copy()
+    for copy, third in ((before, "m"), (after, None)):  # In the later copy, z is with the deleted heir.
+        go_back(fleet, copy, latest)
+        assert places(fleet, *tokens) == [None, None, third, "other"]
+        assert fleet.view.models["m"].valid_tokens == bool(third) + bool(own)
+        assert not own or places(fleet, own) == ["m"]
 
 
 @pytest.mark.parametrize("way", ["an undo", "a node that returns"])
@@ -80,6 +85,32 @@ def test_a_later_word_on_a_site_ends_a_token_that_its_history_has_never_heard_of
     works = not ending and (was_enrolled or way == "an undo")
     assert places(fleet, lost) == ["m" if works else None]
     assert places(fleet, *filter(None, [first, own])) == [None] * bool(first) + ["m"] * bool(own)
+
+
+def test_a_returning_node_spares_only_the_sites_that_were_enrolled_after_the_recovery(fleet):
+    old, copy = add(fleet, site="before"), fleet.copy()
+    lost = add(fleet), rotate(fleet)
+    fleet.set_token("m", "before", rotated := new_site_token("m", "before"), next(clock))
+    away = go_back(fleet, copy)
+    anew = add(fleet), add(fleet, site="last")
+    fleet.hear(away, next(clock))
+    assert places(fleet, old, *lost) == [None] * 3 and places(fleet, rotated, *anew) == ["m"] * 3
+
+
+@pytest.mark.parametrize("cap", [None, 5000])
+def test_a_recovery_gives_no_site_the_cap_of_its_namesake(fleet, cap):
+    add(fleet), fleet.cap("m", "x", 5, next(clock))
+    earlier = fleet.copy()
+    ENDINGS["erased"](fleet, "m")
+    token = add(fleet)
+    fleet.cap("m", "x", cap, next(clock))
+    go_back(fleet, fleet.copy(), earlier)
+    assert places(fleet, token) == ["m"] and fleet.view.models["m"].sites["x"].max_examples == cap
+
+
+def test_a_start_writes_nothing_about_sites_that_have_their_records(fleet):
+    add(fleet), fleet.cap("m", "x", 5, next(clock)), fleet.set_lifetime("m", 86400.0, next(clock))
+    assert not going_back.upgrade(fleet.view, next(clock))
 
 
 def test_a_revocation_holds_against_a_later_rotation_that_has_not_seen_it(fleet):

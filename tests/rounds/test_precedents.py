@@ -37,7 +37,7 @@ def pause(toy, paused):
 
 @pytest.mark.parametrize("told_by", ["the cover", "the pause"])
 @pytest.mark.parametrize("is_first", [False, True])
-@pytest.mark.parametrize("sites", ["abc", "abcdefg"])
+@pytest.mark.parametrize("sites", ["ab", "abc", "abcdefg"])
 def test_a_round_that_was_cut_short_sets_no_measure(sites, is_first, told_by, monkeypatch):
     toy, accept = Toy(sites=sites + "z", refuse_outliers=True), rules.accept
 
@@ -54,7 +54,8 @@ def test_a_round_that_was_cut_short_sets_no_measure(sites, is_first, told_by, mo
         pause(toy, False)
     publish(toy)
     send(toy, sites, 3000, 200.0)
-    refuse(toy, "z", 3000, 2000.0, OUTLIER)
+    if len(sites) > 2:  # Two updates do not say what is usual.
+        refuse(toy, "z", 3000, 2000.0, OUTLIER)
     if is_first:
         send(toy, "z", 2_000_000, 200.0)
         assert [each.code for each in obstacles.of(toy.model())] == ["dominant_site"]

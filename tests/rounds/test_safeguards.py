@@ -45,6 +45,25 @@ def test_a_sites_own_limits_are_the_last_that_it_was_given_and_its_other_setting
     assert (Limits.of(toy.model().sites["x"]), toy.model().sites["x"].settings["lr"]) == (Limits(later, later), 1)
 
 
+@pytest.mark.parametrize(("was", "own"), [(None, 9000), (8000, 9000), (8000, 700)])
+def test_a_stricter_model_takes_no_later_limit_from_a_site(was, own):
+    def limit_all(limit):
+        changes = {"max_examples": limit, "settings": {"epsilon": limit} if limit else {}}
+        toy.take([lambda view: admin.set_policy(view, "m", changes, 0)])
+
+    toy = Toy()
+    limit_all(was)
+    early = snapshot(toy)
+    limit_all(500)
+    assert toy.commit(admin.set_cap(toy.view(), "m", "x", own, 0))
+    assert toy.commit(admin.set_site_settings(toy.view(), "m", "x", {"epsilon": own}, 0))
+    restore_in_place(toy, early)
+    assert [Limits.of(each) for each in (toy.model().sites["x"], toy.model().policy)] == [
+        Limits(own, own),
+        Limits(500, 500),
+    ]
+
+
 def test_a_restore_gives_no_site_the_cap_of_its_namesake():
     def enrol(token, cap):
         assert toy.commit(admin.add_sites(toy.view(), "m", {"north": Enrolment(token, cap)}, 0))

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, verify
 from exactmerge.deploy.local import down
 from exactmerge.formats.upload import COUNTED
-from tests.client.federation import contents, distance, make_base, weights, with_adapter
+from tests.client.federation import Federation, contents, distance, make_base, weights, with_adapter
 from tests.client.roles import auditor
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 from tests.upgrade.releases import LAST, ROOT, ROUNDING, SHARDED, UNSHARDED, built, needs_history, run_as
@@ -127,6 +128,44 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
     refused = run_as(earlier, upgraded.url, upgraded.admin_token, "restore", "--from", folder, "--check")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+@pytest.mark.parametrize("commit", [SHARDED, LAST])
+def test_sites_of_an_earlier_release_go_on_beside_new_ones(cluster, tmp_path, commit):
+    last, federation = built(commit), Federation(cluster, tmp_path)
+    new, token = federation.site("new"), federation.admin.add_site(federation.model, "old")
+    work = tmp_path / "old"
+
+    def as_old(*command):
+        done = run_as(last, cluster.url, token, *command)
+        assert done.returncode == 0, done.stderr
+
+    for tolerance in (0.0, TOLERANCE):
+        federation.admin.set_policy(federation.model, upload_tolerance=tolerance)
+        as_old("pull", "--rank", "8", "--out", work)
+        start = new.pull(rank=8)
+        assert contents(start.base) == contents(work / "base")
+        new.push(federation.train(start), examples=10)
+        trained = federation.train(SimpleNamespace(adapter=work / "adapter"))
+        as_old("push", trained, "--from", work, "--examples", "20")
+        federation.close()
+        assert audit(auditor(federation.admin), federation.model).verdict == "passed"
+    as_old("pull", "--rank", "8", "--out", work)
+    assert contents(new.pull(rank=8).base) == contents(work / "base")
+    refused = run_as(last, cluster.url, auditor(federation.admin).transport.token, "audit", federation.model)
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+@pytest.mark.parametrize("commit", [SHARDED, LAST])
+def test_an_admin_of_an_earlier_release_creates_a_model_that_new_sites_train(cluster, tmp_path, commit):
+    options = (commit, "--base", make_base(tmp_path / "base"), "--min-sites", "1")
+    created = run_as(built(commit), cluster.url, cluster.admin_token, "model", "create", *options)
+    assert created.returncode == 0, created.stderr
+    admin = Admin(cluster.url, cluster.admin_token)
+    site = Site(cluster.url, admin.add_site(commit, "a"), tmp_path / "a")
+    site.push(train(site.pull(rank=8), tmp_path / "trained", 0), examples=10, assume_start=True)
+    admin.close_round(commit, wait=True, timeout=120)
+    assert audit(auditor(admin), commit).verdict == "passed"
 
 
 def test_an_earlier_cluster_refuses_a_new_sites_upload_whose_cover_it_would_not_heed(tmp_path):
