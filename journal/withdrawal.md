@@ -20,7 +20,8 @@ Curl or a new release can send its work too, so a cover has the proof's `since`.
 - **The folder keeps a note,** and declares again if the cluster lacks it. After a restore on empty disks that may be the only record.
 
 - **A version that the model never had is refused,** unless the model has been put back. A mistyped 1000 would have stopped a federation of three for as many rounds.
-- **A node that a recovery has missed sets the upload aside** as it brings its news. That uses the same rule as a restore. The rule once lacked the exception for a fetched version, so in a round that had lost an erased upload, any node's start gave the update away.
+- **A node that a recovery has missed sets the upload aside** as it brings its news.
+- **A round that comes back loses the upload even if its version may have been fetched,** since it is held anyway. The upgrade at a node's start once applied that rule to any round with an erased upload, which gave the update away.
 
 ## Options that were not built
 

@@ -7,7 +7,19 @@ from exactmerge.errors import Refused
 from exactmerge.formats.proof import Proof, verdict_of
 from exactmerge.formats.upload import Cover
 from exactmerge.limits import CARRIED_VERSIONS
-from exactmerge.rounds import admin, erasure, lineage, migration, obstacles, rules, sampling, status, withdrawal
+from exactmerge.rounds import (
+    admin,
+    backup,
+    erasure,
+    lineage,
+    migration,
+    obstacles,
+    returning,
+    rules,
+    sampling,
+    status,
+    withdrawal,
+)
 from exactmerge.rounds.scores import asking
 from tests.rounds.toy import Toy
 
@@ -158,3 +170,13 @@ def test_work_that_an_earlier_release_carried_past_it_is_refused_by_its_proof():
         offer(0)
     with pytest.raises(Refused, match="withdrawn"):
         offer(None, format=1)  # That verifier leaves `since` out of a run that began on carried work.
+
+
+def test_a_restore_sets_it_aside_though_a_site_might_have_fetched_the_snapshots_version():
+    toy = Toy(hold=True)
+    upload(toy, "y"), toy.round()
+    assert toy.commit(asking.request(toy.view(), "m", ["held"], ["z"], 0))
+    (saved,) = backup.snapshot(toy.view(), 0).models
+    assert toy.commit(withdrawing(toy)) and counted(toy) == "x"
+    toy.delete(), toy.restore(saved, accepts_exposure=False)
+    assert counted(toy) == "x" and "y" in returning.missing(toy.model())

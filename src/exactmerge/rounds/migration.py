@@ -132,7 +132,7 @@ def next_write(view: View) -> Transaction | None:
     """Records one of the facts that those releases left only in the admin log."""
     for model in view.models.values():
         # Before 0.8.0, an erased site's upload that came back stayed in its round, and stopped it.
-        seen = tokens.all_ended(view, model.id) if model.round.erased else None
+        seen = tokens.all_ended(view, model.id) if model.round.erased and model.round.has_returned else None
         if seen is not None and (current := erasure.set_aside_again(view, model, model.round, seen)[0]) != model.round:
             return admin.redirect(view, model, current)
         for fact in _unrecorded(view, model) if model.version >= 0 else ():

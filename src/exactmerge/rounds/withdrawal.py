@@ -45,8 +45,6 @@ def covering(record: Identity, model_id: str, version: int) -> Identity:
 
 def overtaken_uploads(model: Model, current: Round) -> list[str]:
     """The sites that count in this round, though another history has heard that they have withdrawn records since."""
-    if model.asked.shown == current.number:  # See `_can_take_back`.
-        return []
     barred = (
         site
         for site, each in model.sites.items()
@@ -59,7 +57,8 @@ def overtaken_uploads(model: Model, current: Round) -> list[str]:
 def set_aside_overtaken(view: View, now: float) -> Transaction | None:
     """For one model at a time, once a node has brought news of withdrawals that a recovery had missed."""
     for model in view.models.values():
-        if model.version >= 0 and (sites := overtaken_uploads(model, model.round)):
+        overtaken = overtaken_uploads(model, model.round) if model.version >= 0 else ()
+        if sites := [site for site in overtaken if _can_take_back(model, site)]:
             without = replace(model.round, dropped=model.round.dropped.union(map(tag, sites)))
             detail = f"round {without.number} goes on without the withdrawn uploads of {obstacles.listed(sites, 100)}"
             return admin.logged(admin.redirect(view, model, without), now, "exclude", f"{model.name}: {detail}")
