@@ -59,6 +59,7 @@ def test_a_restore_revives_no_token_that_the_last_release_keeps_ended_and_seldom
             listed = {each.token_hash for model in taken.models if model.name == name for each in model.sites.values()}
             own, dead = homes(fleet, walk), listed - {None} - theirs.keys() - walk["homes"].keys()
             assert not dead & own.keys() and working.items() <= own.items(), (seed, number, name)
+            assert listed & walk["homes"].keys() - {None} <= own.keys(), "a token that worked at the upgrade is lost"
             ended, kept = ended + len(dead), kept + len(listed & own.keys())
             lost += len(listed & theirs.keys() - own.keys())
     assert ended > 500 and kept > 500 and lost < kept / 50, (ended, kept, lost)

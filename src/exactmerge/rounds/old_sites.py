@@ -43,7 +43,11 @@ def _occasions(marks: Set[str], least_deletions: int) -> list[int | str]:
 def ended_by_name(sources: Sequence[Lasting], ended: Ended) -> Iterator[tuple[str, str]]:
     """The ids of models, with the digests of their tokens that such marks end. `ended` has the marks of all sources."""
     recorded = {each.token_hash for source in sources for each in source.records.values() if each.events}
-    kept = [{each.token_hash for model in source.models for each in model.sites.values()} for source in sources]
+    kept = [  # A record outlasts its model, which a restore finds deleted.
+        {each.token_hash for model in source.models for each in model.sites.values()}
+        | {each.token_hash for each in source.records.values()}
+        for source in sources
+    ]
 
     def is_outlived(token_hash: str, model_id: str, mark: str) -> bool:
         return any(
