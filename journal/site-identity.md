@@ -63,6 +63,9 @@ A mark by name cannot be decoded, and does not say whose token it means. [old_si
 It first lost 70 of the 1,138 that the last release keeps. 21 were rotated sites, which a restore of too old a snapshot had listed as revoked. 36 met a namesake's mark at a model that they had never come from.
 Both are mended, and 13 remain, which `site rotate` lets back in. A lifetime that was set on a model that was deleted before the upgrade is still lost. Such snapshots come back locked.
 
+The walks also asked only about tokens that still worked after the deletion which precedes a restore. In 900 of them, 124 restores lost a token that had worked at the upgrade and that the snapshot listed.
+The proof that a token had outlived a mark was its enrolment, which the deletion removes. Its record now counts too. None is lost, and none revives.
+
 Those walks had no lifetimes. Random commands on real clusters, answered by both releases, showed that restoring one model could change another's `--token-lifetime`, which ended all its tokens or revived expired ones.
 An older restore had put that lifetime back, and a snapshot of the history that it gave up had the later date. Such a restore now counts as setting the lifetime.
 Letting a running ledger always win would not have helped a restore onto empty disks. The price is that a restore of the given-up snapshot keeps the lifetime that was in force at the upgrade, and says so.
