@@ -39,12 +39,35 @@ def test_a_refused_push_goes_through_once_the_code_is_allowed_and_the_next_round
     assert round.push(1) and names(federation) == [()]
 
 
-@pytest.mark.parametrize("allowed", [NAME, ()])
-def test_a_restart_goes_on_from_refused_work_only_if_it_allows_the_code(federation, allowed):
-    step(round := next(federation.learner("site", rank=2).rounds(overlap=True)), is_hooked=True)
+def refused(federation, overlap=False, **options):
+    step(round := next(federation.learner("site", rank=2).rounds(overlap=overlap)), is_hooked=True)
     with pytest.raises(Refused, match=NAME):
-        round.push(1)
-    learner = federation.learner("site", rank=2, own_code=allowed)
-    step(round := next(learner.rounds(1, overlap=True)), is_hooked=False)
+        round.push(1, **options)
+    return answers(round)
+
+
+@torch.no_grad()
+def answers(round):
+    return round.model(input_ids=TOKENS).logits
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("allowed", [NAME, ()])
+def test_a_restart_goes_on_from_refused_work_only_if_it_allows_the_code(federation, allowed, overlap):
+    trained = refused(federation, overlap)
+    round = next(federation.learner("site", rank=2, own_code=allowed).rounds(1, overlap=overlap))
+    assert torch.allclose(answers(round), trained, atol=1e-5) == bool(allowed)
+    step(round, is_hooked=False)
     round.push(1)
     assert round.receipt and names(federation) == [(NAME,) if allowed else ()]
+
+
+@pytest.mark.parametrize("why", ["private", "late"])
+def test_without_overlap_refused_work_is_kept_neither_if_private_nor_past_its_round(federation, why):
+    refused(federation, metrics={"epsilon": 1.0} if why == "private" else None)
+    if why == "late":
+        step(round := next(federation.learner("other", rank=2).rounds()), is_hooked=False)
+        round.push(1)
+        federation.close()
+    step(round := next(federation.learner("site", rank=2, own_code=NAME).rounds()), is_hooked=False)
+    assert round.push(1) and names(federation) == [()]

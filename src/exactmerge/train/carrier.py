@@ -114,6 +114,16 @@ class Carrier:
             return False
         return latest.receipt is None or latest.receipt.round <= left.work.stamp.version
 
+    def has_refused_work(self, stamp: Stamp) -> bool:
+        """Whether it holds work on this very version that was trained with own code, as a refused push leaves it."""
+        return bool((left := self._held()) and left.own_code and left.work.stamp.manifest == stamp.manifest)
+
+    def begin_saving(self, stamp: Stamp) -> None:
+        """Let `save` keep the steps on this version, in a round that has taken up no work."""
+        if self._group.leads and not self._under_way:
+            begun = self._live.begun()
+            self._under_way = Unsent(Work(stamp, stamp.version), begun, {}, begun, Claim())
+
     def put_in(self, stamp: Stamp, fate: Fate | None) -> Carried | None:
         """Add the work to the model, which has just been set to this version."""
         carried = self._group.lead("carry", lambda: self._put_in(stamp, fate))

@@ -276,6 +276,9 @@ class Round:
         if (verdict := self._verdict()).state != "verified" or is_private:
             self._carry_nothing()
         if unallowed(verdict.own_code, verdict.allowed_code):
+            if not (is_private or self._carried):  # also without `overlap`
+                self._carries = True
+                learner.carrier.begin_saving(self._stamp)
             self.keep()  # A restart that allows the code goes on from this work.
             check_allowed_by_site(verdict.own_code, verdict.allowed_code)
         try:

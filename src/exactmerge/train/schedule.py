@@ -176,7 +176,7 @@ class Schedule:
         round = learner.note_round(Round(learner, self._pace, stamp.version + 1, latest.settings, self._until))
         round.begin(deadline, learner.upload_bytes(latest))
         self._is_sampled = latest.sampled
-        if self._carries(latest):
+        if self._carries(latest) or self._resumes_refused_work(stamp, latest):
             round.take_work(self._group.lead("rounds", lambda: learner.carrier.judge(stamp)))
         else:
             learner.carrier.forget()
@@ -199,6 +199,10 @@ class Schedule:
 
     def _misses_seal(self, latest: Latest) -> bool:
         return self._site.workspace.history().misses_seal(latest)
+
+    def _resumes_refused_work(self, stamp: Stamp, latest: Latest) -> bool:
+        has_work = functools.partial(self._learner.carrier.has_refused_work, stamp)
+        return asked_epsilon(latest.settings) is None and self._group.lead("rounds", has_work)
 
     def _carries(self, latest: Latest) -> bool:
         return self._overlap and asked_epsilon(latest.settings) is None
