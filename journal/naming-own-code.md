@@ -35,5 +35,12 @@ A steering hook in a `with` block was verified. Right scripts hung on their own 
 
 **A Learner's work is only in memory.** Its refusal comes before the push changes anything, so it can be repeated. Saved work keeps its names, and a restart that does not allow them drops it. Otherwise a restart without the hook would have sent that work as clean.
 
+At first only `overlap` saved it. Stopping a Learner at its first step was weighed, but a hook that comes late would still have cost the round. So the refusal saves the work in any case, and a restart on the same version takes it up.
+
+**A limit must not reward silence.** A push with no proof or an older one names nothing, and so passed every policy. It now counts as the name `unseen`. That needs no second switch, and the refusal prints the pattern to add.
+
+**Other processes** were asked at the first two steps and at the save, so a later hook was lost if the group ended first. All names are now under one key, which each step reads.
+Code that a slow process adds in the last step can still miss the save. Waiting for it would hold up each save of a script whose processes do not step together.
+
 **The cost.** A script with a hook needs one option. A wrong hook that a site allows is merged, where the probe caught most large ones. Unsloth, CUDA and real hub kernels were not run.
 The probe's last state is in the history, at the release 0.7.0.

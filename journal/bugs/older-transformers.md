@@ -16,7 +16,17 @@ The twin now builds on old releases too. Only the conversions of stored tensors 
 | Record at creation which settings the admin's library reads | Exact, but models that exist lack the record. |
 | **Object to unread settings that are on, if a newer release saved the config** | Chosen. A note in such a config costs an upgrade. |
 
-Of 22 default configs that 5.27 saved, 4.57 may train 19. It is unverified on Qwen3-MoE (`num_local_experts`), T5 (`scale_decoder_outputs`) and Falcon (`num_key_value_heads`), where only the defaults may agree.
+**A setting that is off can ask for something too.** We assumed that it could not. Then about 70 tiny models were saved by 5.27 and run on 4.57, and their logits were compared.
+
+| Model | Logits apart | First rule | Now |
+|---|---|---|---|
+| T5 v1.1, LongT5, UMT5 (`scale_decoder_outputs` is false) | 80% | **Verified** | Unverified |
+| mT5 (5 never scales, and saves `tie_word_embeddings` as true) | 80% | **Verified** | Unverified |
+| Pegasus with untied tables, which 4 shares anyway | 100% | **Verified** | Unverified |
+| The original T5, Falcon, ESM, GPT-OSS | Under 1e-6 | Unverified | No objection |
+
+A short table now says what a release computes with in place of a setting that it does not read. It also covers Qwen3-MoE, whose `num_experts` has another name in 5.
+Every untied encoder-decoder of a newer release gets an objection on 4, though BART would be right. Apertus goes unverified on 4.57, which cannot build it without weights.
 
 It misses a setting that a release spells and reads otherwise, and one that a newer release has dropped.
 
