@@ -20,7 +20,7 @@ Without them, as in a form sent by curl, a push whose extras went through 16 bit
 The verifier took an extra that equals the pulled one for one that nothing had moved. That is just what work that is wholly rounded away looks like, so a carried proof now keeps its casts.
 
 Under FSDP the work was still lost, in a verified run. The carry's proof is found by the hash of the whole adapter, which no shard has, so the run passed for one on a plain pull and also forgot the work's age.
-With extras of float32 it was unverified instead. Now a model that has the pulled factors, and that no hash fits, has its extras compared with the pull's adapter, shard by shard.
-At rank 0 the carried factors are no part of the pull, so a sharded run on them stays unverified.
+With extras of float32 it was unverified instead. So was any sharded run on work that was carried at rank 0.
+Now a model that no hash fits is compared with the pull's adapter itself, shard by shard.
 
 A `Learner` holds extras in float32, and never had the fault. PEFT loads factors in float32 too. A script that casts those to 16 bits rounds carried work as it rounds each of its own steps.

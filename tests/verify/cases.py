@@ -1004,6 +1004,15 @@ def carried(title, late, then, expected=MERGED, onto=None, **begin):
         trial.train(then)
 
 
+@case(MERGED, "carried: rank 0, under fsdp2")
+def _(trial):
+    trial.begin(**AT_RANK_0)
+    trial.train(lambda: loop(fresh()))
+    trial.miss_round()
+    trial.pull(0, carry="trained")
+    trial.train(lambda: wrapped("fsdp2", pulled()), 2)
+
+
 def as_it_is():
     shutil.copytree("work/adapter", "trained", dirs_exist_ok=True)
 
@@ -1028,6 +1037,7 @@ carried(
 carried("rank 0", lambda: loop(fresh()), go_on(), **AT_RANK_0)
 carried("rank 0, pushed as it is", lambda: loop(fresh()), as_it_is, **AT_RANK_0)
 carried("from rank 0 to rank 8", lambda: loop(fresh()), go_on(), onto=8, **AT_RANK_0)
+carried("other factors are drawn", go_on(), lambda: loop(redrawn()), OTHER_FACTORS)
 carried("on an earlier base", go_on(), go_on(path="stale"), OTHER_BASE)
 carried("the late adapter is resumed instead", go_on(), go_on(adapter="trained"), "stopped: .*trained from version 1")
 

@@ -10,11 +10,11 @@ from torch import Tensor
 
 from exactmerge.arithmetic.types import FLOATS, Factors
 from exactmerge.checkpoints import passed_over
-from exactmerge.checkpoints.experts.factors import by_expert
+from exactmerge.checkpoints.experts.factors import by_expert, pack
 from exactmerge.checkpoints.saved_config import check_held_config
 from exactmerge.errors import Refused
 from exactmerge.formats.pack import digest
-from exactmerge.formats.proof import Casts, Extra, Proof, Verdict, worst
+from exactmerge.formats.proof import Casts, Extra, Proof, Trained, Verdict, worst
 from exactmerge.verify import judging, proofs
 from exactmerge.verify.starts import Start
 from exactmerge.verify.trainer import embedders, products, twin
@@ -72,8 +72,8 @@ class Examination:
             reached = self._as_loaded(reached, casts)
         elif not (reached or objections or strange or self._borrowers) and (carried := self._carried()):
             reached = self._as_loaded(carried, casts)
-        if not (reached or objections or self._borrowers) and (reached := self._of_pulled_adapter(casts)):
-            strange = []
+        if not reached and (reached := self._of_pulled_adapter(casts)):
+            objections, strange, self._borrowers = [], [], set()
         origin = reached or Proof(stamp=self._start.stamp.text(), marks=(), state="verified")
         if not origin.extras:
             extras = (Extra(at, held.extra_marks(at), found or (), found is None) for at, found in casts.items())
@@ -107,13 +107,13 @@ class Examination:
         return judging.resumed(self._held.trained(), self._start.stamp, known) if known else None
 
     def _of_pulled_adapter(self, casts: dict[int, Casts | None]) -> Proof | None:
-        """The proof of the work that the pull carries, for a model with its factors that no mark fits, as a shard."""
+        """The proof of the work that the pull carries, if the model begins at it. No mark fits a shard of it."""
         held, start = self._held, self._start
-        known = [proof for proof in proofs.known(start.stamp, start.work) if proof.since is not None]
-        if not (known and start.base and start.stamp.rank):
+        if not (start.base and proofs.beside(adapter := start.base.with_name("adapter"))):
             return None
-        saved = judging.read_trained(start.base.with_name("adapter"), start.layout)
-        if not (proof := judging.resumed(saved, start.stamp, known)):
+        known = [each for each in proofs.known(start.stamp, start.work) if each.since is not None and not each.parent]
+        saved = judging.read_trained(adapter, start.layout)
+        if not (proof := judging.resumed(saved, start.stamp, known)) or not self._has_factors_of(saved):
             return None
         moved, extras = {extra.matrix for extra in proof.extras if extra.moved}, []
         for at, weight in held.extras.items():
@@ -124,6 +124,17 @@ class Examination:
                 return None
             extras.append(Extra(at, held.extra_marks(at), found, at in moved))
         return replace(proof, marks=held.factor_marks(), extras=tuple(extras))
+
+    def _has_factors_of(self, saved: Trained) -> bool:
+        held, pairs = self._held, {}
+        factors = {at: each for at, each in saved.items() if isinstance(each, Factors)}
+        for stack in set(map(held.layout.stack, factors)):
+            b, a = pack([(factors[at].b, factors[at].a) for at in stack])
+            if not products.is_zero(pair := Pair(as_tensor(b), as_tensor(a), factors[stack.start].scale)):
+                pairs[stack.start] = pair
+        return pairs.keys() <= held.adapted.keys() and all(
+            (now := held.pair(at)) and self._is_pulled(at, now, pairs.get(at)) for at in held.adapted
+        )
 
     def _as_loaded(self, resumed: Proof, casts: dict[int, Casts | None]) -> Proof:
         """A checkpoint's extras may have been rounded on their way here. `casts` has those that are at the start."""
