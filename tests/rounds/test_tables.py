@@ -3,20 +3,26 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.deploy.member.voters import LEAVING
 from exactmerge.formats.api import Policy
 from exactmerge.formats.review import RoundMetrics
+from exactmerge.recovery.founding import first_view
+from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds import admin, backup, books, expiry, history, tables, tokens
 from exactmerge.rounds.facts import Asked, Outcome, Person, Ranking, Refusals, Volume
-from exactmerge.rounds.ledger import Delete, Put, Transaction
+from exactmerge.rounds.ledger import Delete, Put, Snapshot, Transaction
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.tables import KEEP, MERGE, MODEL, MODEL_ID, NODE, ROLL_BACK, STRICTER, TABLES, UNITE, owned_by
+from exactmerge.rounds.view import View
 from tests.rounds.declared import check_fact, table_of
 from tests.rounds.toy import Toy
 
 # A restore writes down in these what it has done, and each write moves a stretch on.
 MARKED = {"model", "restored", "source", "stretch"}
+# And a recovery in these. It also leaves out the heartbeats.
+FOUNDED = {"founding", "stretch", "inherited", "sealing", "log", "alive", "saved", "left", "model"}
 
 
 def facts_of(toy, table):
@@ -127,6 +133,25 @@ def test_a_restore_gives_each_table_its_declared_fate(states, table):
         key = {"policy": "policy/m", "site": "site/m/z"}[table.name]
         halved = {key: earlier[key] | {"max_examples": earlier[key]["max_examples"] // 2}}
         assert table.fate is STRICTER and restored == earlier | halved
+
+
+def test_a_recovery_from_an_earlier_ledger_merges_what_is_so_declared_and_gives_up_the_rest():
+    toy = Toy()
+    live_on(toy, 1)
+    toy.put("locked/m1", 1)
+    earlier = View.of(Snapshot(toy.view().revision, list(toy.keys.values())))
+    assert toy.commit(toy.recording(1, "last")) and toy.commit(toy.publishing())
+    live_on(toy, 2)
+    survey = Survey([copy := Candidate("copy:old", earlier), Candidate("note:a", toy.view())])
+    views = earlier, toy.view(), first_view(survey, copy, replace(earlier.cluster, id="new"), 0)
+    for table in (table for table in TABLES.values() if table.name not in FOUNDED):
+        old, later, new = ({key: it.value for key, it in each.raw.items() if table_of(key) is table} for each in views)
+        if table.name == "reached":  # It also notes the history that is given up.
+            assert new and new.keys() >= old.keys() | later.keys()
+        elif table.fate is MERGE or table.name == "site":  # which copies a site's record
+            assert later != old and new == old | later, table.name
+        else:
+            assert new == old, table.name
 
 
 def test_a_node_that_is_forgotten_leaves_nothing_that_it_owns():

@@ -18,35 +18,37 @@ pytestmark = needs_history
 DAY = 86400
 NOW = 5 * DAY
 
-# The model `first` gets one lifetime, then another, and is restored to between the two.
-PUT_BACK = """
+SCRIPT = """
 from tests.upgrade.old_walks import *
-view, (kept, given_up), token = View(), json.loads(sys.argv[1]), new_site_token("first", "a")
+view, taken, token = View(), [], new_site_token("first", "a")
 create(view, "first", 1), create(view, "second", 1)
 commit(view, admin.add_sites(view, "first", {"a": Enrolment(token_hash(token))}, 2))
-taken = []
-for now, seconds in ((3, kept), (5, given_up)):
+for now, seconds in zip((3, 5), json.loads(sys.argv[1])):
     commit(view, admin.set_policy(view, "first", {"token_lifetime_s": seconds}, now))
     taken.append(backup.snapshot(view, now + 1))
-restore(view, taken[0], taken[0].models[0], taken, 7)
-taken.append(backup.snapshot(view, 8))
+exec(sys.argv[2])
 ledger = [(fact.key, fact.value.decode(), fact.revision) for fact in view.raw.values()]
 json.dump([token, ledger, [encode(each).decode() for each in taken]], sys.stdout)
 """
+PUT_BACK = "restore(view, taken[0], taken[0].models[0], taken, 7), taken.append(backup.snapshot(view, 8))"
+
+
+def after(ending, *lifetimes):
+    """The upgraded ledger, a token and the snapshots, once the last release has saved `first` under two lifetimes."""
+    command = [sys.executable, "-c", SCRIPT, json.dumps(lifetimes), ending]
+    token, ledger, saved = json.loads(subprocess.check_output(command, env=built(LAST), cwd=ROOT))
+    fleet, facts = Fleet(), [Change(key, value.encode(), revision) for key, value, revision in ledger]
+    fleet.view = View.of(Snapshot(max(each.revision for each in facts), facts))
+    for step in going_back.upgrade(fleet.view, NOW):
+        fleet.commit(step(fleet.view))
+    return fleet, token, [decode(each.encode(), Backup, "a snapshot") for each in saved]
 
 
 @pytest.mark.parametrize(
     ("kept", "given_up", "place"), [(None, DAY, "first"), (9 * DAY, DAY, "first"), (DAY, 9 * DAY, "expired")]
 )
 def test_a_later_restore_leaves_the_lifetime_that_an_earlier_releases_restore_left(kept, given_up, place):
-    command = [sys.executable, "-c", PUT_BACK, json.dumps([kept, given_up])]
-    token, ledger, saved = json.loads(subprocess.check_output(command, env=built(LAST), cwd=ROOT))
-    *earlier, last = (decode(each.encode(), Backup, "a snapshot") for each in saved)
-
-    upgraded, facts = Fleet(), [Change(key, value.encode(), revision) for key, value, revision in ledger]
-    upgraded.view = View.of(Snapshot(max(each.revision for each in facts), facts))
-    for step in going_back.upgrade(upgraded.view, NOW):
-        upgraded.commit(step(upgraded.view))
+    upgraded, token, (*earlier, last) = after(PUT_BACK, kept, given_up)
     assert upgraded.place_of(token, None, NOW) == place
     upgraded.delete("second", NOW)
 
@@ -55,3 +57,11 @@ def test_a_later_restore_leaves_the_lifetime_that_an_earlier_releases_restore_le
         fleet.confirm(name, NOW)
         assert fleet.view.models["first"].policy.token_lifetime_s == kept
         assert fleet.place_of(token, None, NOW) == place
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deletion took the key of its renewals along")
+def test_a_token_that_expired_at_a_model_which_an_earlier_release_deleted_stays_expired():
+    fleet, token, (without_lifetime, _) = after("delete(view, 'first', 7)", None, DAY)
+    fleet.restore(without_lifetime, "first", [], NOW)
+    fleet.confirm("first", NOW)
+    assert fleet.place_of(token, None, NOW) == "expired"

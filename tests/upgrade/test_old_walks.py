@@ -47,7 +47,9 @@ def test_each_token_works_where_it_did_and_no_other(walks):
         assert homes(upgraded(walk, number % 2), walk) | {"null": ""} == walk["homes"] | {"null": ""}, number
 
 
-def test_a_restore_revives_no_token_that_the_last_release_keeps_ended_and_seldom_ends_another(walks):
+@pytest.fixture(scope="module")
+def restores(walks):
+    """Checks a restore of each model of each snapshot. Counts the tokens that stay ended, are kept, and are lost."""
     ended = kept = lost = 0
     for seed, walk in enumerate(walks):
         for number, name, theirs in walk["restores"]:
@@ -62,4 +64,15 @@ def test_a_restore_revives_no_token_that_the_last_release_keeps_ended_and_seldom
             assert listed & walk["homes"].keys() - {None} <= own.keys(), "a token that worked at the upgrade is lost"
             ended, kept = ended + len(dead), kept + len(listed & own.keys())
             lost += len(listed & theirs.keys() - own.keys())
+    return ended, kept, lost
+
+
+def test_a_restore_revives_no_token_that_the_last_release_keeps_ended_and_seldom_ends_another(restores):
+    ended, kept, lost = restores
     assert ended > 500 and kept > 500 and lost < kept / 50, (ended, kept, lost)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mark by name does not say which namesake it means")
+def test_a_restore_brings_back_each_token_that_the_last_release_would(restores):
+    *_, lost = restores
+    assert not lost

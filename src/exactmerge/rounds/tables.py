@@ -22,7 +22,10 @@ class Owner(Enum):
 
 
 class Fate(Enum):
-    """What a restore or a recovery leaves, given an earlier state and what is known of the time since."""
+    """What a restore leaves, given an earlier state and what is known of the time since.
+
+    A recovery from an earlier ledger heeds only MERGE. It gives up the other changes since, and lists them first.
+    """
 
     ROLL_BACK = "the earlier facts"
     KEEP = "the later facts"
