@@ -145,7 +145,9 @@ def test_a_recovery_from_an_earlier_ledger_merges_what_is_so_declared_and_gives_
     survey = Survey([copy := Candidate("copy:old", earlier), Candidate("note:a", toy.view())])
     views = earlier, toy.view(), first_view(survey, copy, replace(earlier.cluster, id="new"), 0)
     for table in (table for table in TABLES.values() if table.name not in FOUNDED):
-        old, later, new = ({key: it.value for key, it in each.raw.items() if table_of(key) is table} for each in views)
+        old, later, new = (
+            {key: json.loads(fact.value) for key, fact in view.raw.items() if table_of(key) is table} for view in views
+        )
         if table.name == "reached":  # It also notes the history that is given up.
             assert new and new.keys() >= old.keys() | later.keys()
         elif table.fate is MERGE or table.name == "site":  # which copies a site's record
