@@ -1,3 +1,5 @@
+Superseded in part by 0.8.0, which [has no probe](naming-own-code.md), [no marks by name](site-identity.md) and [no wait for erased sites](rounds-that-come-back.md), and mends [the refusals after a short round](short-rounds.md).
+
 # What the fixes after 0.7.0 have not settled
 
 The README lists the open bugs. This lists what is unfinished, unchecked or only suspected. The files `leads-of-*.md` have each subject's leads, tried and untried.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Telling a borrowed start from training
 
 PiSSA and LoftQ do not start the product at zero, and PEFT's own recipes for them leave `init_lora_weights` at `true`. Only the factors can show it.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Knowing a fresh draw, and a start of the other kind
 
 Round 1 rightly takes a fresh adapter. The head then spans that seed's rows of A, so [the next draw from it](bugs/afresh-from-one-seed.md) looks like the start with its components mixed anew,

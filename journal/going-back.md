@@ -1,3 +1,5 @@
+Superseded in part by [named histories](named-history.md), which replaced `--accept-ledger`, and by [snapshots](backup-snapshots.md), which replace no earlier backup.
+
 # Backups, restores and older ledgers
 
 Six small scripts against 0.3.0 each lost or revived something with exit code 0. They had one root: the product compared

@@ -1,3 +1,5 @@
+Superseded in part by [one rule for starts](one-rule-for-starts.md). The signs, and the tests of the factors that need no history, remain for uploads without a proof.
+
 # Judging an upload's start by its factors
 
 [signed-starts.md](signed-starts.md) has what was added later, and the present figures.

@@ -1,3 +1,5 @@
+Superseded in part by [one lasting record for each site](site-identity.md), which mends the lead on `epsilon` and the limit of 32 settings.
+
 # Leads about backups and restores
 
 Two model-run tests left these as suspicions.

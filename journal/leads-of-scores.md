@@ -1,3 +1,5 @@
+Superseded in part by [receipts for a model's life](receipts.md), which mend the refusal that an unreadable version hid.
+
 # Leads on scores and the dashboard
 
 [Other leads on scores](leads-of-identity.md) were tried before these.

@@ -1,3 +1,5 @@
+Superseded by its own section [Float64 after all](#float64-after-all). Sums no longer use float32 or probes.
+
 # Float32 with probes, against float64 throughout
 
 ## The problem

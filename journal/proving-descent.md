@@ -1,3 +1,5 @@
+Superseded by [named histories](named-history.md).
+
 # Does this ledger descend from the one that I saw?
 
 A node compares facts, since a ledger that was put back catches up with any revision. That fails once the ledger has moved past the fact:

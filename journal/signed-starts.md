@@ -1,3 +1,5 @@
+Superseded in part by [one rule for starts](one-rule-for-starts.md). The signs, and the tests of the factors that need no history, remain for uploads without a proof.
+
 # Signs by version, and other certain tests of a start
 
 [judging-starts.md](judging-starts.md) compares an upload's rows with older heads. That test is statistical, and it has three holes. It needs the

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Which base was loaded
 
 The adapter's stamp shows which adapter a trainer loaded. Of the base, PEFT saves only the path that it was given, in

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # Resumed versions expired at once under the copy's policy
 
 **Found by** a model-run test of the operator's tools.

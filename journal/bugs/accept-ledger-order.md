@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # The first node to accept a ledger decided its version
 
 **Found by** a model-run test of the ledger and the operator's tools.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A ledger from before a restore left its model with no version on any disk
 
 **Found by:** a model's reading of the rules for accepting a ledger, and at the same time a model-run test of the operator's tools.

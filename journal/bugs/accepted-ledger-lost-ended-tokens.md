@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A restore revived a token whose end an accepted ledger had lost
 
 **Found by:** a model-run test of backups and tokens.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # An accepted ledger published by itself at once, which erased the true version
 
 **Found by:** a model-run test of the operator's tools.

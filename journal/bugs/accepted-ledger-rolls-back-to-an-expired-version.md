@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # An accepted ledger was left rolling back to a version that had expired
 
 **Found by:** a model's reading of the rules for accepting a ledger, and then shown by a test of those rules.

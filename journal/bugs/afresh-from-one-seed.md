@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Factors that were drawn from one seed in each round erased the round before
 
 **Found by:** a model-run test of the clients. 0.5.0 has it too.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A node that was down through a restore, and accepted first, brought the old history back
 
 **Found by:** a model-run test of backups and accepted ledgers.

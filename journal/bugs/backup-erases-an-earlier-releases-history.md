@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # A backup overwrote an earlier release's folder once a ledger had resumed another history
 
 **Found by:** a model-run random test that imitated an earlier release's ledger, and then shown with the real 0.4.0 and 0.5.0.

@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # A backup overwrites the folder of another history
 
 **Found by:** a model-run test of the operator's tools.

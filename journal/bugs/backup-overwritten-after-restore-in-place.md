@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # After a restore in place, the next backup erased newer changes
 
 **Found by.** A model-run test of backup and restore.

@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # Every backup was refused once a deleted model was back
 
 **Found by:** a model-run test of the fixes to backup and restore.

@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # A backup refuses its folder for good after restores with `--model`
 
 **Found by:** a model-run test of the operator's tools.

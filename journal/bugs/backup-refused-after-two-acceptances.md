@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # A backup was refused after an accepted ledger, a restore and a second accepted ledger
 
 **Found by:** a model-run test of backups among restores and accepted ledgers.

@@ -1,3 +1,5 @@
+Superseded by [snapshots](../backup-snapshots.md). A run no longer decides whether it may replace the last backup.
+
 # A backup was refused for a cap or a pin that only its folder lacked
 
 **Found by:** a model-run random test of backups, restores and accepted ledgers.

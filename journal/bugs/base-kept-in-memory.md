@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # An adapter on a base that was kept in memory was accepted
 
 **Found by.** A model-run test of situations from public bug reports.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A short break between nodes let a resumed checkpoint through
 
 **Found by.** A model-run test of what a node assumes of its connections.

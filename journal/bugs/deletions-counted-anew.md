@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). Marks by name are now read only in data from before 0.8.0.
+
 # A restore on a second cluster ended a valid token
 
 **Found by:** a model-run test of the operator's tools.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). A restore now seeks ended tokens in the log only for a snapshot from before 0.8.0.
+
 # An erased site came back with its model on a rebuilt cluster
 
 **Found by:** a model-run test of the operator's tools.

@@ -1,3 +1,5 @@
+Superseded in part by [Every round that comes back is held](../rounds-that-come-back.md). The upload is now set aside, and the round is held whether or not a site was erased.
+
 # After going back one round, an erased site's upload was merged
 
 **Found by:** a model-run test of the operator's tools.

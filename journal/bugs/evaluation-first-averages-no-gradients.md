@@ -1,3 +1,5 @@
+Superseded in part by [the fix for a kept Trainer](kept-trainer-stops-averaging.md), which mends the case left open here.
+
 # With several processes, an evaluation before the training made every push fail
 
 **Found by:** a model-run test of training, with two real processes.

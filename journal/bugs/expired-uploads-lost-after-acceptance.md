@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # Expired uploads count as lost after `--accept-ledger`
 
 **Found by:** a model-run test of the operator's tools.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # An accepted ledger did not resume its model, if it was the nodes' second
 
 **Found by:** a model-run test of the operator's tools, on the fix of [a late node](late-node-undoes-rounds.md).

@@ -1,3 +1,5 @@
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 # An adapter that curl had brought in was refused in a workspace that had pulled since
 
 **Found by:** a model-run test of the clients and connectors.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A fresh adapter passed once the site had pulled again at rank 0
 
 **Found by.** A model-run test of the client.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). Marks by name are now read only in data from before 0.8.0.
+
 # After a recovery, a restore misjudged the revocations of the history that was given up
 
 **Found by:** a model, while it ran two leads that model-run tests had only read.

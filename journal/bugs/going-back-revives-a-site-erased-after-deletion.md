@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). Marks by name are now read only in data from before 0.8.0.
+
 # Going back to a backup revived a site that was erased after its model's deletion
 
 - **Found by** a model-run test of the operator's tools.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A late `--accept-ledger` undid rounds that had run since the recovery
 
 **Found by:** a model-run test of the fixes to the ledger.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # LoftQ passed where it had replaced only some layers
 
 **Found by:** a model-run test of the sites' changes.

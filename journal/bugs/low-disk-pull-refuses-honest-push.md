@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Deleting the base to make room had an honest push refused
 
 **Found by:** A model-run test of the changes to a site's client, before their release.

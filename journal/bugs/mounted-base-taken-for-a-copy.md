@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # An earlier base passed if it was loaded through a second mount
 
 **Found by:** a model-run test of the watch for opens, on real mounts.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). Marks by name are now read only in data from before 0.8.0.
+
 # A take-over was followed by the site's name
 
 **Found by:** model-run tests of suspects and of the admin's roles.

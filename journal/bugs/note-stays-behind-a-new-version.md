@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # For one version after an acceptance, a node's note stayed behind the ledger
 
 **Found by:** a model-run test of accepted ledgers. [The sparing of files](wrong-copy-erases-versions.md) caused it, and no release had it.

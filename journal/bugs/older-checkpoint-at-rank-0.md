@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # At rank 0, a checkpoint from before the last upload counted again
 
 **Found by.** A reading of the check for resumed adapters.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # One fresh matrix among right ones passed after hard training
 
 **Found by.** A model-run test that rebuilt situations from public bug reports. The journal had admitted it.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # The signs hid a checkpoint that was resumed at rank 0
 
 **Found by:** a model-run test of the fixes to starts. [The signs](../signed-starts.md) had caused it.

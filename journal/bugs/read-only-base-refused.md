@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A trainer that saw its base through a read-only mount was refused
 
 **Found by:** A model-run test of the changes to training, before their release.

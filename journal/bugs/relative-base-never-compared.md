@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A base named by a relative path was compared only from the trainer's directory
 
 **Found by.** A model-run test of the clients and connectors.

@@ -1,3 +1,5 @@
+Superseded by [receipts for a model's life](../receipts.md), as far as the search for an earlier push goes.
+
 # A push that counted was called refused after a take-over and a new token
 
 **Found by:** a model-run test of the last fixes to repeats.

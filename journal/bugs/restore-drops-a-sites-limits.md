@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which keeps a site's newest cap and `epsilon`.
+
 # A restore dropped a site's later cap or epsilon that was set elsewhere
 
 - **Found by** a model-run test of the operator's tools.

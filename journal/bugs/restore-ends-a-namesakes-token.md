@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). Marks by name are now read only in data from before 0.8.0.
+
 # A restore ended a token that nobody had revoked
 
 **Found by:** a model-run test of the fix for [a revoked token that came back](revoked-token-returns-on-a-new-cluster.md).

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which keeps a site's newest cap and `epsilon`.
+
 # A restore gave a site its namesake's cap
 
 - **Found by** a model-run test of backups.

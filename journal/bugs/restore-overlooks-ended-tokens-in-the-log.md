@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md). A restore now seeks ended tokens in the log only for a snapshot from before 0.8.0.
+
 # A restore overlooked ended tokens that a later log showed
 
 **Found by:** a model's reading of [the first fix](revoked-token-returns-on-a-new-cluster.md).

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A checkpoint counted again after a change between a pulled and a fresh adapter
 
 **Found by:** a model-run test of the clients. 0.5.0 has it too.

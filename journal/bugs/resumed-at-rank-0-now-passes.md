@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # At rank 0, a checkpoint that was resumed for long passed, which 0.5.0 refused
 
 **Found by.** A model-run test of the fixes to starts.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # At rank 0, a checkpoint that was resumed for a few steps counted again
 
 **Found by.** A model-run test that rebuilt situations from public bug reports. The journal had admitted it.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A checkpoint that is resumed under another alpha multiplies the earlier rounds
 
 **Found by:** a model-run test of the clients and of training.

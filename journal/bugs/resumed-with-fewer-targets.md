@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # A pulled checkpoint counted again at rank 0 with fewer targets
 
 **Found by:** a model-run test of the sites. 0.5.0 has it too. The parent of 67845ea refused it while the adapter had the layout's first matrix.

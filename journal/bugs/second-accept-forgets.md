@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # Accepting the wrong copy erased the nodes' notes
 
 **Found by** a model-run test that followed up others' leads.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # Accepting a wrong copy of the ledger and then the right one stranded the model
 
 **Found by:** A model-run test of the changes to the ledger's recovery, before their release.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A second copy of the ledger revived a revoked site's token
 
 **Found by:** a model-run test of the ledger's recovery.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # Matrices that PEFT did not load passed beside those that it did
 
 **Found by:** a model-run test of the sites. 67845ea caused it; its parent refused them.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # A node with an older note unlisted the newest versions while another resumed them
 
 **Found by:** a model-run test of backups and accepted ledgers.

@@ -1,3 +1,5 @@
+Superseded by [one rule for starts](../one-rule-for-starts.md). A start is now measured in the trainer, and the check described here is gone.
+
 # PiSSA that was not converted added the base's principal components to it again
 
 **Found by.** A model-run test of the clients and connectors.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # Some wrong copies of the ledger erased the newest versions before the right one could be tried
 
 **Found by:** a model-run test of backups and accepted ledgers, and for the last case a model's reading of the rules.

@@ -1,3 +1,5 @@
+Superseded by [named histories](../named-history.md). `exactmerge recover` has replaced `--accept-ledger`.
+
 # After a wrong copy of the ledger, the right one revoked a site that had been let back in
 
 **Found by:** a model-run test of the rules for accepting a ledger.

@@ -1,3 +1,5 @@
+Superseded by [one lasting record for each site](../site-identity.md), which keeps a site's newest cap and `epsilon`.
+
 # Two recoveries brought back a site's laxer epsilon and cap
 
 - **Found by** a model-run test of going back.
