@@ -131,3 +131,15 @@ def test_a_model_like_another_trains_its_extras_or_is_refused(cluster, tmp_path,
     with pytest.raises(Refused, match="also trains 'norm', which this checkpoint lacks"):
         admin.create_model(f"{old.model}-4", bare, like=old.model)
     assert extras(4, bare, "--extras", "none") == ()
+
+
+@pytest.mark.parametrize(("before", "after"), [(["norm"], []), ([], ["norm"]), (["norm"], ["lm_head"])])
+def test_sites_move_to_other_extras_only_if_the_admin_says_so(cluster, tmp_path, before, after):
+    old, new = (Federation(cluster, tmp_path, 16, extras=extras) for extras in (before, after))
+    admin, site = old.admin, old.site("a")
+    with pytest.raises(Refused, match=r"would change extras from .*norm"):
+        admin.take_over_sites(new.model, old.model)
+    assert not site.follow()
+    assert admin.take_over_sites(new.model, old.model, accept_differences=True).moved == 1
+    admin.create_model(alike := f"{new.model}-2", new.base, like=new.model)
+    assert admin.take_over_sites(alike, new.model).moved == 1

@@ -1,10 +1,11 @@
 """What would change for sites that move from one model to another. See journal/carrying-the-recipe.md."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import plain
 from exactmerge.rounds.safeguards import least_sites
 
@@ -34,9 +35,16 @@ def between(old: Policy, new: Policy) -> Iterator[str]:
             yield f"{name} from {_text(before.get(name))} to {_text(after.get(name))}"
 
 
-def check_none(source: str, old: Policy, name: str, new: Policy) -> None:
+def of_layouts(old: Layout, new: Layout) -> Iterator[str]:
+    """In what sites train whole, such as a classifier's head."""
+    before, after = (sorted({*each.extras, *(["bias"] if each.biases else [])}) or None for each in (old, new))
+    if before != after:
+        yield f"extras from {_text(before)} to {_text(after)}"
+
+
+def check_none(source: str, old: Policy, name: str, new: Policy, others: Iterable[str] = ()) -> None:
     """Running sites follow a take-over at once, so the admin must hear of a difference before it."""
-    if found := "; ".join(between(old, new)):
+    if found := "; ".join((*others, *between(old, new))):
         raise Refused(
             f"moving the sites of {source} to {name} would change {found}. Make the models alike with `model set` and "
             f"`model policy`, or create the new one with --like {source}. If the changes are meant, give "

@@ -75,14 +75,20 @@ def can_move(view: View, old: Model, new: Model, site: str) -> bool:
 
 
 def move(
-    view: View, source: str, name: str, sites: Sequence[str], now: float, accepts_differences: bool = False
+    view: View,
+    source: str,
+    name: str,
+    sites: Sequence[str],
+    now: float,
+    accepts_differences: bool = False,
+    of_layouts: Sequence[str] = (),  # the differences that the ledger does not show
 ) -> Transaction | None:
     old, new = view.model(source), view.model(name)
     check(old, new)
     if not (moving := [site for site in sites if can_move(view, old, new, site)]):
         return None
     if not accepts_differences:
-        differences.check_none(source, old.policy, name, new.policy)
+        differences.check_none(source, old.policy, name, new.policy, of_layouts)
     writes, changes = expiry.first_terms(view, new), list[Transaction]()
     # Its line in the log fails the write if another has given out a number meanwhile.
     for number, site in enumerate(moving, participation.next_number(new.sites)):

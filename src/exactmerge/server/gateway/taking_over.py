@@ -5,7 +5,7 @@ from functools import partial
 
 from exactmerge.errors import unless_landed
 from exactmerge.formats.api import TakenOver, TakeOver
-from exactmerge.rounds import intents, takeover
+from exactmerge.rounds import differences, intents, takeover
 from exactmerge.rounds.facts import Outcome
 from exactmerge.rounds.intents import SITES, Intent, about
 from exactmerge.rounds.ledger import Transaction
@@ -49,6 +49,9 @@ async def _move_all(call: Call, asked: TakeOver, both: list[Intent]) -> None:
         [site for site in sorted(old.sites) if takeover.can_move(call.services.view, old, call.model, site)],
         0,
     )
+    unlike, layout = list[str](), call.services.catalog.layout
+    if sites and not accepts:
+        unlike += differences.of_layouts(await layout(old), await layout(call.model))
     now = await dating(call, call.model.policy.token_lifetime_s)
     deletions = (changing.deletions_of(about(changing.NAMES, each)) for each in (name, source))
     at_stake = (*deletions, *(intent.prefix + TAKING_OVER for intent in both))
@@ -63,7 +66,7 @@ async def _move_all(call: Call, asked: TakeOver, both: list[Intent]) -> None:
         last = None
         if end >= len(sites):
             last = Outcome(moved=len(batch) + sum(enrolment.moved_to == name for enrolment in old.sites.values()))
-        return intents.step(view, both, lambda view: takeover.move(view, source, name, batch, now, accepts), last)
+        return intents.step(view, both, lambda at: takeover.move(at, source, name, batch, now, accepts, unlike), last)
 
     with unless_landed(lambda: f"{done:,} of the {len(sites):,} sites were taken over" if done else None):
         for done in range(0, len(sites) or 1, takeover.AT_ONCE):
