@@ -5,6 +5,7 @@ import torch
 
 from exactmerge import Refused
 from tests.train.architectures import TOKENS
+from tests.train.federation import take_version
 
 NAME = f"{__name__}:watch"
 
@@ -71,3 +72,37 @@ def test_without_overlap_refused_work_is_kept_neither_if_private_nor_past_its_ro
         federation.close()
     step(round := next(federation.learner("site", rank=2, own_code=NAME).rounds()), is_hooked=False)
     assert round.push(1) and names(federation) == [()]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site cannot tell whether the policy allows it by now")
+def test_a_restart_goes_on_from_work_that_the_policy_refused_and_now_allows(federation):
+    federation.admin.set_policy(federation.model, own_code=["other"])
+    step(round := next(federation.learner("site", rank=2, own_code=NAME).rounds()), is_hooked=True)
+    with pytest.raises(Refused, match="policy"):
+        round.push(1)
+    trained = answers(round)
+    federation.admin.set_policy(federation.model, own_code=[NAME])
+    round = next(federation.learner("site", rank=2, own_code=NAME).rounds())
+    assert torch.allclose(answers(round), trained, atol=1e-5)
+
+
+@pytest.mark.usefixtures("always_short_of_time")
+@pytest.mark.parametrize("begins_again", [False, True])
+@pytest.mark.parametrize("is_hooked_ahead", [False, True])
+def test_with_overlap_a_name_goes_once_the_steps_with_it_have_counted(federation, is_hooked_ahead, begins_again):
+    learner, seen = federation.learner("site", rank=2, own_code=NAME), []
+    step(round := next(rounds := learner.rounds(overlap=True)), is_hooked=True)
+    for number in (1, 2, 3):
+        assert round.push(1) is None and round.receipt.round == number
+        seen += names(federation)
+        step(round := next(rounds), is_hooked=is_hooked_ahead and number == 1)
+        if begins_again:
+            federation.admin.change_settings(federation.model, {"turn": number})
+        federation.close()
+        take_version(round)
+        assert round.is_put_off == begins_again
+        if begins_again:
+            round.push(1)  # Its steps are carried only if they were offered.
+            round = next(rounds)
+        step(round, is_hooked=False)
+    assert seen == [(NAME,), (NAME,) if is_hooked_ahead else (), ()]

@@ -5,7 +5,7 @@ import logging
 import shutil
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -90,6 +90,7 @@ class Carrier:
         self._under_way: Unsent | None = None  # describes the model in memory, but for its present values
         self.late_work: LateWork | None = None  # that the model holds
         self.own_code = frozenset[str]()  # of all the work that it holds
+        self._unpushed_code = frozenset[str]()  # of the steps after the last push
         self._has_read = self._has_hashed_the_base = False
         self._writer = Threads(1, "exactmerge-save")
         weakref.finalize(self, self._writer.shutdown, wait=False)
@@ -130,6 +131,14 @@ class Carrier:
         if carried:
             self._group.share(self._live.trained())
         return carried
+
+    def note_code(self, names: Iterable[str]) -> None:
+        self._unpushed_code = self._unpushed_code.union(names)
+        self.own_code |= self._unpushed_code
+
+    def begin_push(self) -> None:
+        """On the training's thread, since `note_push` may run beside the next steps."""
+        self._unpushed_code = frozenset()
 
     def note_push(self, values: Values, name: Callable[[], str], claim: Claim) -> None:
         if was := self._under_way:
@@ -174,7 +183,7 @@ class Carrier:
     def forget(self) -> None:
         """All the work, and whatever is trained on top of it before the next load."""
         self._left, self._under_way, self.late_work, self._has_read = None, None, None, True
-        self.own_code = frozenset()
+        self.own_code = self._unpushed_code = frozenset()
         if self._group.leads:
             self._writer.submit(shutil.rmtree, self._path.parent, ignore_errors=True).result()
 
@@ -191,7 +200,7 @@ class Carrier:
         self.late_work = None
         if not (left and fate):
             self._left, self._under_way = None, Unsent(Work(stamp, stamp.version), begun, {}, begun, Claim())
-            self.own_code = frozenset()
+            self.own_code = self._unpushed_code = frozenset()
             return None
         counted, now = left.pushed if fate.state == "counted" else {}, dict(begun)
 
@@ -201,7 +210,9 @@ class Carrier:
 
         with one_blas_thread(), in_runs() as spread:
             spread(move, begun.keys() & left.now.keys())
-        if not counted:
+        if counted:
+            self.own_code = self._unpushed_code
+        else:
             log.info("carrying this site's unsent work into round %d", stamp.version + 1)
             self.late_work = LateWork(left, begun, now)
         carried = Carried(Claim() if counted else left.claim, left.progress, left.order)
@@ -220,7 +231,7 @@ class Carrier:
             left = unsent.load(self._path, self._owner())
             if left and (names := unallowed(left.own_code, self._verifier.allowed_code)):
                 raise Refused(f"it was trained with {names[0]}, which own_code does not allow")
-            self.own_code = frozenset(left.own_code if left else ())
+            self.note_code(left.own_code if left else ())
             return left
         except FileNotFoundError:
             return None

@@ -309,6 +309,7 @@ class Round:
         upload = dataclasses.replace(upload, cut_short=cut_short, fallback=self._fallback(own))
         trains_on = learner.group.each("push", lambda: self._trains_on(lap, stopped_at is not None, deadline))[0]
         deadline.end()
+        learner.carrier.begin_push()
         if self.bring and trains_on and not any(rounded):
             moments.follow_optimizers()
             moments.forget(learner.live.trained())
@@ -392,6 +393,8 @@ class Round:
             rounded = self._check("switch")
             if is_sound:
                 learner.carrier.note_steps(self._done, self.order)
+                for names in learner.group.each("switch", lambda: learner.verifier.own_code):
+                    learner.carrier.note_code(names)
             follows = all(learner.group.each("switch", lambda: moments.can_follow(learner.live.trained())))
             if not (arrival and is_sound and follows) or any(rounded) or self.keeps_reference:
                 log.info("round %d begins again, from its version", self.number)
@@ -479,7 +482,7 @@ class Round:
 
     def _may_be_carried(self) -> bool:
         verdict, work = self._learner.verifier.verdict(), self._learner.site.workspace.folder
-        self._learner.carrier.own_code |= set(verdict.own_code)
+        self._learner.carrier.note_code(verdict.own_code)
         if self._losses.private or verdict.state != "verified" or dropped.has(work, verdict.training):
             return False
         if self.is_ahead and self._learner.verifier.was_set():
@@ -491,7 +494,7 @@ class Round:
         verdicts = self._learner.group.each("push", self._learner.verifier.verdict)
         names = {name for each in verdicts for name in each.own_code}
         allowed = {pattern for each in verdicts for pattern in each.allowed_code}
-        self._learner.carrier.own_code |= names
+        self._learner.carrier.note_code(names)
         return dataclasses.replace(worst(verdicts), own_code=tuple(sorted(names)), allowed_code=tuple(sorted(allowed)))
 
     def _carry_nothing(self) -> None:
