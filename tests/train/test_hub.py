@@ -1,19 +1,25 @@
 """A site calls the Hugging Face Hub only for what it asks of it. The Hub here is a local server that refuses all."""
 
 import http.server
+import io
 import json
 import os
 import shutil
 import subprocess
 import sys
+import tarfile
 import threading
+from unittest import mock
 
 import pytest
 
+from exactmerge import Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.config import without_fetched_attention
 from exactmerge.formats.layout import Chunk
 from exactmerge.train.loading import language_loader, without_code
+from tests.ops.tools import request
+from tests.train.federation import Federation, train
 
 # transformers has its kernels for CUDA only, so the CPU is given those.
 TRAINING = """
@@ -76,6 +82,14 @@ def test_a_site_may_ask_for_kernels(python, tiny_model):
     assert any("kernels-community" in path for path in asked)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of exactmerge has run by then")
+def test_importing_bitsandbytes_first_does_not_call_the_hub(python):
+    done, asked = python("-c", "import bitsandbytes, exactmerge; print(int(bitsandbytes.functional.has_avx512bf16()))")
+    if not int(done.stdout):
+        pytest.skip("bitsandbytes has no kernel for this CPU")
+    assert not asked
+
+
 def test_a_model_that_is_named_is_still_asked_for(python):
     _, asked = python("-c", "from exactmerge.client.admin.creating import base_folder; base_folder('maker/model')")
     assert any("maker/model" in path for path in asked)
@@ -111,3 +125,28 @@ def test_a_config_sends_neither_the_admin_nor_a_site_for_a_kernel(tiny_model, tm
 def test_nor_does_a_part_of_a_config():
     config = {"text_config": {"attn_implementation": "flash_attention_2", "width": 8}, "id2label": {"0": "flash"}}
     assert without_fetched_attention(config) == {"text_config": {"attn_implementation": None, "width": 8}}
+
+
+def test_nor_does_a_choice_for_each_part():
+    assert without_fetched_attention({"attn_implementation": {"text_config": "maker/kernel", "": "eager"}}) == {
+        "attn_implementation": {"": "eager"}
+    }
+
+
+@pytest.mark.parametrize("site_dtype", [None, "bfloat16"])
+def test_nor_does_the_config_of_a_model_from_an_earlier_release(cluster, tiny_model, tmp_path, monkeypatch, site_dtype):
+    monkeypatch.setattr("transformers.integrations.hub_kernels.get_kernel_hub", lambda *_, **__: pytest.fail("fetched"))
+    path = shutil.copytree(tiny_model(), tmp_path / "base") / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"attn_implementation": "maker/kernel"}))
+    with mock.patch("exactmerge.checkpoints.base.without_fetched_attention", return_value={}):
+        federation = Federation(cluster, tmp_path, path.parent, site_dtype=site_dtype)
+    site = Site(federation.url, token := federation.token("puller"), tmp_path / "puller")
+    assert b"maker/kernel" in site.fetch().file(path.name)
+
+    pulled = (site.pull(rank=2).base / path.name).read_bytes()
+    archive = request(federation.url, "GET", f"/v1/models/{federation.model}/versions/0/pull.tar?rank=2", token)
+    with tarfile.open(fileobj=io.BytesIO(archive.body)) as members:
+        assert b"maker/kernel" not in pulled and members.extractfile("base/config.json").read() == pulled
+    learner = federation.learner("site", rank=2)
+    train(learner, round := next(learner.rounds(1)))
+    assert not round.push(1).unverified

@@ -102,6 +102,8 @@ def without_fetched_attention(config: Config) -> dict[str, Any]:
     for name, value in config.items():
         if name == "attn_implementation" and is_fetched(value):
             changes[name] = None
+        elif name == "attn_implementation" and isinstance(value, dict) and any(map(is_fetched, value.values())):
+            changes[name] = {part: each for part, each in value.items() if not is_fetched(each)}
         elif isinstance(value, dict) and (inner := without_fetched_attention(value)):
             changes[name] = value | inner
     return changes

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.rounding import in_range, narrow
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
 from exactmerge.checkpoints.base import CONFIG, INDEX, WEIGHTS
 from exactmerge.checkpoints.casting import marked_tensors
+from exactmerge.checkpoints.config import without_fetched_attention
 from exactmerge.checkpoints.fused import joined
 from exactmerge.checkpoints.tensorfile import header_for, transpose
 from exactmerge.errors import Refused, quote
@@ -128,7 +129,7 @@ class CheckpointWriter:
         self._write(position.file, position.offset + offset, data)
 
     def close(self, sync: bool) -> None:
-        if self._dtype and any(file.name == CONFIG for file in self._layout.files):
+        if any(file.name == CONFIG for file in self._layout.files):
             (self.folder / CONFIG).write_bytes(config_in((self.folder / CONFIG).read_bytes(), self._dtype))
         if sync:
             names = [Path(file.name) for file in self.plan.files]
@@ -146,11 +147,15 @@ class CheckpointWriter:
             file.write(data)
 
 
-def config_in(text: bytes, dtype: str) -> bytes:
-    """A checkpoint's config, once its tensors have this dtype."""
+def config_in(text: bytes, dtype: str | None) -> bytes:
+    """A checkpoint's config, once its tensors have this dtype. One from before 0.8.0 may name a kernel, which goes."""
     config = json.loads(text)
-    config["dtype"] = FLOATS[dtype].name
-    _set_dtypes(config, config["dtype"])
+    if not ((changes := without_fetched_attention(config)) or dtype):
+        return text
+    config |= changes
+    if dtype:
+        config["dtype"] = FLOATS[dtype].name
+        _set_dtypes(config, config["dtype"])
     return json.dumps(config, indent=2).encode() + b"\n"
 
 

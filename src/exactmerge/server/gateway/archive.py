@@ -106,9 +106,9 @@ async def _file(call: Call, layout: Layout, name: str) -> bytes:
 
 
 async def _plan(call: Call, layout: Layout) -> writer.Plan:
-    """A config that must name another dtype changes its size, so it is made first."""
+    """A config that must be rewritten changes its size, so it is made first."""
     plan = writer.plan(layout, layout.site_dtype)
-    if not (layout.site_dtype and (text := await _file(call, layout, CONFIG))):
+    if not (text := await _file(call, layout, CONFIG)):
         return plan
     text = writer.config_in(text, layout.site_dtype)
     config = writer.PlannedFile(CONFIG, len(text), text)
