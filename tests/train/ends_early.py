@@ -44,3 +44,5 @@ if way == "mistypes in a notebook":
     sys.ps1 = ">>> "
     code.InteractiveInterpreter().runsource("lerner")
 notes.write("still in the buffer")
+if way == "has a code of its own":
+    sys.exit(7)

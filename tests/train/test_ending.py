@@ -13,6 +13,7 @@ from exactmerge import Refused
 from tests.train.federation import TOKENS
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
+CODE_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python tells no exit handler the code")
 
 
 def step(round):
@@ -37,6 +38,7 @@ def start(federation, *command):
         ("holds", 1e-6, 3, ("stopped", True)),
         ("holds", 10, 0, ("finished", False)),
         ("crashes", 10, 1, ("stopped", True)),
+        pytest.param("has a code of its own", 1e-6, 7, ("stopped", True), marks=CODE_UNSEEN),
         ("forks", 1e-6, 3, ("stopped", True)),
         ("mistypes in a notebook", 10, 0, ("finished", False)),
     ],
