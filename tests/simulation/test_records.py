@@ -1,5 +1,6 @@
 """The log and the sites' histories through many rounds, a lost node, a deletion and a restore."""
 
+import shutil
 import time
 from collections import Counter
 
@@ -79,3 +80,34 @@ def struck_after_each_publish(cluster):
 
 def test_every_receipt_is_filed_whichever_node_fails_after_its_publish():
     assert simulate(struck_after_each_publish) == (ROUNDS, [0, ROUNDS], [])
+
+
+def deleted_after_each_publish(cluster):
+    """Returns the lives in which a model's first receipt was not its own, and the rows left after the last."""
+    books.LOOSE_ROWS, books.AT_ONCE, books.VOLUME_BYTES = 2, 1, 300
+    cluster.add_nodes(3)
+    admin, wrong = cluster.admin(), []
+    policy = {"min_sites": 1, "keep_versions": 1, "keep_uploads": 0}
+    for life in range(12):
+        load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy=policy))
+        site = Trainer(load, *load.create().popitem())
+        for number in (1, 2, 3):
+            time.sleep(1)
+            site.pull()
+            site.train()
+            site.push()
+            admin.close_round("notes", number, wait=True)
+        first = load.record.pushes[0].receipt
+        path = route("models", "notes", "rounds", 1, "uploads", first.upload)
+        wrong += [life] * (site.client.run(site.client.transport.get(path, UploadState)).receipt != first)
+        time.sleep(life * 0.04)  # A node looks for receipts to file four times a second.
+        admin.delete_model("notes", admin.model_status("notes").id)
+        shutil.rmtree(cluster.folder / "base")
+        shutil.rmtree(site.client.workspace.folder)
+    time.sleep(60)
+    view = cluster.ledger.view()
+    return wrong, [key for key in (*view.rows, *view.volumes) if "receipts" in key]
+
+
+def test_receipts_that_are_filed_beside_a_deletion_do_not_outlive_their_model():
+    assert simulate(deleted_after_each_publish) == ([], [])
