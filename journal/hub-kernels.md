@@ -13,6 +13,6 @@ A local stand-in for the Hub showed both, with the CPU given transformers' table
 
 **A trap.** A model that was loaded with kernels on raises in `train()` once the variable is 0, even on a CPU. A notebook may import exactmerge after loading its model, so there the variable is left alone. Our own loaders therefore pass `use_kernels` too.
 
-**A kernel that the config names.** With `attn_implementation` in `config.json`, `model create` still called the stand-in, since transformers fetches an attention kernel whatever the variable says. So the model is created without that setting. `eager` stays, since some models answer otherwise without it.
+**A kernel that the config names.** With `attn_implementation` in `config.json`, `model create` still called the stand-in, since transformers fetches an attention kernel whatever the variable says. So the model is created without that setting. `eager` stays, since some models answer otherwise without it. An earlier model's stored files cannot change, so the setting also goes wherever a config is written out. It may be a mapping with a kernel for each part, which we first overlooked.
 
 **What remains.** A program that imports bitsandbytes, or builds an adapter, before it imports exactmerge, and not under `run`, has made that call before any code of ours runs. We took importing PEFT to be enough, but the stand-in saw no call from importing PEFT 0.22, a Trainer, TRL or sentence-transformers. We did not measure what the kernels would gain on a GPU.

@@ -143,7 +143,7 @@ def _register_sites(commands: Commands) -> None:
     take = add_model_command(commands, "take-over", "move another model's sites here, with their tokens", _take_over)
     take.add_argument("--from", dest="source", required=True, metavar="MODEL", help="the model that has them now")
     take.add_argument(
-        "--accept-differences", action="store_true", help="move them even if the models' settings or safeguards differ"
+        "--accept-differences", action="store_true", help="move them even if settings, safeguards or extras differ"
     )
     cap = add("cap", "limit the weight that a site may claim", _cap)
     cap.add_argument("max_examples", type=_or_none(int), help="a number of examples, or none")

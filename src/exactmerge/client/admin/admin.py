@@ -321,7 +321,7 @@ class Admin(Erasing, Scores):
     def take_over_sites(self, model: str, source: str, *, accept_differences: bool = False) -> api.TakenOver:
         """Move the sites of `source` to `model`, with their tokens, caps and privacy records. It is safe to repeat.
 
-        If the two models' settings or safeguards differ, that takes `accept_differences`.
+        If the two models' settings, safeguards or extras differ, that takes `accept_differences`.
         """
         request = _request(
             api.TakeOver, {"source": check_name(source, "model"), "accept_differences": accept_differences}

@@ -23,7 +23,7 @@ routes = Routes()
 async def take_over_sites(call: Call) -> TakenOver:
     """Move another model's sites to this one, with their tokens. A repeat finishes a request that was cut short.
 
-    It is refused if the models' settings or safeguards differ, unless the request accepts that.
+    It is refused if the models' settings, safeguards or extras differ, unless the request accepts that.
     """
     asked = await call.json(TakeOver)
     name, source = call.model.name, asked.source
