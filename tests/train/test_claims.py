@@ -30,14 +30,14 @@ def federation(cluster, tmp_path):
 
 
 def test_a_record_that_is_removed_while_its_steps_await_their_version_is_not_sent(federation, command, monkeypatch):
-    def push(round, *arguments, real=Round.push):
+    def await_version(round, real=Round.await_version):
         if round.is_ahead:
             until(lambda: federation.admin.model_status(federation.model).accepted, "the upload")
             federation.write(range(1, COUNT))
             federation.close()
-        return real(round, *arguments)
+        real(round)
 
-    monkeypatch.setattr(Round, "push", push)
+    monkeypatch.setattr(Round, "await_version", await_version)
     code, lines, _ = command("--rounds", 2)
     federation.close()
     assert (code, [line["examples"] for line in lines]) == (0, [COUNT, COUNT - 1])
