@@ -79,7 +79,7 @@ class StandIn:
 
     def __init__(self, folder, layout, moved):
         self.workspace, self.layout, self._moved, self._version = Workspace(folder), layout, moved, 0
-        self.transport = SimpleNamespace(presence=Announcer())
+        self.transport = SimpleNamespace(presence=Announcer(), get=lambda *_: None)
 
     def latest(self):
         return Latest(self._version, f"v{self._version}", True, None, [], model_id="model")

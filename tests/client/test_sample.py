@@ -182,7 +182,7 @@ def test_the_commands_tell_of_turns_and_of_sites_that_keep_missing_the_close(clu
     shown = command("status", federation.model)
     assert "0 of 1 sites have uploaded" in shown and f"It drew 1 of the sites. Yet to upload: {drawn.name}\n" in shown
     token, pull = federation.tokens[other.name], ("pull", "--rank", 4, "--out", other.workspace.folder)
-    assert "need not train" in command("status", token=token) and "need not train" in command(*pull, token=token)
+    assert all("does not ask this site to train" in command(*words, token=token) for words in (["status"], pull))
     assert json.loads(command(*pull, "--json", token=token))["drawn"] is False
     command(*policy, "none")
     assert other.latest().drawn

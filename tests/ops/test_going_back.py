@@ -216,7 +216,7 @@ def test_a_snapshot_that_has_a_model_from_an_earlier_one_revives_no_token(federa
     admin.revoke_token(model, "revoked"), admin.erase_site(model, "erased")
     admin.set_policy(model, seal_uploads=True)
     for path in Path(federation.cluster.dir).glob("node0/data/blobs/*.1.*"):
-        path.unlink()
+        path.unlink(missing_ok=True)  # The node is deleting the erased site's upload too.
     reader = Admin(federation.urls, admin.add_admin("impatient", "auditor"), patience_s=2)
     with pytest.raises(Unavailable, match="all else that is new"):
         back_up(reader, folder)

@@ -111,6 +111,7 @@ def test_the_moment_of_a_private_push_does_not_depend_on_the_records(federation,
         return real(*arguments, **options)
 
     clock, moments, notes = [], [], training_notes(CLINICS[0])[:8]
+    monkeypatch.setenv("EXACTMERGE_OWN_CODE", "tests.*")
     monkeypatch.setattr(Site, "push_factors", push)
     monkeypatch.setattr(privacy, "poisson_batches", lambda pieces, *_: itertools.repeat(pieces))
     for site, first in (("short", notes[0]), ("long", " ".join(notes))):

@@ -198,10 +198,10 @@ def test_a_charge_during_a_plain_round_stops_its_push(federation, command, monke
     assert federation.admin.round_report(federation.model).sites == []
 
 
-def test_only_a_plain_run_does_without_a_cluster_that_notes_charges(command, monkeypatch):
+def test_a_private_run_stops_if_it_cannot_learn_its_charges(command, monkeypatch):
     monkeypatch.setattr(payments, "route", lambda *parts: route(*parts[:-1], "absent"))
-    assert "no such route" in command(*PRIVATE)[2]
-    assert command("--rounds", 1, "--steps", 1)[0] == 0
+    code, lines, said = command(*PRIVATE)
+    assert (code, "no such route" in said, any(line.get("accepted") for line in lines)) == (3, True, False)
 
 
 def test_an_old_copy_stays_old_after_a_budget_for_new_records_has_paid(federation, command, tmp_path):
