@@ -16,6 +16,8 @@ def fork():
     """A child that ends as a program does must not speak for its parent."""
     if not (child := os.fork()):
         signal.alarm(60)
+        for threads in (learner.carrier._writer, learner.scorer._sender):  # as if the upload's thread was in `submit`
+            threads._lock.acquire(blocking=False)
         sys.exit()
     # Once Python has shut down in a child, libuv may crash as it joins the parent's threads.
     if os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) not in (0, -signal.SIGSEGV):

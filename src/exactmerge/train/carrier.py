@@ -93,7 +93,7 @@ class Carrier:
         self._unpushed_code = frozenset[str]()  # of the steps after the last push
         self._has_read = self._has_hashed_the_base = False
         self._writer = Threads(1, "exactmerge-save")
-        weakref.finalize(self, self._writer.shutdown, wait=False)
+        weakref.finalize(self, self._writer.shutdown, wait=False).atexit = False  # A forked child could hang on it.
         self._save_at = 0.0
 
     def judge(self, onto: Stamp) -> Fate | None:

@@ -34,7 +34,7 @@ class Scorer:
         self._last: Measured | None = None
         self._site, self._unsent = site, list[Measured]()
         self._sender = Threads(1, "exactmerge-score")
-        weakref.finalize(self, self._sender.shutdown, wait=False)
+        weakref.finalize(self, self._sender.shutdown, wait=False).atexit = False  # A forked child could hang on it.
 
     def measure(self, model: Any, stamp: Stamp, loss: float | None) -> Measured:
         """The model must hold the version itself, with none of the site's own steps."""
