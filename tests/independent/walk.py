@@ -120,7 +120,8 @@ def walk(folder):
     operator.round("its empty replacement catches up, and carries a round while another host is dead")
     hosts[0].boot()
     wait_until_ready([hosts[0].url], ca)
-    operator.type("audit notes")
+    operator.tokens["auditor"] = operator.type("admin add privacy-office --role auditor").strip()
+    operator.type("audit notes", "auditor")
 
     operator.type("version list notes")
     operator.type("round rollback notes --to 1")
@@ -129,7 +130,7 @@ def walk(folder):
 
     operator.take_part("clinic-1")
     hashes, weights = operator.hashes(), operator.export(3)
-    operator.type("backup --out backup/")
+    operator.type("backup --out backup/", "auditor")
     operator.type("snapshot verify --from backup/")
     cut_power(hosts)
     for host in hosts:
@@ -140,6 +141,7 @@ def walk(folder):
     wait_until_ready([*(host.url for host in hosts), URL], ca)
     operator.type("restore --from backup/")
     operator.type("site confirm notes")
+    operator.type("round approve notes --accept-exposure")
     restored = len(hashes) == 5 and operator.hashes() == hashes and same(operator.export(3), weights)
     operator.verdict("a restore on empty hosts gives the same hashes", restored)
     operator.take_part("clinic-2")
@@ -190,5 +192,6 @@ def recover_the_ledger(operator, hosts, ca):
     wait_until_ready([*(host.url for host in hosts), URL], ca)
     operator.verdict("the ledger is recovered from one member, with the same hashes", operator.hashes() == hashes)
     operator.type("site confirm notes")
+    operator.type("round approve notes --accept-exposure")
     operator.type("recover --dir cluster/ --prune")
     operator.round("the recovered cluster runs an exact round")
