@@ -36,6 +36,9 @@ These were judged by reading, and none was built.
 At first only one round was held. But the careful admin, who waits for the same sites, makes the same version again. The next round then starts where its lost twin did, and was published unasked with whoever came.
 
 The table `reached` now has the highest version that sites may have of each model. A deletion writes it, and so does `going_back.steps`, from every ledger, note and snapshot that it unites. Each round up to that version is held.
+A node that the recovery did not reach can bring a higher number later. At first that was only noted, and the lost rounds were published unasked. The node now holds them, unless the recovery accepted the exposure.
+A restore does not do so for the other models of its snapshot, since a snapshot takes a held version as fetched once a site may fetch it.
+For a model that 0.7.0 deleted, a node reads the number from the deletion's line in the admin log.
 A discard does not end this, since the rounds after it start from much the same weights as lost ones.
 
 | Option, judged by reading | Why not |
@@ -48,6 +51,7 @@ A discard does not end this, since the rounds after it start from much the same 
 ## What it does not cover
 
 A new cluster knows only the backup. Rounds that were published after its newest snapshot are not held, but for the first. That is a known issue, with a test.
+Nor is a round held that is published before the one node that knows of it returns, or a later one of a model that 0.7.0 deleted if that line had left the ledger for the log's files by the upgrade.
 
 ## Tests
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, backup, lineage, migration, report, rules, status
+from exactmerge.rounds import admin, backup, lineage, migration, report, returning, rules, status
 from exactmerge.rounds.expecting import Expected, as_expected
 from exactmerge.rounds.scores import asking, filing
 from tests.rounds.toy import LAYOUT, Toy
@@ -187,4 +187,32 @@ def test_a_held_version_that_a_site_has_fetched_was_reached_too():
     assert toy.commit(asking.request(toy.view(), "m", ["held"], ["y"], 0))
     assert toy.commit(asking.show(toy.view(), "m", "y", 2, 0))
     restore()
+    assert toy.model().round.last_returned == 2
+
+
+def test_a_nodes_note_of_the_history_that_goes_on_holds_nothing():
+    toy, _ = restored_after(2)
+    assert not returning.hold_further(toy.view(), toy.view())
+
+
+def test_later_news_of_a_history_holds_its_rounds_but_not_those_that_were_accepted():
+    toy, restore = restored_after(1)
+    restore()
+    assert toy.commit(approve(toy))
+    lost = restored_after(2)[0].view()
+    assert toy.commit(returning.hold_further(toy.view(), lost)) and not returning.hold_further(toy.view(), lost)
+    toy.round(), toy.round()
+    assert toy.model().version == 1 and toy.commit(approve(toy))
+    toy.round()
+    assert toy.model().version == 3
+
+
+def test_the_log_tells_how_far_a_model_came_that_an_earlier_release_deleted():
+    toy = Toy()
+    (saved,) = backup.snapshot(toy.view(), 0).models
+    toy.round(), toy.round(), toy.delete()
+    del toy.keys["reached/m1"]
+    while transaction := migration.next_write(toy.view()):
+        assert toy.commit(transaction)
+    toy.restore(saved, accepts_exposure=False)
     assert toy.model().round.last_returned == 2

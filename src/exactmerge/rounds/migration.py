@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, erasure, key_of, lineage, retention, tokens
+from exactmerge.rounds import admin, erasure, key_of, lineage, retention, returning, tokens
 from exactmerge.rounds.backup import SavedModel
 from exactmerge.rounds.facts import Founding
 from exactmerge.rounds.ledger import Put, Transaction
@@ -17,6 +17,7 @@ from exactmerge.rounds.view import Model, View
 
 LOG_LINES = 10_000  # that they kept
 GOING_BACK = ("restore", "accept_ledger")  # in their admin log
+DELETION = re.compile(r".*: id (\w+), at version (\d+)")  # Before 0.8.0, only this line told how far the model came.
 
 
 class _Seen(Struct, frozen=True):
@@ -137,7 +138,9 @@ def next_write(view: View) -> Transaction | None:
             return admin.redirect(view, model, current)
         for fact in _unrecorded(view, model) if model.version >= 0 else ():
             return Transaction((view.unchanged(key_of.model(model.name)),), (fact,))
-    return None
+    deletions = (DELETION.fullmatch(line.detail) for line in view.log.values() if line.action == "delete_model")
+    notes = (returning.note_reached(view, found[1], int(found[2])) for found in deletions if found)
+    return next(filter(None, notes), None)
 
 
 def _unrecorded(view: View, model: Model) -> Iterator[Put]:

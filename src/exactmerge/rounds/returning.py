@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from exactmerge.formats.documents import decode, encode
 from exactmerge.rounds import key_of, obstacles, sampling
+from exactmerge.rounds.facts import Round
 from exactmerge.rounds.lasting import Roster
 from exactmerge.rounds.ledger import Put, Transaction
 from exactmerge.rounds.view import Model, View
@@ -28,6 +29,16 @@ def note_reached(view: View, model_id: str, version: int) -> Transaction | None:
         return None
     key = key_of.reached(model_id)
     return Transaction((view.unchanged(key),), (Put(key, encode(version)),))
+
+
+def hold_further(view: View, left: View) -> Transaction | None:
+    """Up to the last round of a history that a recovery missed, for one model, unless that accepted the exposure."""
+    lost = {model.id: seen(model) for model in left.models.values()}
+    for model in view.models.values():
+        last = max(lost.get(model.id, 0), reached(left, model.id))
+        if model.round.returned != 0 and 0 <= model.version < last and model.round.last_returned < last:
+            return _change(view, model, replace(model.round, returned=last))
+    return None
 
 
 def missing(model: Model) -> tuple[str, ...]:
@@ -61,5 +72,9 @@ def release(view: View, model: Model, number: int) -> Transaction | None:
     """Ends the hold on each round up to this one."""
     if not model.round.released < number <= model.round.last_returned:
         return None
+    return _change(view, model, replace(model.round, released=number))
+
+
+def _change(view: View, model: Model, current: Round) -> Transaction:
     key = key_of.model(model.name)
-    return Transaction((view.unchanged(key),), (Put(key, encode(replace(model.round, released=number))),))
+    return Transaction((view.unchanged(key),), (Put(key, encode(current)),))

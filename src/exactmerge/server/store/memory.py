@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.limits import MIB
-from exactmerge.rounds import going_back, retention, withdrawal
+from exactmerge.rounds import going_back, retention, returning, withdrawal
 from exactmerge.rounds.lasting import Lasting
 from exactmerge.rounds.lineage import NOWHERE
 from exactmerge.rounds.migration import OldNote
@@ -117,8 +117,10 @@ class Memory:
         for step in going_back.steps(self._mirror.view, [Lasting.of(left)], host.wall()):
             if step(self._mirror.view):
                 await self._mirror.transact(step)
-        while (step := partial(withdrawal.set_aside_overtaken, now=host.wall()))(self._mirror.view):
-            await self._mirror.transact(step)
+        rules = partial(withdrawal.set_aside_overtaken, now=host.wall()), partial(returning.hold_further, left=left)
+        for step in rules:
+            while step(self._mirror.view):
+                await self._mirror.transact(step)
 
     async def _in_turn(self, name: str, write: Callable[[], int]) -> int:
         async def in_turn() -> int:

@@ -1,0 +1,52 @@
+"""After several rounds are lost, each is held, and the rounds after them go on by themselves."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from exactmerge import Admin
+from exactmerge.deploy.local import down, up
+from tests.recovery.scenes import recover, running
+
+
+def held_rounds(scene, last):
+    """Runs each round up to this one, and approves those that are held."""
+    scene.admin.confirm_sites(scene.model)
+    held = []
+    while (number := scene.admin.model_status(scene.model).round) <= last:
+        site = scene.site("site", folder="afterwards")
+        site.push(scene.train(site.pull(rank=4)), examples=1)
+        if scene.close().held:
+            held.append(number)
+            assert scene.admin.approve(scene.model, accept_exposure=True).published
+    return held
+
+
+@pytest.mark.parametrize(
+    ("seems_lossless", "accepts", "held"), [(True, False, [1, 2, 3]), (False, False, [1, 2, 3]), (False, True, [])]
+)
+def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, held):
+    scene = one_machine(nodes=3)
+    scene.site("site")
+    down(scene.cluster.dir)
+    copy = scene.copy_ledger()
+    for number in range(2):
+        shutil.copytree(scene.data(number), scene.folder / f"disk{number}")
+    up(scene.cluster.dir)
+    scene.advance(3)
+    scene.wait_until_noted(2, lambda model: model.version == 3)
+    scene.roll_back(copy)
+    for number in range(2):
+        shutil.rmtree(scene.data(number))
+        shutil.move(scene.folder / f"disk{number}", scene.data(number))
+    if not seems_lossless:
+        shutil.rmtree(scene.data(1))
+    two = ["--config", *(Path(node.dir, "node.toml") for node in scene.cluster.nodes[:2])]
+    recover(*two, "--from", recover(*two, "--list")["candidates"][0]["name"], *["--accept-exposure"] * accepts)
+    with running(scene.node(0)), running(scene.node(1)), running(scene.node(2)):
+        scene.wait_for('"ready"', scene.urls[:2])
+        scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
+        scene.urls = scene.urls[:2]
+        scene.admin = Admin(scene.urls, scene.cluster.admin_token)
+        assert held_rounds(scene, 4) == held
