@@ -1,6 +1,7 @@
 """After several rounds are lost, each is held, and the rounds after them go on by themselves."""
 
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -24,9 +25,21 @@ def held_rounds(scene, last):
 
 
 @pytest.mark.parametrize(
-    ("seems_lossless", "accepts", "held"), [(True, False, [1, 2, 3]), (False, False, [1, 2, 3]), (False, True, [])]
+    ("seems_lossless", "accepts", "is_back", "held"),
+    [
+        (True, False, True, [1, 2, 3]),
+        (False, False, True, [1, 2, 3]),
+        (False, True, True, []),
+        pytest.param(
+            False,
+            False,
+            False,
+            [1, 2, 3],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the absent node knows of them"),
+        ),
+    ],
 )
-def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, held):
+def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, is_back, held):
     scene = one_machine(nodes=3)
     scene.site("site")
     down(scene.cluster.dir)
@@ -44,9 +57,10 @@ def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, see
         shutil.rmtree(scene.data(1))
     two = ["--config", *(Path(node.dir, "node.toml") for node in scene.cluster.nodes[:2])]
     recover(*two, "--from", recover(*two, "--list")["candidates"][0]["name"], *["--accept-exposure"] * accepts)
-    with running(scene.node(0)), running(scene.node(1)), running(scene.node(2)):
+    with running(scene.node(0)), running(scene.node(1)), running(scene.node(2)) if is_back else nullcontext():
         scene.wait_for('"ready"', scene.urls[:2])
-        scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
+        if is_back:
+            scene.wait_for("lacks writes that this node has seen", scene.urls[2:])
         scene.urls = scene.urls[:2]
         scene.admin = Admin(scene.urls, scene.cluster.admin_token)
         assert held_rounds(scene, 4) == held

@@ -207,11 +207,22 @@ def test_later_news_of_a_history_holds_its_rounds_but_not_those_that_were_accept
     assert toy.model().version == 3
 
 
-def test_the_log_tells_how_far_a_model_came_that_an_earlier_release_deleted():
+@pytest.mark.parametrize(
+    "is_in_the_ledger",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log's files are not read")
+        ),
+    ],
+)
+def test_the_log_tells_how_far_a_model_came_that_an_earlier_release_deleted(is_in_the_ledger):
     toy = Toy()
     (saved,) = backup.snapshot(toy.view(), 0).models
     toy.round(), toy.round(), toy.delete()
     del toy.keys["reached/m1"]
+    for key in [key for key in toy.keys if key.startswith("log/") and not is_in_the_ledger]:
+        del toy.keys[key]
     while transaction := migration.next_write(toy.view()):
         assert toy.commit(transaction)
     toy.restore(saved, accepts_exposure=False)
