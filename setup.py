@@ -32,7 +32,7 @@ setup(
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
             [str(source)],
-            depends=[STABLE_ABI, "src/exactmerge/_runs.h", *map(str, source.parent.glob("*.h"))],
+            depends=[STABLE_ABI, "src/exactmerge/_runs.h", *map(str, source.parent.rglob("*.h"))],
             # No contraction: a fused multiply-add must never change a byte from one processor to the next.
             # Nothing reads the floating-point flags, and keeping them right stops some loops from using AVX2.
             extra_compile_args=["-O3", "-ffp-contract=off", "-fno-trapping-math", "-include", STABLE_ABI],

@@ -11,12 +11,12 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.bounds import check_factors, check_update
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.head import advance, first_head, starting_factors
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.starts import share
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.upload import parse_record, record_buffers

@@ -24,10 +24,18 @@ import psutil
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import BFLOAT16
+from exactmerge.bench.load.shapes import squares
+from exactmerge.bench.load.workload import (
+    BASE_RMS,
+    CONFIG,
+    REFERENCE_RESIDUAL,
+    Training,
+    Workload,
+    blank_uploads,
+    site_name,
+)
 from exactmerge.bench.readback import read_heads
-from exactmerge.bench.shapes import squares
-from exactmerge.bench.workload import BASE_RMS, CONFIG, REFERENCE_RESIDUAL, Training, Workload, blank_uploads, site_name
-from exactmerge.checkpoints.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS, adapter_file
+from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG, ADAPTER_WEIGHTS, adapter_file
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.creating import create_model
 from exactmerge.client.http.versions import get_version

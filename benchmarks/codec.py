@@ -14,14 +14,14 @@ from contextlib import contextmanager
 import ml_dtypes
 import numpy as np
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.bounds import norm
 from exactmerge.arithmetic.grid import Shared, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.starts import share
-from exactmerge.bench.shapes import squares
-from exactmerge.bench.workload import HEAD_RANK, Training, Workload, blank_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.bench.load.shapes import squares
+from exactmerge.bench.load.workload import HEAD_RANK, Training, Workload, blank_factors
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import apply_head_patch, encode_head_patch
 from exactmerge.codec.patch import apply_patch, decode_grid, encode_grid, encode_patch, plain_grid

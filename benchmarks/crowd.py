@@ -31,8 +31,8 @@ from safetensors.numpy import save_file
 
 from exactmerge import Admin, Unavailable
 from exactmerge.arithmetic.types import Factors
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.client.http import links
 from exactmerge.client.http.download import download
 from exactmerge.client.http.transport import Transport

@@ -22,8 +22,8 @@ from safetensors.numpy import save_file
 
 from exactmerge import Admin, Site
 from exactmerge.arithmetic.types import Factors
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.deploy.local import LocalCluster, down, up

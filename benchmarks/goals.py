@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 
 from exactmerge.bench.figures import Report
-from exactmerge.bench.shapes import LLAMA_70B
+from exactmerge.bench.load.shapes import LLAMA_70B
 
 
 def shapes_option(shapes):

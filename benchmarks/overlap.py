@@ -28,10 +28,10 @@ import numpy as np
 from safetensors.numpy import load_file
 
 from exactmerge import Admin, Site
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
+from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.timing import download_bytes, upload_bytes
-from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.deploy.local import down, up
 from examples.clinic_notes import CLINICS, training_notes
 from examples.deadline import make_base
@@ -53,9 +53,9 @@ def be_site(plan):
     import torch
     from torch.optim.optimizer import register_optimizer_step_post_hook
 
-    from exactmerge.cli import train as command
     from exactmerge.cli.main import run
-    from exactmerge.train import steps
+    from exactmerge.cli.training import train as command
+    from exactmerge.train.command import steps
 
     folder, lifted, began = Path(plan["folder"]), asyncio.Event(), []
     site, events = Site(plan["urls"], plan["token"], folder), (folder / "events").open("w", buffering=1)
@@ -164,7 +164,7 @@ def take_small_model(small, base, sites):
 def show_losses(admin, folder, held_out, seconds):
     from transformers import AutoModelForCausalLM
 
-    from exactmerge.train import steps
+    from exactmerge.train.command import steps
 
     for version, second in enumerate([0, *seconds]):
         admin.export(MODEL, folder / "scored", version=version, dtype="float32")

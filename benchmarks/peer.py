@@ -27,8 +27,8 @@ from threadpoolctl import threadpool_limits
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.bench.figures import percentile
-from exactmerge.bench.shapes import squares
-from exactmerge.bench.workload import HEAD_RANK, Training, Workload, blank_factors, share_out, site_name
+from exactmerge.bench.load.shapes import squares
+from exactmerge.bench.load.workload import HEAD_RANK, Training, Workload, blank_factors, share_out, site_name
 
 NO_TIMEOUT = aiohttp.ClientTimeout(total=None)
 

@@ -32,7 +32,7 @@ from aiohttp import web
 from benchmarks.finishing import HEAD_RMS, RESIDUAL_STEP, WEIGHT_RMS, Adding
 from exactmerge import Site
 from exactmerge.arithmetic.types import BFLOAT16, Head
-from exactmerge.bench.shapes import GEMMA_27B, LLAMA_8B, LLAMA_70B, squares
+from exactmerge.bench.load.shapes import GEMMA_27B, LLAMA_8B, LLAMA_70B, squares
 from exactmerge.client.tiles import head_of
 from exactmerge.codec.finishing import finish_tile
 from exactmerge.codec.shard import grid_of

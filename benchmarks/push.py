@@ -20,8 +20,8 @@ from safetensors.numpy import save_file
 from benchmarks.uploads import WIDTH, trained
 from exactmerge import Admin, Site
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.codec import change
 from exactmerge.deploy.local import down, up
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from benchmarks.goals import TINY, report_of, shapes_option, start
 from exactmerge import Admin
-from exactmerge.bench.shapes import LLAMA_8B
+from exactmerge.bench.load.shapes import LLAMA_8B
 from exactmerge.deploy import local
 
 IDLE_S = 8.0

@@ -13,13 +13,14 @@ from collections import Counter
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from exactmerge.arithmetic import _integers, _kernels, accumulate, closing
-from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic import _integers, _kernels
 from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.movement import measure
+from exactmerge.arithmetic.sums import accumulate, closing
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.bench.workload import BASE_RMS, HEAD_RANK, Training, Workload
+from exactmerge.bench.load.workload import BASE_RMS, HEAD_RANK, Training, Workload
 from exactmerge.codec.upload import Parsed, code_record, decode_to_judge, decode_to_merge, in_runs
 from exactmerge.formats.upload import Cover, record_digest
 from exactmerge.server.node.tuning import tune_process

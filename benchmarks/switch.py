@@ -24,14 +24,14 @@ import transformers
 
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.formats.api import Latest
 from exactmerge.formats.presence import Announcer
 from exactmerge.train import Learner
 from exactmerge.train import round as round_module
-from exactmerge.train.live import LiveModel
+from exactmerge.train.model.live import LiveModel
 
 ROUND_S = 1200
 

@@ -13,8 +13,8 @@ import numpy as np
 
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
-from exactmerge.bench.shapes import squares
-from exactmerge.bench.workload import Workload
+from exactmerge.bench.load.shapes import squares
+from exactmerge.bench.load.workload import Workload
 from exactmerge.client import workers
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.codec.head import decode_head, encode_head

@@ -16,7 +16,7 @@ import transformers
 from peft import LoraConfig, get_peft_model
 
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.verify.judging import judge_folder
 from exactmerge.verify.pulls import leave
 

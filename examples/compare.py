@@ -22,7 +22,7 @@ import torch
 import transformers
 from threadpoolctl import threadpool_limits
 
-from exactmerge.train import steps
+from exactmerge.train.command import steps
 from examples.methods import METHODS, shares, wide
 from examples.small_model import holders
 

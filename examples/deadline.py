@@ -20,8 +20,8 @@ import time
 from pathlib import Path
 
 from exactmerge import Admin, Site
-from exactmerge.bench.links import SiteLink, deal_links
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink, deal_links
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.deploy.local import down, up
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 
@@ -51,8 +51,8 @@ def make_base(folder: Path, width: int = WIDTH) -> None:
 def be_site(plan: dict) -> None:
     import transformers
 
-    from exactmerge.cli import train as command
     from exactmerge.cli.main import run
+    from exactmerge.cli.training import train as command
     from exactmerge.train import Learner, Round
 
     folder = Path(plan["folder"])

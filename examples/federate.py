@@ -25,7 +25,8 @@ import transformers
 
 from exactmerge import Admin, Site
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Learner, steps
+from exactmerge.train import Learner
+from exactmerge.train.command import steps
 from examples.clinic_notes import CLINICS, Clinic, held_out_notes, training_notes
 
 MODEL = "notes"

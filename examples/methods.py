@@ -17,12 +17,12 @@ from exactmerge import Admin, Site
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import default_alpha
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import default_alpha
 from exactmerge.deploy.local import down, up
 from exactmerge.server.merger.results import seed_for
 from exactmerge.train import Learner
-from exactmerge.train.live import LiveModel, Lora
+from exactmerge.train.model.live import LiveModel, Lora
 from exactmerge.verify.trainer.verifier import Verifier
 from examples.small_model import Holder
 

@@ -25,8 +25,9 @@ from exactmerge.arithmetic.carry import Trail, carry
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.codec.upload import code_record
 from exactmerge.formats.upload import Cover, record_buffers
-from exactmerge.train import moments, steps
-from exactmerge.train.tokens import Piece
+from exactmerge.train.command import steps
+from exactmerge.train.data.tokens import Piece
+from exactmerge.train.model import moments
 from examples.small_model import holders
 
 TOP, SCALE, BATCH = 64, 2.0, 4

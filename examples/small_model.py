@@ -18,8 +18,8 @@ from pydoc_data.topics import topics
 import torch
 import transformers
 
-from exactmerge.train import steps
-from exactmerge.train.tokens import Piece
+from exactmerge.train.command import steps
+from exactmerge.train.data.tokens import Piece
 
 LENGTH = 64
 RANKS = (4, 16, 8, 64, 4, 16, 8, 32)  # repeated over the sites

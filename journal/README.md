@@ -289,6 +289,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 
 ## The manual
 
+- [A folder for each subject](folders.md)
 - [Shorter guides](shorter-manual.md)
 - [Where the manual of 0.5.0 contradicted itself](contradictions.md)
 - [The manual against itself](manual-against-itself.md)

@@ -62,4 +62,4 @@ We accepted these:
 - The racing writers again need exactly one winner, who is told, as in 0.6.0. Their calls may take 60 s, so that file no longer shows that 150 writes fit the usual deadline.
 - `test_older_data.py` is new since 0.6.0. Each of its cases ends by finding every acknowledged write on every member.
 - The failover test tells its writer of the new term. Otherwise a slow first call after an election is reported as unknown, which nodes may do and which the test is not about.
-- The test that a backup's lines push none out of the log went with the log's bound. `tests/rounds/test_trail.py` joins two logs whole. The cut rotation moved to `test_rotation.py`.
+- The test that a backup's lines push none out of the log went with the log's bound. `tests/rounds/test_audit_log.py` joins two logs whole. The cut rotation moved to `test_rotation.py`.

@@ -1,7 +1,7 @@
 # The room that must stay free
 
 Only a publish frees room, since versions and uploads expire by rounds. So each kind of write leaves room for all that a
-publish needs before it. `rounds/room.py` has the rule.
+publish needs before it. `rounds/cluster/disk_room.py` has the rule.
 
 | Write | Leaves free |
 |---|---|
@@ -15,7 +15,7 @@ A round's uploads are taken to be as large as each site's last, and at least a q
 ## Third copies make way
 
 Second copies may take the reserve, since safety comes first. So a death can leave disks with third copies in the room that a round needs.
-A node gives those up (`store/shedding.py`) only if all of these hold:
+A node gives those up (`store/care/shedding.py`) only if all of these hold:
 
 | Condition | Without it |
 |---|---|

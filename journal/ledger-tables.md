@@ -2,13 +2,13 @@
 
 ## The problem
 
-The ledger's keys were listed in a docstring of `rounds/facts.py`. Nothing checked it, and it had fallen behind: `backed_up` and `leaving-members` were missing.
+The ledger's keys were listed in a docstring of `rounds/state/facts.py`. Nothing checked it, and it had fallen behind: `backed_up` and `leaving-members` were missing.
 The view decoded facts by two chains of `elif`, a model's deletion had its own list of 17 tables, and forgetting a node had a third.
 What a restore does to a table was written nowhere, although 19 of the 71 known issues of 0.7.0 name a restore, a recovery, a snapshot or a rollback.
 
 ## What we chose
 
-`rounds/tables.py` has one line for each table: its key, its type, its owner, its fate on going back, and the view's field for it. The decoding and both deletions derive from those lines.
+`rounds/state/tables.py` has one line for each table: its key, its type, its owner, its fate on going back, and the view's field for it. The decoding and both deletions derive from those lines.
 
 | Check | Where |
 |---|---|

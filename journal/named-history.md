@@ -61,7 +61,7 @@ A running node answers a recovery from memory, and one that stops saves first, s
 One wrong guess: nodes with empty disks take the new, empty ledger for a new cluster's, and usually win the race with the command. So the first write takes the ledger from them.
 A test then found such a node refusing the new ledger for ever, since it remembered its own write and not yet the ledger's id.
 
-Earlier releases' `witness.json`, `models.json` and log lines are read once, in `rounds/migration.py`. An old witness is compared by its facts alone, so it misses a rollback
+Earlier releases' `witness.json`, `models.json` and log lines are read once, in `rounds/archive/migration.py`. An old witness is compared by its facts alone, so it misses a rollback
 that the ledger has already moved past.
 
 ## Where the old tests' faults went

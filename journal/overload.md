@@ -69,7 +69,7 @@ a handshake, but measured no gain from either alone. The same holds for the slow
 
 ## Running totals
 
-A third copy, an upload after an exclusion, and an upload past the deadline each walked the whole round. `rounds/totals.py` now follows the uploads one by one, and starts afresh
+A third copy, an upload after an exclusion, and an upload past the deadline each walked the whole round. `rounds/state/totals.py` now follows the uploads one by one, and starts afresh
 after an admin's change. A test counts the lines of Python that one more upload runs at 10 and at 1,000 sites. Exposure was never on that path: it is worked out once the round is closed.
 
 | ms of the three nodes' loops, one run each | 0.6.0 at 1,000; 10,000 sites, on a busier day | With the totals |

@@ -56,7 +56,7 @@ A node whose own tiles wait for a head counts as idle, or nobody would be left t
 | Before | Now |
 |---|---|
 | `tests/flow/test_covering.py`, and the test of `MergeWatch` | `tests/flow/test_repeating.py` |
-| The four tests of owners and heirs in `test_placement.py` | `tests/rounds/test_dealing.py`, with the same limits |
+| The four tests of owners and heirs in `test_placement.py` | `tests/rounds/test_shard_assignment.py`, with the same limits |
 | The patches `one_merger` and `publish_past_a_stuck_matrix` | The same faults, through `Dealer.hand` |
 | `test_an_approval_waits_only_for_a_quorum` | The same cut and limit, timed from the end of the merge. The new deal sends a result's copy across the cut, which takes a second. |
 | `test_heirs_stop_asking_about_sums_that_wait_for_a_lost_upload` | It counts questions as they are sent, also those that never arrive. The cut nodes do not report themselves, since nobody would then ask at all. |

@@ -16,7 +16,7 @@ checkpoint does. The rounding is then just minus what has been learnt, and any s
 
 What the extra alone cannot tell, the rest of the upload can. A site that trains against the others does so with its factors too. We
 expected the two directions to be loosely related at best. In right uploads the extras' cosine with what they had learnt was about that of the
-factors' update with the heads, or higher. So a push is refused if all of these hold (`checkpoints/rounded.py`):
+factors' update with the heads, or higher. So a push is refused if all of these hold (`checkpoints/peft/rounded.py`):
 
 - The factors go onward: a cosine above 0.1, over up to 8 matrices. At rank 0 it is taken within the span of A. Without that it is always near 0.
 - The extras whose rounding is mostly what they have learnt go backward, and lag by 0.5 and by 4 / sqrt(entries).

@@ -1,7 +1,7 @@
 # A checksum on each fact
 
 etcd checks its log and not its database, and SQLite checks neither. A node that read one flipped bit
-[published wrong weights](bugs/flipped-bit-in-member.md). Each value now ends with a CRC-32 of its key and itself (`rounds/seals.py`).
+[published wrong weights](bugs/flipped-bit-in-member.md). Each value now ends with a CRC-32 of its key and itself (`rounds/state/checksums.py`).
 
 ## Where the checksum goes
 
@@ -13,7 +13,7 @@ etcd checks its log and not its database, and SQLite checks neither. A node that
 | 16 characters of white space after the value | Chosen. Every value is still JSON, for `etcdctl get` and for earlier releases |
 
 No value of an earlier release ends in white space, so the last byte tells a sealed value from an old one. A flip in that byte either leaves
-white space, and the checksum fails, or leaves something that JSON refuses. `tests/rounds/test_seals.py` tries every bit of an entry's key and value.
+white space, and the checksum fails, or leaves something that JSON refuses. `tests/rounds/test_checksums.py` tries every bit of an entry's key and value.
 
 ## Old facts are not sealed in place
 

@@ -56,5 +56,5 @@ The weakness is older than shards: with that fault on twelve seeds, 0.6.0 publis
 | `test_heirs_stop_asking`, and the long absences in `test_witness` | Stricter |
 | `test_covered`, `test_nodes_fetch_the_results`, `no_duplicate_check`, `one_merger`, `publish_past_a_stuck_matrix` | The same faults and checks. Only what holds the moment open has changed |
 | The simulated watch, which hands over all that has come | As strict: no other task ever ran between batches that were already waiting |
-| `test_covering`, and the tests of `MergeWatch` and of owners | Their cases are in `test_repeating` and `test_dealing` |
+| `test_covering`, and the tests of `MergeWatch` and of owners | Their cases are in `test_repeating` and `test_shard_assignment` |
 | `test_one_of_many_racing_writers_wins` | It took a timeout for a failure, though the ledger's contract allows one, and met one on a machine loaded several times over. Writers now ask again for up to 60 s. If none times out, the check is as it was. The reviewer made this change, and nobody else has checked it |

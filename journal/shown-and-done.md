@@ -16,7 +16,7 @@ None was timed. They differ in what they refuse.
 | Refuse if anything of the model has changed since the revision | Not built. Every upload would undo a close, so a busy round could never be closed from the page. |
 | Compare in the page just before sending | Not built. It leaves a race, and fails just when the page has lost its node. |
 | Let the open dialog follow the state | Not built. The text could change between reading and clicking. |
-| **The request states what the dialog showed, and the write is guarded by it** | Shipped, as `rounds/expecting.py`. |
+| **The request states what the dialog showed, and the write is guarded by it** | Shipped, as `rounds/review/preconditions.py`. |
 
 | Action | States | Is not refused for |
 |---|---|---|

@@ -39,7 +39,7 @@ under half of those cores. Each is one run, and not in turns: seconds, CPU secon
 | `--lora 64` | 18.9, 20.6, 0.2 | 5.2, 13.5, 0.3 |
 
 `--lora` takes more memory because this machine has 125 GB; with a limit of 16 GB its tiles wait in a file, and it takes 3.5 GB and 59 CPU s. `check` and `wait` take under a second at both sizes, nearly all of it imports.
-The first load's CPU time is mostly the hashing of the weights by `train/watch.py`, which is made for a GPU.
+The first load's CPU time is mostly the hashing of the weights by `train/model/watch.py`, which is made for a GPU.
 
 ## How a trainer's wait grows with the layers
 

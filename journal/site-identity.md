@@ -22,7 +22,7 @@ a lifetime that is set, a rebuilt cluster, a recovery, a restore and `site confi
 ## The design
 
 `identity/ID` has a site's token, its home, its cap and `epsilon`, the models that have shut it out, and a list of events. Nothing deletes it or puts it back.
-The dates of a model's tokens moved from its name to its id, and last in the same way. [going_back.py](../src/exactmerge/rounds/going_back.py) merges what any ledger, note or snapshot knows,
+The dates of a model's tokens moved from its name to its id, and last in the same way. [going_back.py](../src/exactmerge/rounds/archive/going_back.py) merges what any ledger, note or snapshot knows,
 and a restore, a recovery, a returning node and the upgrade all take its steps. Each step decides anew, so a revocation may land between two of them.
 
 | Question | Tried or weighed | Chosen |
@@ -57,7 +57,7 @@ An erasure leaves the cap and `epsilon` in the record. If it cleared them, a sit
 
 ## Older data
 
-A mark by name cannot be decoded, and does not say whose token it means. [old_sites.py](../src/exactmerge/rounds/old_sites.py) tries each site's name against the marks that its snapshot has not seen, and errs towards ending the token.
+A mark by name cannot be decoded, and does not say whose token it means. [old_sites.py](../src/exactmerge/rounds/identity/old_sites.py) tries each site's name against the marks that its snapshot has not seen, and errs towards ending the token.
 [A test](../tests/upgrade/test_old_walks.py) has the last release make 300 random ledgers, and restore each model of each snapshot. The upgrade changed no token. A restore revived none of the 1,530 that the last release keeps ended.
 
 It first lost 70 of the 1,138 that the last release keeps. 21 were rotated sites, which a restore of too old a snapshot had listed as revoked. 36 met a namesake's mark at a model that they had never come from.

@@ -9,7 +9,7 @@ import pytest
 import exactmerge
 
 PACKAGE = Path(exactmerge.__file__).parent
-LAYERS = "errors hub limits failpoints durable machine loops arithmetic formats codec checkpoints verify flow rounds wire server.files server.parcels server.workers server.host server.ledger server.store server.merger server.dashboard server.gateway server.node deploy client recovery train simulate bench demo cli"  # noqa: E501
+LAYERS = "errors hub limits failpoints durable machine loops arithmetic formats codec checkpoints verify flow rounds wire server.files server.parcels server.workers server.host server.asyncio_tools server.batching server.ledger server.replica server.store server.merger server.dashboard server.gateway server.node deploy client recovery train simulate bench demo cli"  # noqa: E501
 ORDER = LAYERS.split()
 WITHOUT_IO = {"arithmetic", "codec", "formats", "flow", "rounds", "server.dashboard"}
 IO = {"os", "asyncio", "aiohttp", "socket", "pathlib", "time", "sqlite3", "subprocess", "shutil"}

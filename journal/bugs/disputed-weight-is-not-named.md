@@ -8,4 +8,4 @@
 
 **Fix:** Results that name different weights have an error of their own, with the command that ends the round.
 
-**Test:** `test_results_that_were_made_with_different_weights_are_not_published_together` in `tests/rounds/test_seals.py`.
+**Test:** `test_results_that_were_made_with_different_weights_are_not_published_together` in `tests/rounds/test_checksums.py`.

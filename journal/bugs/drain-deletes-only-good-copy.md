@@ -7,7 +7,7 @@ at the drain, and no new site could pull.
 
 **Cause.** A surplus copy was given up on the ledger's count alone. Nobody read the copies that stayed.
 
-**Fix.** `store/shedding.py` has every holder that stays read its copy in full, and gives up its own only if all are
+**Fix.** `store/care/shedding.py` has every holder that stays read its copy in full, and gives up its own only if all are
 good. A damaged one is struck and repaired from the copy that was to go. A node is drained only once the ledger names it
 for nothing, and so only after those reads.
 

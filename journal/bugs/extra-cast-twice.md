@@ -7,7 +7,7 @@ Through float16 into bfloat16 it was 0.086.
 
 **Cause:** The start was cast only to the dtype that was saved, and [an earlier rounding](extra-cast-erases-rounds.md) was looked for only in float32 files.
 
-**Fix:** The start goes through both where the file shows that (`as_held` in `checkpoints/whole.py`), and the change is then exact. A float16 file shows it if all its values are
+**Fix:** The start goes through both where the file shows that (`as_held` in `checkpoints/peft/whole.py`), and the change is then exact. A float16 file shows it if all its values are
 bfloat16's, though 16 of the start's are not. A float16 extra that was trained after its rounding to bfloat16 is refused, as a float32 one is.
 
 **A wrong first try:** Through float16 into bfloat16, one entry in sixteen ends a unit away from its direct cast, so a vote among those entries was to show that path too. But Adam's

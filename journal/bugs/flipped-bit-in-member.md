@@ -11,7 +11,7 @@ published with 4 of 12 matrices wrong, by up to 0.86 of the mean update.
 member. A result also names its weights.
 
 **Tests.** `test_any_flipped_bit_in_a_facts_key_or_value_is_noticed` and
-`test_results_that_were_made_with_different_weights_are_not_published_together` in `tests/rounds/test_seals.py`.
+`test_results_that_were_made_with_different_weights_are_not_published_together` in `tests/rounds/test_checksums.py`.
 `test_a_damaged_fact_is_never_taken_in_and_only_the_admin_is_told_its_key` in `tests/store/test_mirror.py`.
 
 **Cost.** 16 bytes a fact. On SQLite there is no other member, so a damaged fact stops the nodes until a copy is put back.

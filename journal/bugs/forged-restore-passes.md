@@ -9,6 +9,6 @@
 **Fix:** Neither passes with a head from before that line. The error names the lines and gives the new head, and the auditor accepts the restore by using it. A gap that the log marks as lost and that a restore has filled still passes, since the head fixes both the lines and their true order.
 At first it was enough that as many lines were marked as lost, and a model-run test hid a swap with one mark at the end. Each moved line must now belong in a gap, and stand right before a restore's line. That excuse [was later removed](head-does-not-fix-the-order.md).
 
-**Test:** `test_a_line_of_a_restore_does_not_hide_a_change_of_order` and the test before it, in `tests/rounds/test_trail.py`.
+**Test:** `test_a_line_of_a_restore_does_not_hide_a_change_of_order` and the test before it, in `tests/rounds/test_audit_log.py`.
 
 **Cost:** After a real restore into another cluster, the check with an older head fails until the auditor takes the new one.

@@ -8,7 +8,7 @@ never moved, and its logits at 2,048 tokens were 4.5% off a new Learner's.
 **Cause.** The Trainer casts the whole model in place. The factors were never widened again, and the rotary frequencies are in no
 checkpoint, so nothing watched them.
 
-**Fix.** `train/precision.py` holds on to the float32 memory of all that trains and of such tables. A cast leaves that memory as
+**Fix.** `train/model/precision.py` holds on to the float32 memory of all that trains and of such tables. A cast leaves that memory as
 it was, so it is put back, with nothing lost: before a pass with gradients, before a push and at each load. Widening alone would
 have kept the rounding, and uploaded it as training. The same mistake was in `load=lambda folder:
 from_pretrained(folder).bfloat16()`, whose frequencies are now taken from the twin.

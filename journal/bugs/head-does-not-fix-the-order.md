@@ -16,6 +16,6 @@
 
 At first a file was filled whole or not at all, which was [a bug](mended-log-fails-its-head.md).
 
-**Test:** `test_a_head_from_after_a_restore_passes_its_own_order_and_no_other` and `test_a_line_that_is_marked_as_lost_excuses_no_move` in `tests/rounds/test_trail.py`, and `test_the_restore_of_an_old_snapshot_gives_up_no_line_that_a_later_one_has` in `tests/ops/test_backup_faults.py`.
+**Test:** `test_a_head_from_after_a_restore_passes_its_own_order_and_no_other` and `test_a_line_that_is_marked_as_lost_excuses_no_move` in `tests/rounds/test_audit_log.py`, and `test_the_restore_of_an_old_snapshot_gives_up_no_line_that_a_later_one_has` in `tests/ops/test_backup_faults.py`.
 
 **Cost:** Such a head is 33 characters longer. If only another cluster's backup has the lost lines, they still go to the end, and the check fails once as `restored_log`. A bare hash from an earlier release does not fix how two chains are interleaved.

@@ -7,7 +7,7 @@
 **Cause.** The Learner had a rule of its own, which looked at the vocabulary's size and the template. Neither it nor `push`
 compared how a text is split.
 
-**Fix.** `checkpoints/tokenizer.py` has one rule for a saved tokenizer and one in memory: templates, begin and end tokens, every
+**Fix.** `checkpoints/text/tokenizer.py` has one rule for a saved tokenizer and one in memory: templates, begin and end tokens, every
 token, and the normalizer, first split and merges. Where those are spelled differently, both tokenizers split some hard texts and
 every word of the vocabulary. `add_eos_token` and `add_bos_token` stay free: they are usual in right recipes, and do what the site
 could do in its texts. The rule also covers `learner.processor`, and through `round.callback()` a tokenizer that a Trainer loaded

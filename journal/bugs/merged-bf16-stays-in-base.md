@@ -9,7 +9,7 @@
 small merge moves entries by one. The matrix was then patched and not set anew, and noted as right. The only test of this path
 used float32.
 
-**Fix.** `train/watch.py` hashes every byte, so a merge that changes anything is seen, and the matrix is set anew. Marking
+**Fix.** `train/model/watch.py` hashes every byte, so a merge that changes anything is seen, and the matrix is set anew. Marking
 matrices in `merge_and_unload` would have mended this one route and no other. Round 16 now holds 1.00 times what was learnt.
 
 **Test.** `tests/train/test_frozen.py`, `test_a_merge_that_moves_weights_by_one_rounding_is_taken_out_again`.

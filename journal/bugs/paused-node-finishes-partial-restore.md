@@ -9,7 +9,7 @@ and half of its uploads. `restore` exited with 0.
 **Cause.** Each step checked only that the model's round equalled the backup's placeholder, which is as true of the
 second restore as of the first. The last step checked the blobs, and took the facts on trust.
 
-**Fix.** A request is tied to the revision of `model/NAME` that it first saw (`rounds/backup.py: Finishing`), and gets
+**Fix.** A request is tied to the revision of `model/NAME` that it first saw (`rounds/archive/backup.py: Finishing`), and gets
 `unavailable` once that has changed. So is the request that stores a blob, which could otherwise list copies that the
 deletion had erased. The last write also demands that every fact is in the ledger. That check alone would not do: the
 late node would still write the last uploads first, and their order decides the next version's bytes.

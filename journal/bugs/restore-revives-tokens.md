@@ -7,7 +7,7 @@ and the old token worked.
 
 **Cause.** The deletion took all record of the tokens with it, and the restore wrote the backup's.
 
-**Fix.** Ending a token marks its hash under `token/MODELID/`, which outlives the model (`rounds/tokens.py`). A restore
+**Fix.** Ending a token marks its hash under `token/MODELID/`, which outlives the model (`rounds/identity/tokens.py`). A restore
 brings a site back revoked if its saved token is marked, and names it. Before a deletion, the endings that came in a
 backup are marked too. Earlier releases kept no hashes of ended tokens, so for their backups a site that is revoked, or
 whose token the log shows to have changed, keeps only the token that it had at the first deletion. The log alone would

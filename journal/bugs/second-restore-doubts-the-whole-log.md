@@ -8,4 +8,4 @@
 
 **Fix:** It is also compared with just the lines that the head follows. If those are in order, only the others are named.
 
-**Test:** `test_after_a_second_restore_that_head_doubts_only_the_new_clusters_lines` in `tests/rounds/test_trail.py`.
+**Test:** `test_after_a_second_restore_that_head_doubts_only_the_new_clusters_lines` in `tests/rounds/test_audit_log.py`.

@@ -17,6 +17,6 @@ We first suspected that day's changes to spare copies and to stepping aside. A b
 
 The test has seeds 0 to 2, and is unchanged. Seed 6 was over its limit [for another cause](waiting-merge-keeps-its-node-busy.md). Leases that end one after another still deal the orphans again each time.
 
-**Test:** `test_a_node_that_steps_aside_in_an_outage_moves_only_its_own_shards` in `tests/rounds/test_dealing.py`, and the storm test.
+**Test:** `test_a_node_that_steps_aside_in_an_outage_moves_only_its_own_shards` in `tests/rounds/test_shard_assignment.py`, and the storm test.
 
 **Cost:** None known. Nodes of two releases can disagree on such a deal, which only costs time.

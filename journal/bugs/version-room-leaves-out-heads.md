@@ -7,7 +7,7 @@ rank 256 took 0.96 of it, and at rank 8 at most 0.6. On a full disk, a round who
 
 **Cause:** The estimate counted the residual and the grid, but not the head, its patch or the records of each result.
 
-**Fix:** `version_bytes` in `rounds/room.py` counts those too.
+**Fix:** `version_bytes` in `rounds/cluster/disk_room.py` counts those too.
 
 **Test:** `test_the_room_that_is_kept_for_a_version_holds_its_heads_too` in `tests/ops/test_answers.py`.
 

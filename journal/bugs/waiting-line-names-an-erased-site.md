@@ -8,4 +8,4 @@
 
 **Fix:** Both kinds lose the names of erased sites in the write that adds them.
 
-**Test:** `test_a_line_that_has_waited_on_a_node_brings_no_erased_name_back` in `tests/rounds/test_trail.py`.
+**Test:** `test_a_line_that_has_waited_on_a_node_brings_no_erased_name_back` in `tests/rounds/test_audit_log.py`.

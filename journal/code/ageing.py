@@ -8,8 +8,8 @@ from exactmerge.arithmetic.head import Scale, advance, first_head
 from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.bench import oracle
+from exactmerge.bench.load.workload import Training
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.workload import Training
 from exactmerge.codec.head_patch import encode_head_patch
 from exactmerge.codec.patch import encode_grid, encode_patch
 

@@ -10,8 +10,8 @@ from pathlib import Path
 from transformers import AutoTokenizer
 
 from exactmerge.errors import Refused
-from exactmerge.train.records import Conversation
-from exactmerge.train.tokens import tokenize
+from exactmerge.train.data.records import Conversation
+from exactmerge.train.data.tokens import tokenize
 
 
 def user(number):

@@ -4,9 +4,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.arithmetic import after_a_round, make_sites, mean_of, seconds
-from exactmerge.arithmetic.differences import differences
 from exactmerge.arithmetic.head import _orthonormal, _published, advance
 from exactmerge.arithmetic.panels import add_product
+from exactmerge.arithmetic.sums.differences import differences
 from tests.arithmetic.twin import product, size, wide
 
 

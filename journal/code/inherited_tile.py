@@ -13,7 +13,7 @@ from types import SimpleNamespace
 from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic.head import first_head
-from exactmerge.bench.workload import HEAD_RANK, Training, Workload
+from exactmerge.bench.load.workload import HEAD_RANK, Training, Workload
 from exactmerge.codec.upload import code_record
 from exactmerge.formats.upload import Cover, record_buffers, record_digest
 from exactmerge.server.host import Threads

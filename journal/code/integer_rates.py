@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from exactmerge.arithmetic import _integers
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.counts import Counts, Units
 from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import Counts, Units
 from exactmerge.server.node.tuning import tune_process
 
 ROWS, COLUMNS, RANK, PRODUCTS = 3072, 5376, 16, 4

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from journal.code.ledger_sqlite import SECONDS, percentiles, write
 from tests.ledger.members import Scene, eventually
 

@@ -11,7 +11,7 @@ import time
 from contextlib import nullcontext
 from pathlib import Path
 
-from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.rounds.state.ledger import Is, Put, Transaction
 from exactmerge.server.ledger import sqlite
 from exactmerge.server.ledger.sqlite_writer import Writer
 

@@ -8,9 +8,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.arithmetic import after_a_round, make_sites, mean_of, seconds
-from exactmerge.arithmetic import accumulate
-from exactmerge.arithmetic.differences import differences
 from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.sums import accumulate
+from exactmerge.arithmetic.sums.differences import differences
 from exactmerge.arithmetic.types import BFLOAT16
 from tests.arithmetic import twin
 from tests.arithmetic.twin import size, trained, wide
@@ -61,7 +61,7 @@ def forms(rng):
     for step in (1e-1, 1e-2, 1e-3, 1e-4):
         sites = make_sites(rng, head, 200, step)
         exact = mean_of(sites, head, precise=True).update
-        with patch("exactmerge.arithmetic.batches.NEAR", 0.0):
+        with patch("exactmerge.arithmetic.sums.batches.NEAR", 0.0):
             plain = mean_of(sites, head).update
         errors = (size(update - exact) / size(exact) for update in (plain, mean_of(sites, head).update))
         print(

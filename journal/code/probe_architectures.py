@@ -18,7 +18,7 @@ import torch
 import transformers
 from transformers.models.auto import modeling_auto
 
-from exactmerge.train import frozen
+from exactmerge.train.model import frozen
 from exactmerge.verify.trainer import probing
 from journal.code.probe_limits import split_sums
 from tests.train.architectures import outputs, tiny

@@ -43,7 +43,7 @@ def write_directly():
     import numpy as np
 
     from exactmerge.checkpoints import tensorfile
-    from exactmerge.client.site import folding
+    from exactmerge.client.site.pull import folding
 
     class Aligned(folding.Scratch):
         def __init__(self):
@@ -73,7 +73,7 @@ def site():
     began = time.monotonic()
     from exactmerge.cli.main import main
     from exactmerge.client import files
-    from exactmerge.client.site import folding, pieces, pulling, rebuilding
+    from exactmerge.client.site.pull import folding, pieces, pulling, rebuilding
 
     if os.environ.get("DIRECT"):
         write_directly()

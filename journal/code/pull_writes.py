@@ -12,7 +12,7 @@ import sys
 
 from exactmerge.cli.main import main
 from exactmerge.client import files
-from exactmerge.client.site.pieces import Pieces
+from exactmerge.client.site.pull.pieces import Pieces
 
 
 def write_new_file(pieces, old, name, data):

@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from exactmerge.arithmetic import _integers
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.counts import Counts, Units
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import Counts, Units
 from tests.arithmetic import twin
 
 SIDES = [17, 31, 33, 63, 65, 127, 129, 255, 257, 511, 1023, 1024, 1025, 2049, 5376, 6145, 12289, 21504, 28672, 128256]

@@ -19,7 +19,7 @@ from exactmerge.arithmetic.ancestry import onward
 from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, starting_factors
 from exactmerge.arithmetic.types import BFLOAT16, Factors
-from exactmerge.checkpoints.rounded import Extra, check_not_rounded
+from exactmerge.checkpoints.peft.rounded import Extra, check_not_rounded
 from exactmerge.errors import Refused
 
 RANK, MEMBERS = 4, 3  # The sites after the members are newcomers in every round: they are judged, and never counted.

@@ -8,7 +8,7 @@ import sys
 from dataclasses import replace
 from functools import partial
 
-from exactmerge.rounds.dealing import Dealer
+from exactmerge.rounds.cluster.shard_assignment import Dealer
 from exactmerge.server.merger.scheduler import Scheduler
 from tests.simulation import scenarios, switches
 from tests.simulation.runner import Run, simulate_each

@@ -19,9 +19,9 @@ from safetensors.numpy import save_file
 
 from exactmerge import Admin, Site
 from exactmerge.deploy import local
-from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores.filing import _row
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
+from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.server.ledger.sqlite import SqliteLedger
 
 SITES, VERSIONS, BATCH = 7500, 80, 500

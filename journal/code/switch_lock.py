@@ -16,7 +16,8 @@ import transformers
 from benchmarks.overlap import off_the_core_s
 from exactmerge import Admin, Site
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Learner, incoming
+from exactmerge.train import Learner
+from exactmerge.train.model import incoming
 
 
 def beside(name, action):

@@ -17,7 +17,7 @@ import transformers
 
 from exactmerge.arithmetic.carry import Trail, add_work, work_between
 from exactmerge.arithmetic.types import Factors
-from exactmerge.train import steps
+from exactmerge.train.command import steps
 from examples.small_model import holders
 
 base, treatment, ahead, seed = sys.argv[1], sys.argv[2], int(sys.argv[3]), int(sys.argv[4])

@@ -18,12 +18,13 @@ import torch
 import transformers
 
 from exactmerge import Admin, Site
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Learner, steps
-from exactmerge.train.loading import language_loader
-from exactmerge.train.tokens import Piece
+from exactmerge.train import Learner
+from exactmerge.train.command import steps
+from exactmerge.train.data.tokens import Piece
+from exactmerge.train.model.loading import language_loader
 from journal.code.training_tail_gpu import DEVICE, LENGTH, step_ms
 
 BEGAN = time.monotonic()
@@ -60,7 +61,7 @@ def first_step(name, learner, arrivals):
 
 def note_arrivals(site):
     """The times at which pieces of a version have arrived whole."""
-    import exactmerge.client.site.pulling as pulling
+    import exactmerge.client.site.pull.pulling as pulling
 
     arrivals, download = [], pulling.download
 

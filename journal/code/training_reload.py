@@ -13,7 +13,8 @@ from transformers import AutoModelForCausalLM
 
 from exactmerge import Admin, Site
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Learner, steps
+from exactmerge.train import Learner
+from exactmerge.train.command import steps
 from examples.clinic_notes import CLINICS, training_notes
 
 

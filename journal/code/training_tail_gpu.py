@@ -12,8 +12,8 @@ import torch
 import transformers
 from peft import LoraConfig, get_peft_model
 
-from exactmerge.train import steps
-from exactmerge.train.tokens import Piece
+from exactmerge.train.command import steps
+from exactmerge.train.data.tokens import Piece
 
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 RANK, HEAD = 16, 64

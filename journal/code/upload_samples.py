@@ -16,9 +16,9 @@ import numpy as np
 import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from examples.clinic_notes import CLINICS, training_notes
 

@@ -24,9 +24,9 @@ from transformers.models.auto import modeling_auto
 
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.config import refusal_of
-from exactmerge.checkpoints.padding import reads_padding
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import target_modules
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import target_modules
+from exactmerge.checkpoints.text.padding import reads_padding
 from exactmerge.train import hold_statistics
 from exactmerge.verify.pulls import leave, pull_in
 from exactmerge.verify.starts import start_of

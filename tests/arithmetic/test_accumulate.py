@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from exactmerge import limits
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head, starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import Factors
 from exactmerge.errors import ExactMergeError
 from tests.arithmetic import twin

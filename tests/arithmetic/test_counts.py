@@ -3,9 +3,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic import _integers, batches
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units
+from exactmerge.arithmetic import _integers
+from exactmerge.arithmetic.sums import batches
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import LARGEST_CHANGE, Counts, Units
 from tests.arithmetic import twin
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic import _integers
-from exactmerge.arithmetic.integers import MOST_WEIGHT, Group, all_groups, fullest_group, is_worth_halving
+from exactmerge.arithmetic.sums.integers import MOST_WEIGHT, Group, all_groups, fullest_group, is_worth_halving
 
 KERNELS = range(1, _integers.IS_AVAILABLE + 1)
 pytestmark = pytest.mark.skipif(not KERNELS, reason="this processor has no integer products")

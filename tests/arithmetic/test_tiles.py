@@ -9,10 +9,10 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.accumulate import Accumulator, few, stack_bytes
-from exactmerge.arithmetic.counts import Counts
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.signs import signed
+from exactmerge.arithmetic.sums.accumulate import Accumulator, few, stack_bytes
+from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import Factors, Head
 from tests.arithmetic import twin
 from tests.arithmetic.test_accumulate import any_site

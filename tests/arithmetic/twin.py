@@ -3,8 +3,8 @@
 import ml_dtypes
 import numpy as np
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 
 DTYPES = [np.dtype(np.float32), np.dtype(np.float16), BFLOAT16]

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from exactmerge.bench.checks import judge
 from exactmerge.bench.figures import FloorTimes, LinkTimes, floor_times, percentile, round_figures, whole_floor_s
 from exactmerge.bench.floors import Floors, Rates
-from exactmerge.bench.links import SiteLink
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.shapes import squares
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.ready import ready_at
 from exactmerge.bench.records import Call, RoundRecord, SiteRun, VersionId
-from exactmerge.bench.shapes import squares
 from exactmerge.bench.waiting import node_figures
 from tests.bench.commands import report
 

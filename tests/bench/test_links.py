@@ -2,8 +2,8 @@ from collections import Counter
 
 import pytest
 
-from exactmerge.bench.links import deal_links
-from exactmerge.bench.pacing import BUFFERED_S, Direction
+from exactmerge.bench.load.links import deal_links
+from exactmerge.bench.load.pacing import BUFFERED_S, Direction
 from tests.bench.commands import report
 
 

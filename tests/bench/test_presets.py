@@ -12,7 +12,7 @@ import pytest
 from exactmerge import Admin
 from exactmerge.bench.cluster import Hardware, own_cluster
 from exactmerge.bench.cores import Seating, deal_cores, own_cores
-from exactmerge.bench.shapes import GEMMA_27B, read_layers
+from exactmerge.bench.load.shapes import GEMMA_27B, read_layers
 from exactmerge.cli import bench
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy

@@ -4,9 +4,9 @@ from threadpoolctl import threadpool_limits
 
 from exactmerge.arithmetic.head import advance, first_head
 from exactmerge.bench import oracle
+from exactmerge.bench.load.shapes import squares
+from exactmerge.bench.load.workload import Training, Workload, blank_uploads, share_out
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.shapes import squares
-from exactmerge.bench.workload import Training, Workload, blank_uploads, share_out
 
 ALL = slice(None)
 

@@ -10,9 +10,9 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused, limits
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.checkpoints import patterns
-from exactmerge.checkpoints.adapter import read_adapter
-from exactmerge.checkpoints.copies import same_values
+from exactmerge.checkpoints.peft import patterns
+from exactmerge.checkpoints.peft.adapter import read_adapter
+from exactmerge.checkpoints.peft.copies import same_values
 from exactmerge.checkpoints.tensorfile import TensorFile
 from tests.checkpoints.cases import EVERY_TARGET, copy_case, open_base
 

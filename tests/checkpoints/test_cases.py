@@ -3,7 +3,7 @@ import pytest
 
 from exactmerge import Refused
 from exactmerge.arithmetic.bounds import check_factors
-from exactmerge.checkpoints.adapter import read_adapter
+from exactmerge.checkpoints.peft.adapter import read_adapter
 from tests.checkpoints.cases import CASES, assert_names_the_cause, copy_case, expected_change, open_base
 
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS
-from exactmerge.checkpoints.rounded import Extra, check_not_rounded
-from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.checkpoints.peft.rounded import Extra, check_not_rounded
+from exactmerge.checkpoints.peft.whole import whole_factors
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Matrix
 from exactmerge.formats.proof import Verdict

@@ -11,10 +11,10 @@ from peft import AutoPeftModelForCausalLM, PeftModel
 from transformers import AutoModelForCausalLM
 
 from exactmerge import Refused
-from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.base import select
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft import starting
+from exactmerge.checkpoints.peft.adapter import read_adapter, stamp_of
+from exactmerge.checkpoints.peft.stamp import Stamp
 from tests.checkpoints.cases import base_folder, open_base
 from tests.checkpoints.test_base import rewrite
 

@@ -12,9 +12,9 @@ from safetensors.numpy import load_file, save_file
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Refused
-from exactmerge.checkpoints.adapter import read_adapter
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.orientation import are_conv1d
+from exactmerge.checkpoints.peft.adapter import read_adapter
 from tests.train.architectures import TOKENS, nudge, tiny
 
 pytestmark = pytest.mark.filterwarnings("ignore")

@@ -26,7 +26,7 @@ from exactmerge.arithmetic.carry import Trail, carry
 from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
 from exactmerge.client.site.fates import Work, name_of
-from exactmerge.client.site.judging import read_saved
+from exactmerge.client.site.push.judging import read_saved
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import PROOF_FILE, Proof, Verdict, mark, new_training

@@ -18,8 +18,8 @@ from exactmerge.flow.files import FilePlan
 from exactmerge.flow.retrying import Returns
 from exactmerge.formats.api import Latest
 from exactmerge.server import host
-from exactmerge.server.gateway.crowding import Crowd
-from exactmerge.server.store.waiting import Signal
+from exactmerge.server.asyncio_tools import Signal
+from exactmerge.server.gateway.overload.fair_share import Crowd
 from tests.client.test_core import problem, serve  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("steady_clock")
@@ -116,11 +116,11 @@ async def test_a_site_polls_for_as_long_as_a_crowded_node_would_like_and_a_proxy
 
 async def test_a_crowd_is_told_over_many_turns_of_the_loop_and_nobody_after_their_poll_ends():
     crowd, news = Crowd(FilePlan(1024), int), Signal()
-    waiting = [asyncio.create_task(crowd.lobby.wait(news, 60, bool, 60)) for _ in range(100 * SITES_A_TURN)]
+    waiting = [asyncio.create_task(crowd.long_polls.wait(news, 60, bool, 60)) for _ in range(100 * SITES_A_TURN)]
     await asyncio.sleep(0)
     news.fire()
     await waiting[0]
-    await crowd.lobby.wait(news, 0, bool, 60)
+    await crowd.long_polls.wait(news, 0, bool, 60)
     await crowd.enter()
     assert 0 < sum(task.done() for task in waiting) < 10 * SITES_A_TURN
     await asyncio.gather(*waiting)

@@ -14,8 +14,8 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Unavailable
-from exactmerge.client.site import inheriting
-from exactmerge.client.site.folding import Folding
+from exactmerge.client.site.pull import inheriting
+from exactmerge.client.site.pull.folding import Folding
 from exactmerge.verify.pulls import pull_in
 from exactmerge.verify.starts import start_of
 from tests.client import federation as federating

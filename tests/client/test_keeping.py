@@ -10,8 +10,8 @@ from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import links
-from exactmerge.client.site import sending
 from exactmerge.client.site.check import check
+from exactmerge.client.site.push import sending
 from exactmerge.deploy.local import down, up
 from tests.client.federation import WEIGHTS, Federation, contents
 from tests.client.roles import auditor

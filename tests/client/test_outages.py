@@ -20,7 +20,7 @@ from exactmerge.client import files
 from exactmerge.client.admin.backup import back_up
 from exactmerge.client.http.transport import QUIET_S
 from exactmerge.client.site import watching
-from exactmerge.client.site.rebuilding import Rebuilder
+from exactmerge.client.site.pull.rebuilding import Rebuilder
 from tests.client.federation import Federation
 from tests.client.roles import auditor
 from tests.ops.test_backup import replace_with_backup

@@ -10,7 +10,7 @@ from safetensors.numpy import load_file, save_file
 from exactmerge import Admin, Refused, Site
 from exactmerge.cli.main import run
 from exactmerge.client.files import listing
-from exactmerge.client.site.own_base import OwnBase
+from exactmerge.client.site.pull.own_base import OwnBase
 from tests.client.federation import Federation, contents, make_base
 
 BASES = Path(__file__).parents[1] / "fixtures" / "adapters" / "bases"

@@ -14,8 +14,8 @@ from exactmerge import Refused
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.cli.rounds import report_text
 from exactmerge.cli.status import model_text
-from exactmerge.client.site.judging import read_saved
-from exactmerge.client.site.sending import send_pack
+from exactmerge.client.site.push.judging import read_saved
+from exactmerge.client.site.push.sending import send_pack
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Extra, Proof, mark
 from exactmerge.formats.upload import Cover, upload_buffers

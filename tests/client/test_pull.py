@@ -12,9 +12,9 @@ import psutil
 import pytest
 
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
-from exactmerge.client.site import rebuilding
 from exactmerge.client.site.history import History
-from exactmerge.client.site.rebuilding import WRITE_EVERY_FOLDING
+from exactmerge.client.site.pull import rebuilding
+from exactmerge.client.site.pull.rebuilding import WRITE_EVERY_FOLDING
 from tests.client.federation import WEIGHTS, Federation, contents, distance, pull_until_killed, weights, with_adapter
 from tests.simulation.runner import forking
 

@@ -86,7 +86,7 @@ def test_an_upload_that_was_rounded_too_far_for_a_new_policy_is_coded_again(clus
     site = federation.site()
     trained = federation.train(site.pull(rank=4))
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.setattr("exactmerge.client.site.sending.send_pack", lambda *_: 1 / 0)
+        patch.setattr("exactmerge.client.site.push.sending.send_pack", lambda *_: 1 / 0)
         site.push(trained, examples=5)
     federation.admin.set_policy(federation.model, upload_tolerance=0.01)
     assert 0 < site.push(trained, examples=5).rounding_error <= 0.01

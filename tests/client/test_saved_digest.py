@@ -2,7 +2,7 @@ import os
 import tracemalloc
 
 from exactmerge import limits
-from exactmerge.client.site.pushes import saved_digest
+from exactmerge.client.site.push.pushes import saved_digest
 from exactmerge.formats.pack import digest
 
 

@@ -11,7 +11,7 @@ from safetensors.numpy import load_file
 from exactmerge import Admin, ExactMergeError, Site
 from exactmerge.client import tiles, workers
 from exactmerge.client.admin.lora import LoraWriter
-from exactmerge.client.site import rebuilding
+from exactmerge.client.site.pull import rebuilding
 from tests.client.federation import WEIGHTS, Federation, contents, distance, weights, with_adapter
 
 BASES = Path(__file__).parents[1] / "fixtures" / "adapters" / "bases"

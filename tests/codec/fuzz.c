@@ -2,8 +2,8 @@
 
    The first bytes choose a format and a shape. The rest is decoded as a stream, and is also taken as values, which
    must survive a round trip. Their stream is then damaged and decoded, which reaches further than chance would. */
-#include "../../src/exactmerge/codec/factor.h"
-#include "../../src/exactmerge/codec/moves.h"
+#include "../../src/exactmerge/codec/native/factor.h"
+#include "../../src/exactmerge/codec/native/moves.h"
 
 typedef enum { FACTOR, INTEGERS, PATCH, WHOLE_GRID } Format;
 

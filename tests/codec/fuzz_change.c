@@ -2,7 +2,7 @@
 
    The first bytes choose a code and a shape. The rest is decoded as a stream, and is also taken as values, which must
    survive a round trip. Their stream is then damaged and decoded, which reaches further than chance would. */
-#include "../../src/exactmerge/codec/change.h"
+#include "../../src/exactmerge/codec/native/change.h"
 
 static Components blank(Kind kind, size_t rank, size_t length, bool by_columns, float divisor) {
     uint8_t *data = calloc(rank * length, kind == F32 ? 4 : 2);

@@ -7,7 +7,7 @@ import pytest
 
 from exactmerge.arithmetic import _integers
 from exactmerge.arithmetic.bounds import check_factors, check_update
-from exactmerge.arithmetic.counts import Counts, Units
+from exactmerge.arithmetic.sums.counts import Counts, Units
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS
 from exactmerge.codec import _change, change
 from exactmerge.codec.upload import Parsed, decode_to_judge, decode_to_merge

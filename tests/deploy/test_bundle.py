@@ -24,7 +24,7 @@ from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.names import token_hash, token_matches
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base

@@ -14,8 +14,8 @@ import numpy as np
 from msgspec import DecodeError, json
 from msgspec.structs import replace
 
+from exactmerge.bench.load.workload import site_name
 from exactmerge.bench.records import RoundRecord
-from exactmerge.bench.workload import site_name
 from exactmerge.formats.manifest import Manifest
 from tests.faults import checker
 from tests.faults.checker import Exact, Traffic, Violation

@@ -13,10 +13,10 @@ from exactmerge.deploy.local_plan import member_text, node_text, revise
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Header
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.files import Files
 from exactmerge.server.ledger.etcd_wire import ROOT as LEDGER_ROOT
-from exactmerge.server.store.folder import Folder
+from exactmerge.server.store.witness.folder import Folder
 from tests.drivers import programs
 from tests.drivers.programs import ROOT, Program, wait_until
 from tests.faults.network import Endpoint

@@ -10,16 +10,20 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.flow.repeating import Pace
+from exactmerge.flow.speculation import Pace
 from exactmerge.formats.review import Obstacle
-from exactmerge.rounds import backup, intents, obstacles, refusals, rules
-from exactmerge.rounds.dealing import Dealer
-from exactmerge.rounds.ledger import Is, Put, Transaction
-from exactmerge.rounds.view import Model, View
-from exactmerge.server.gateway import company, downloads
+from exactmerge.rounds import refusals, rules
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.cluster.shard_assignment import Assigner
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import fencing
+from exactmerge.rounds.state.ledger import Is, Put, Transaction
+from exactmerge.rounds.state.view import Model, View
+from exactmerge.server.asyncio_tools import Budget, spawn
+from exactmerge.server.gateway.routes import downloads
+from exactmerge.server.gateway.upload import upload_batches
 from exactmerge.server.merger import job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
-from exactmerge.server.store.waiting import Budget, spawn
 from exactmerge.server.store.writing import Writer
 
 
@@ -84,13 +88,13 @@ def publish_early() -> None:
 def publish_past_a_stuck_matrix() -> None:
     """`publish_early`, with its moment held open: no node ever merges the last matrix."""
     publish_early()
-    hand = Dealer.hand
+    hand = Assigner.hand
 
     def all_but_the_last(self, view):
         dealt = hand(self, view)
         return dealt._replace(own=dealt.own - {len(dealt.owners) - 1})
 
-    Dealer.hand, Pace.to_repeat = all_but_the_last, lambda *_: []
+    Assigner.hand, Pace.to_repeat = all_but_the_last, lambda *_: []
 
 
 def record_a_short_set() -> None:
@@ -124,8 +128,8 @@ def forget_refusals() -> None:
 
 def replay_late_changes() -> None:
     """An admin's request takes effect whenever a node gets to it."""
-    intents._nothing_since = lambda view, intent: Is("nothing", 0)
-    intents.once = intents.in_time
+    fencing._nothing_since = lambda view, intent: Is("nothing", 0)
+    fencing.once = fencing.in_time
 
 
 def publish_held_versions() -> None:
@@ -191,7 +195,7 @@ def back_up_no_uploads() -> None:
 
 def one_merger() -> None:
     """The first live node merges everything, one matrix at a time, so that a test can stop it at an exact count."""
-    hand, create = Dealer.hand, Tools.__init__
+    hand, create = Assigner.hand, Tools.__init__
 
     def all_or_none(self, view):
         dealt = hand(self, view)
@@ -201,12 +205,12 @@ def one_merger() -> None:
         create(self, *args)
         self.results = Budget(1, "results")
 
-    Dealer.hand, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
+    Assigner.hand, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
 
 
 def every_upload_in_a_batch() -> None:
     """Even a lone one goes the way of a crowd's."""
-    company.CROWD_PER_S = 1
+    upload_batches.CROWD_PER_S = 1
 
 
 def every_rare_path_of_a_merge() -> None:

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from exactmerge.rounds.books import LOOSE_ROWS
+from exactmerge.rounds.state.books import LOOSE_ROWS
 from tests.drivers.programs import wait_until
 from tests.faults import checker
 from tests.faults.cluster import Cluster, fetch, is_whole

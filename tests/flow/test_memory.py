@@ -14,7 +14,7 @@ from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.limits import MIB
-from exactmerge.server.gateway.arriving import buffer_bytes
+from exactmerge.server.gateway.upload.receiving import buffer_bytes
 from exactmerge.server.merger.keeping import AtHand, Kept
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.heads import Heads
@@ -60,7 +60,7 @@ def test_each_of_four_such_nodes_keeps_the_heads_of_many_experts_beside_its_sums
 @pytest.mark.parametrize(("shape", "count"), [((128, 512), 20_000), ((262_144, 5376), 1), ((65_536, 72), 1)])
 @pytest.mark.parametrize("rank", [8, 64])
 def test_a_node_that_is_not_too_small_for_a_model_has_room_for_the_sums_of_every_shard(shape, count, rank):
-    """Or it would be dealt a shard that it never begins, and so would every node like it."""
+    """Or it would be assigned a shard that it never begins, and so would every node like it."""
     matrices = (Matrix("key", "module", "linear", "BF16", *shape),) * count
     layout = Layout(tensors=(), files=(), matrices=matrices, max_rank=rank).sharded()
     plan = MemoryPlan(memory.least_memory(memory.largest_shard(layout), unit=1) + 8)

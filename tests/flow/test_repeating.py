@@ -1,6 +1,6 @@
 import pytest
 
-from exactmerge.flow.repeating import Other, Pace, Progress
+from exactmerge.flow.speculation import Other, Pace, Progress
 
 
 def pace_of(own_lag=10, repeated=200):

@@ -6,7 +6,7 @@ import pytest
 from exactmerge import Refused
 from exactmerge.formats import api
 from exactmerge.formats.documents import decode
-from exactmerge.rounds.backup import Backup
+from exactmerge.rounds.archive.backup import Backup
 
 
 def test_a_later_releases_policy_is_passed_over_in_an_answer_and_refused_in_a_request():

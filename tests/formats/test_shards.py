@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats import bundle, upload
 from exactmerge.formats.documents import decode, encode

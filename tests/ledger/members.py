@@ -22,7 +22,7 @@ from exactmerge.deploy.member.memory import note_path
 from exactmerge.deploy.ports import ports_in_a_row
 from exactmerge.durable import write_private
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.rounds.state.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from tests.drivers.programs import is_stopped
 

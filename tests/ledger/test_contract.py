@@ -7,7 +7,7 @@ from contextlib import aclosing
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Reached, Transaction
+from exactmerge.rounds.state.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Reached, Transaction
 from exactmerge.server.ledger import etcd
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.ledger.members import Members

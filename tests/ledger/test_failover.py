@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Is, Put, Transaction
+from exactmerge.rounds.state.ledger import Is, Put, Transaction
 from exactmerge.server.ledger.etcd import PROBE_AFTER_S, EtcdLedger
 from exactmerge.server.ledger.etcd_gateway import Gateway
 from tests.ledger.members import Members, eventually, pause

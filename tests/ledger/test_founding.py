@@ -15,7 +15,7 @@ from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.member.log import LogReader
 from exactmerge.deploy.ports import take_ports
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds.ledger import Delete, Is, NotWritten, Put, Transaction
+from exactmerge.rounds.state.ledger import Delete, Is, NotWritten, Put, Transaction
 from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log
 from tests.ops import tools
 

@@ -9,7 +9,7 @@ from aiohttp.test_utils import TestServer
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger import etcd
 
 WRITE = Transaction((), (Put("key", b""),))

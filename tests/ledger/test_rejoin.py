@@ -11,7 +11,7 @@ from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.log import Log, LogReader
 from exactmerge.deploy.member.memory import Memory
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log
 
 

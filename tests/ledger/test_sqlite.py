@@ -13,14 +13,14 @@ import psutil
 import pytest
 
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger import sqlite
 from exactmerge.server.ledger.sqlite import SqliteLedger
 
 # Commits pairs of keys for ever, and prints each acknowledgement.
 WRITER = """
 import asyncio, itertools, os, pathlib, sys
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger.sqlite import SqliteLedger
 
 async def write(ledger, name):

@@ -10,8 +10,8 @@ import pytest
 
 from exactmerge.deploy.local_plan import member_text
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.seals import sealed
+from exactmerge.rounds.state.checksums import with_checksums
+from exactmerge.rounds.state.ledger import Put, Transaction
 from tests.ledger.members import Scene, eventually, files_in, pause, read_log
 
 
@@ -130,7 +130,7 @@ def test_a_disk_from_an_earlier_founding_does_not_pass_for_a_member(scene):
 
 async def write_fact(scene):
     ledger = scene.ledger(0)
-    await ledger.commit(sealed(Transaction((), (Put("fact", b'{"examples":100}'),))))
+    await ledger.commit(with_checksums(Transaction((), (Put("fact", b'{"examples":100}'),))))
     await ledger.close()
     # etcd 3.5 serves a write from memory until it has saved it and another has come. Saving moves the file's pages.
     eventually(lambda: is_saved(scene, b'"examples"'))

@@ -11,8 +11,8 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, Factors, Site
 from exactmerge.client.admin.audit import audit, recomputing
-from exactmerge.rounds.facts import Copies
-from exactmerge.server.gateway.models import check_copies
+from exactmerge.rounds.state.facts import Copies
+from exactmerge.server.gateway.routes.models import check_copies
 from tests.client.federation import Federation
 from tests.client.roles import auditor
 from tests.ops.test_backup_faults import copies, spoil

@@ -21,7 +21,7 @@ from exactmerge.client.admin.backup.encrypted import read_key, unlocked
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.deploy.local import down, up
-from exactmerge.rounds.backup import Backup
+from exactmerge.rounds.archive.backup import Backup
 from tests.client.federation import Federation
 from tests.client.roles import as_auditor, auditor
 from tests.ops.test_backup import admin_of, push, replace_with_backup

@@ -16,8 +16,9 @@ from exactmerge.client.admin.leaving import snapshots_in_log
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import books, erasure
-from exactmerge.rounds.ledger import Delete, Transaction
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.ledger import Delete, Transaction
 from exactmerge.server.node.logs import JsonLines
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor

@@ -18,10 +18,10 @@ from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.renewals import RENEWAL_HEADER, Renewal, split_renewal
-from exactmerge.rounds import expiry
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Put
-from exactmerge.rounds.saved_view import as_view
+from exactmerge.rounds.archive.saved_view import as_view
+from exactmerge.rounds.identity import expiry
+from exactmerge.rounds.state.facts import Enrolment
+from exactmerge.rounds.state.ledger import Put
 from tests.client.federation import Federation
 from tests.ops.tools import request, until
 
@@ -71,12 +71,12 @@ class Programme(Federation):
 
     def forged(self, token, day):
         key, now = self._key_in_backup(), int(self.began) + day * DAY
-        return f"{token}{Renewal.sealed(key, token_hash(token), now, now + DAY)}"
+        return f"{token}{Renewal.signed(key, token_hash(token), now, now + DAY)}"
 
     def await_own_seal(self, due_token):
         def has_it():
             _, got = split_renewal(self.me(due_token).headers[RENEWAL_HEADER])
-            return got != Renewal.sealed(key, token_hash(due_token), *got[:2])
+            return got != Renewal.signed(key, token_hash(due_token), *got[:2])
 
         key = self._key_in_backup()
         until(has_it, "the cluster's own key")
@@ -274,7 +274,7 @@ def test_a_renewal_moves_with_its_model_to_a_cluster_that_has_long_had_its_own_k
 def test_a_renewal_of_an_earlier_release_keeps_its_end():
     hashed, terms = token_hash("t"), Put(expiry.key("", expiry.TERMS), encode(expiry.Terms("k")))
     facts = [Put("policy/m", encode(Policy(token_lifetime_s=DAY))), terms, Put("site/m/a", encode(Enrolment(hashed)))]
-    view = as_view([], [*facts, *expiry.heed_other_seals(as_view([], facts), 50).writes])
+    view = as_view([], [*facts, *expiry.heed_other_signatures(as_view([], facts), 50).writes])
     old = Renewal(40, 140, hmac.digest(b"k", f"{hashed}~40~140".encode(), "sha256").hex()[:32])
     assert expiry.end_of(view, view.models["m"], "a", old) == 140
 

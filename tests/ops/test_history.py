@@ -1,11 +1,11 @@
 from prometheus_client.parser import text_string_to_metric_families
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import history
-from exactmerge.rounds.facts import Version
-from exactmerge.rounds.history import Turnaround
-from exactmerge.rounds.ledger import Change
-from exactmerge.rounds.view import View
+from exactmerge.rounds.reports import history
+from exactmerge.rounds.reports.history import Turnaround
+from exactmerge.rounds.state.facts import Version
+from exactmerge.rounds.state.ledger import Change
+from exactmerge.rounds.state.view import View
 from tests.ops.tools import request, until
 
 VERSION = Version("m", "b", 100, closed_at=50.0, published_at=52.0, error=1e-7, download_bytes=9, restores=None)

@@ -8,7 +8,7 @@ from exactmerge.client.admin.backup import back_up, prune, restore, snapshots, t
 from exactmerge.client.admin.backup.archive import Archive
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.client.admin.backup.taking import facts_of
-from exactmerge.rounds.backup import stamp
+from exactmerge.rounds.archive.backup import stamp
 from tests.client.federation import Federation
 from tests.client.roles import auditor
 from tests.ops.test_backup import admin_of, push

@@ -9,7 +9,7 @@ from exactmerge.client.admin.backup.archive import CONDEMNED, Archive
 from exactmerge.flow.rationing import BURST
 from exactmerge.formats.api import Action
 from exactmerge.server import host
-from exactmerge.server.gateway.clerk import UNLOGGED, Clerk
+from exactmerge.server.gateway.audit_writer import UNLOGGED, AuditWriter
 from tests.ops.test_pruning import Memory
 
 UNNEEDED = {f"blobs/a.0.{0:064}": bytes(4096)}
@@ -36,9 +36,9 @@ async def test_a_crash_loses_no_count_of_refused_calls(monkeypatch):
     files = {}
     folder = SimpleNamespace(load=lambda name, _: files.get(name), save=files.__setitem__)
     store = SimpleNamespace(memory=SimpleNamespace(folder=folder), disk=SimpleNamespace(wait_for=at_once))
-    crashing = Clerk(store)
+    crashing = AuditWriter(store)
     for time in range(BURST + 20):
         await crashing.note(Action(time, "refused", "GET /v1/status"), has_quorum=False)
-    await Clerk(store).save_last()
+    await AuditWriter(store).save_last()
     details = [line.detail for line in files[UNLOGGED]]
     assert sum(int(detail.split()[0]) if "more calls" in detail else 1 for detail in details) == BURST + 20

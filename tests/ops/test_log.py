@@ -18,8 +18,8 @@ from exactmerge.flow.rationing import BURST, EVERY_S
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.people import NO_CHANGES
-from exactmerge.rounds import books
-from exactmerge.server.gateway.clerk import UNLOGGED
+from exactmerge.rounds.state import books
+from exactmerge.server.gateway.audit_writer import UNLOGGED
 from tests.client.federation import Federation
 from tests.ops.tools import logs_of, request, until
 

@@ -15,7 +15,7 @@ import pytest
 
 from exactmerge.cli.main import build_parser
 from exactmerge.deploy.local import down
-from exactmerge.train.records import read_records
+from exactmerge.train.data.records import read_records
 from tests.client.federation import make_base
 from tests.ops.tools import ROOT
 from tests.train.architectures import tiny

@@ -1,8 +1,8 @@
 from msgspec.structs import replace
 
 from exactmerge.formats.api import Policy
-from exactmerge.rounds import report
-from exactmerge.server.gateway import metrics
+from exactmerge.rounds.review import report
+from exactmerge.server.gateway.routes import metrics
 from tests.rounds.toy import Toy
 
 

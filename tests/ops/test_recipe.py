@@ -6,8 +6,8 @@ from safetensors.numpy import save_file
 
 from exactmerge import Refused
 from exactmerge.formats.api import Policy
-from exactmerge.rounds import differences
-from exactmerge.train.options import follow
+from exactmerge.rounds.identity import differences
+from exactmerge.train.command.options import follow
 from tests.client.federation import Federation, make_base, weights
 from tests.ops.tools import request
 

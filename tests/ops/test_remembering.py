@@ -14,7 +14,7 @@ from exactmerge import Unavailable
 from exactmerge.deploy.local import down
 from exactmerge.durable import write_reserved
 from exactmerge.server.files import Files
-from exactmerge.server.store.folder import Folder
+from exactmerge.server.store.witness.folder import Folder
 from tests.client.federation import Federation
 from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, until
 from tests.recovery.scenes import noted

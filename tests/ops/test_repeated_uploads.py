@@ -10,7 +10,7 @@ import pytest
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import admin
-from exactmerge.server.gateway.accepting import Incoming
+from exactmerge.server.gateway.upload.accepting import Incoming
 from tests.client.federation import CONFIG, WEIGHTS, Federation
 from tests.ops.tools import connect, head, request, until
 from tests.rounds.toy import Toy

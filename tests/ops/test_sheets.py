@@ -8,10 +8,10 @@ import pytest
 from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.review import Measures
-from exactmerge.rounds.facts import Copies, Entry
+from exactmerge.rounds.state.facts import Copies, Entry
 from exactmerge.server.dashboard import merging, scatter, sheet
 from exactmerge.server.dashboard.rows import TableQuery
-from exactmerge.server.gateway.dashboard import overview_of
+from exactmerge.server.gateway.routes.dashboard import overview_of
 from tests.rounds.test_totals import Watched
 
 ODD = {"site4321": 50.0, "site77": 0.01}  # losses, of which only the high one is flagged

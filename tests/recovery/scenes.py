@@ -16,10 +16,10 @@ from exactmerge.deploy.local import down
 from exactmerge.deploy.member.founding import found_first
 from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.formats.people import NO_CHANGES
-from exactmerge.rounds.returning import ACCEPTED
+from exactmerge.rounds.review.returning import ACCEPTED
 from exactmerge.server.files import Files
 from exactmerge.server.node.config import load_config
-from exactmerge.server.store.folder import CURRENT, Folder
+from exactmerge.server.store.witness.folder import CURRENT, Folder
 from tests.client.federation import Federation, contents
 from tests.drivers import programs
 from tests.drivers.programs import Program

@@ -10,7 +10,7 @@ from exactmerge.client.admin.backup import restore
 from exactmerge.client.admin.backup.taking import back_up, facts_of
 from exactmerge.deploy.local import down, up
 from exactmerge.recovery import sqlite
-from exactmerge.rounds import books
+from exactmerge.rounds.state import books
 from tests.client.federation import contents
 from tests.client.roles import auditor
 from tests.ops.tools import until

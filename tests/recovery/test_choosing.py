@@ -11,11 +11,14 @@ from exactmerge.formats.renewals import Renewal
 from exactmerge.recovery.founding import fill, first_view
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, expiry, lineage, receipts, retention, tokens, trail
-from exactmerge.rounds.facts import Cluster, Copies, Enrolment
-from exactmerge.rounds.ledger import Change, Put, Snapshot, Transaction
-from exactmerge.rounds.view import View
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.identity import expiry, tokens
+from exactmerge.rounds.state import audit_log, lineage, receipts
+from exactmerge.rounds.state.facts import Cluster, Copies, Enrolment
+from exactmerge.rounds.state.ledger import Change, Put, Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.rounds.test_restoring import restore_in_place, snapshot, with_uploads
 from tests.rounds.test_witness import CHANGES, go_on, roll_back
@@ -239,11 +242,11 @@ def test_each_loss_is_named_once_and_the_closes_hide_no_revocation():
 def test_a_lost_action_is_named_whatever_its_time_and_however_far_the_log_has_gone_on(lines_since):
     def log(action, time):
         line = admin.logged(Transaction((), ()), time, action, f"m: {toy.revision}")
-        assert toy.commit(trail.chained(toy.view(), line, trail.Actor("a"), lambda _: "salt"))
+        assert toy.commit(audit_log.chained(toy.view(), line, audit_log.Actor("a"), lambda _: "salt"))
 
     toy = Toy()
-    while chaining := trail.chain_loose_lines(toy.view()):
-        assert toy.commit(trail.chained(toy.view(), chaining, trail.Actor("a"), lambda _: "salt"))
+    while chaining := audit_log.chain_loose_lines(toy.view()):
+        assert toy.commit(audit_log.chained(toy.view(), chaining, audit_log.Actor("a"), lambda _: "salt"))
     log("close", 1000), log("close", 1000)
     copy = dict(toy.keys)
     log("exclude", 1)
@@ -353,12 +356,12 @@ def test_a_renewal_with_another_seal_works_only_after_a_history_is_given_up(is_u
     toy.put("policy/m", replace(toy.view().models["m"].policy, token_lifetime_s=86400))
     toy.put("dates/m1/terms", expiry.Terms("the model's", lifetime_s=86400))
     toy.put("site/m/renewed", Enrolment("0" * 64))
-    toy.put(expiry.SEALING, expiry.Sealing("this history's", 0, 0))
+    toy.put(expiry.SIGNING_KEY, expiry.SigningKey("this history's", 0, 0))
     earlier = toy.view()
     toy.round()
     survey = survey_of(earlier, toy.view())
     view = first_view(survey, by_word(survey, survey.candidates[not is_undo]), NEW, 1000)
-    renewal = Renewal.sealed("the model's", "0" * 64, 900, 87300, "another history's")
+    renewal = Renewal.signed("the model's", "0" * 64, 900, 87300, "another history's")
     assert expiry.end_of(view, view.models["m"], "renewed", renewal) == (87300 if is_undo else 0)
 
 

@@ -5,8 +5,8 @@ import pytest
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery.founding import fill
-from exactmerge.rounds.facts import Founding
-from exactmerge.rounds.ledger import Change
+from exactmerge.rounds.state.facts import Founding
+from exactmerge.rounds.state.ledger import Change
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.rounds.toy import Toy
 

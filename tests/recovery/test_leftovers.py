@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from exactmerge import Admin, Refused
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
-from exactmerge.rounds.retention import note_left
-from exactmerge.rounds.status import hindrances
+from exactmerge.rounds.cluster.retention import note_left
+from exactmerge.rounds.reports.status import hindrances
 from tests.ledger.members import files_in
 from tests.ops.conftest import command  # noqa: F401
 from tests.ops.tools import logs_of, until

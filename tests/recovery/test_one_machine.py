@@ -46,7 +46,7 @@ main()
 # Runs a node that serves though no other answers, as it would beside one that has missed as much.
 NEVER_ALONE = """
 from exactmerge.cli.main import main
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.replica.mirror import Mirror
 Mirror.is_alone = property(lambda _: False, lambda *_: None)
 main()
 """

@@ -13,11 +13,11 @@ import pytest
 from exactmerge import Refused, Site, Unavailable
 from exactmerge.formats.api import WITNESS_HEADER
 from exactmerge.recovery import sqlite
-from exactmerge.rounds.retention import has_left
+from exactmerge.rounds.cluster.retention import has_left
 from exactmerge.server.files import Files
 from exactmerge.server.node.config import load_config
-from exactmerge.server.store.folder import Folder
-from exactmerge.server.store.mirror import AWAY_S
+from exactmerge.server.replica.mirror import AWAY_S
+from exactmerge.server.store.witness.folder import Folder
 from tests.ops.tools import request, until
 from tests.recovery.scenes import copy_database, recover, running
 
@@ -33,7 +33,7 @@ SqliteLedger.__init__ = lambda self, _, *rest, **named: init(self, file, *rest, 
 UNWARNED = """
 import asyncio
 from exactmerge.cli.main import main
-from exactmerge.server.store.hearing import Hearing
+from exactmerge.server.store.witness.rollback_detection import Hearing
 Hearing.heed = lambda *_, **__: asyncio.sleep(0)
 main()
 """

@@ -7,9 +7,10 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.recovery.founding import first_view
 from exactmerge.recovery.survey import Candidate
-from exactmerge.rounds import admin, safeguards
-from exactmerge.rounds.safeguards import Limits
-from exactmerge.rounds.saved_view import as_view
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import safeguards
+from exactmerge.rounds.archive.safeguards import Limits
+from exactmerge.rounds.archive.saved_view import as_view
 from tests.client.roles import auditor
 from tests.recovery.test_choosing import NEW, survey_of
 from tests.rounds.test_restoring import roll_back, snapshot

@@ -15,7 +15,7 @@ from tests.ops.tools import until
 UNHURRIED = """
 import asyncio
 from exactmerge.cli.main import main
-from exactmerge.server.store.memory import WITNESS, Memory
+from exactmerge.server.store.witness.ledger_checkpoint import WITNESS, Memory
 async def save_once(memory):
     await memory._save(WITNESS, memory.witness)
     await asyncio.Event().wait()

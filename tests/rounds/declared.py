@@ -2,11 +2,13 @@
 
 import re
 from functools import cache
-from importlib import import_module
 
 import msgspec
 
-from exactmerge.rounds import tables
+from exactmerge.rounds.archive import backup, safeguards
+from exactmerge.rounds.identity import expiry
+from exactmerge.rounds.reports import history
+from exactmerge.rounds.state import lineage, tables
 
 _PARTS = {"PATH": ".+", "NUMBER": r"\d+", "ROUND": r"\d+"}
 
@@ -21,7 +23,7 @@ def _forms(name):
     pattern = re.compile(re.sub("[A-Z]+", lambda part: _PARTS.get(part[0], "[^/]*"), re.escape(table.key)))
     if not isinstance(table.kind, str):
         return pattern, [table.kind]
-    modules = {each: import_module(f"exactmerge.rounds.{each}") for each in re.findall(r"(\w+)\.", table.kind)}
+    modules = {"backup": backup, "expiry": expiry, "history": history, "lineage": lineage, "safeguards": safeguards}
     return pattern, [eval(kind, vars(tables) | modules) for kind in table.kind.split(" | ")]
 
 

@@ -11,13 +11,16 @@ from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.names import SiteName, named_in, token_hash
 from exactmerge.recovery.founding import first_view
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, backup, erasure, expiry, going_back, lineage, takeover
-from exactmerge.rounds.facts import Cluster, Enrolment, Round, Version
-from exactmerge.rounds.lasting import Lasting
-from exactmerge.rounds.ledger import Change, Is, NotWritten, Put, Snapshot, Transaction
-from exactmerge.rounds.saved_view import as_view
-from exactmerge.rounds.seals import sealed
-from exactmerge.rounds.view import View
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup, going_back
+from exactmerge.rounds.archive.saved_view import as_view
+from exactmerge.rounds.identity import erasure, expiry, takeover
+from exactmerge.rounds.state import lineage
+from exactmerge.rounds.state.checksums import with_checksums
+from exactmerge.rounds.state.facts import Cluster, Enrolment, Round, Version
+from exactmerge.rounds.state.lasting import Lasting
+from exactmerge.rounds.state.ledger import Change, Is, NotWritten, Put, Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.ledger.bounds import check_transaction
 
@@ -31,7 +34,7 @@ class Fleet:
         if transaction is None:
             return
         view, transaction = self.view, lineage.following(lineage.NOWHERE, self.stretch, transaction)
-        check_transaction(sealed(transaction))
+        check_transaction(with_checksums(transaction))
         for guard in transaction.guards:
             assert guard == (view.unchanged(guard.key) if isinstance(guard, Is) else guard)
             assert not isinstance(guard, NotWritten) or guard.after == view.revision

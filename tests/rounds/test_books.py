@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge import Unavailable
-from exactmerge.rounds import admin, books, participation, retention
-from exactmerge.rounds.facts import LOG_ID, BlobId, Volume
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds import admin, participation
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.facts import LOG_ID, BlobId, Volume
+from exactmerge.rounds.state.ledger import Transaction
 from tests.rounds.toy import Toy
 
 TITLE = books.Title("m", "notes")

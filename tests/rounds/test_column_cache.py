@@ -9,14 +9,14 @@ import pytest
 
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import books
-from exactmerge.rounds.facts import Enrolment, Volume
 from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.scores.filing import first_key
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject, sheets_of
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.facts import Enrolment, Volume
 from exactmerge.server.gateway.scores import standings
 from exactmerge.server.gateway.scores.columns import ColumnCache
-from exactmerge.server.store import binding
+from exactmerge.server.store.care import log_compaction
 from tests.rounds.toy import Toy
 
 
@@ -32,7 +32,7 @@ class Book:
         self.store, self.reporter = SimpleNamespace(mirror=SimpleNamespace(view=view, transact=self.transact)), self
         monkeypatch.setattr(books, "volumes", lambda *_: list(map(self.volume, self.bound)))
         monkeypatch.setattr(books, "loose", lambda *_: rows_of(self.loose))
-        monkeypatch.setattr(binding, "read_volume", self.read_volume)
+        monkeypatch.setattr(log_compaction, "read_volume", self.read_volume)
 
     def volume(self, batches):
         keys = [key for key, _ in rows_of(batches)]

@@ -4,8 +4,11 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
-from exactmerge.rounds import admin, history, key_of, retention
-from exactmerge.rounds.facts import BlobId, Enrolment, Placed
+from exactmerge.rounds import admin
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.reports import history
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import BlobId, Enrolment, Placed
 from tests.rounds.toy import LAYOUT, Toy
 
 

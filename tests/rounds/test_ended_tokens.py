@@ -6,8 +6,8 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.names import new_site_token
-from exactmerge.rounds import going_back
-from exactmerge.rounds.lasting import Lasting
+from exactmerge.rounds.archive import going_back
+from exactmerge.rounds.state.lasting import Lasting
 from tests.rounds.fleet_rules import Fleet
 
 clock = count(1000)

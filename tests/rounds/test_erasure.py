@@ -3,8 +3,11 @@
 import pytest
 
 from exactmerge import Refused, Unavailable
-from exactmerge.rounds import admin, erasure, erasure_requests, intents, obstacles, refusals
-from exactmerge.rounds.facts import Enrolment, Outcome
+from exactmerge.rounds import admin, refusals
+from exactmerge.rounds.identity import erasure, erasure_requests
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import fencing
+from exactmerge.rounds.state.facts import Enrolment, Outcome
 from tests.rounds.toy import Toy
 
 
@@ -40,12 +43,12 @@ def test_one_that_was_cut_is_repeated_and_lowers_no_minimum_and_its_upload_canno
 
 def test_the_end_of_an_erasure_bars_its_twin_and_an_enrolment_that_was_refused_during_it():
     toy = Toy()
-    erasing = intents.Intent("m", intents.about(intents.SITES, "x"), toy.view().revision, "erasing")
-    assert toy.commit(intents.once(toy.view(), erasing, lambda view: erasure.begin(view, "m", "x", 0)))
-    enrolling = intents.Intent("m", intents.SITES, toy.view().revision, "enrolling")
+    erasing = fencing.Fence("m", fencing.about(fencing.SITES, "x"), toy.view().revision, "erasing")
+    assert toy.commit(fencing.once(toy.view(), erasing, lambda view: erasure.begin(view, "m", "x", 0)))
+    enrolling = fencing.Fence("m", fencing.SITES, toy.view().revision, "enrolling")
 
     def enrol():
-        return intents.in_time(toy.view(), enrolling, lambda view: admin.add_sites(view, "m", {"x": Enrolment("1")}, 0))
+        return fencing.in_time(toy.view(), enrolling, lambda view: admin.add_sites(view, "m", {"x": Enrolment("1")}, 0))
 
     with pytest.raises(Refused, match="already has"):
         enrol()

@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin, rules
-from exactmerge.rounds.expecting import Expected, as_expected
+from exactmerge.rounds.review.preconditions import Expected, as_expected
 from tests.rounds.toy import Toy
 
 

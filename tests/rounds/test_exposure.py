@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
 from exactmerge.formats.review import PRIVATE_ROUNDS, Measures
-from exactmerge.rounds import admin, erasure, exposure, participation, report
-from exactmerge.rounds.facts import Asked
+from exactmerge.rounds import admin, participation
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.review import exposure, report
+from exactmerge.rounds.state.facts import Asked
 from tests.rounds.test_erasure import finish
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.toy import Toy

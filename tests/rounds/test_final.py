@@ -3,9 +3,10 @@
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, intents, refusals
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.intents import Intent
+from exactmerge.rounds import admin, refusals
+from exactmerge.rounds.state import fencing
+from exactmerge.rounds.state.facts import Enrolment
+from exactmerge.rounds.state.fencing import Fence
 from tests.rounds.toy import Toy
 
 
@@ -71,14 +72,14 @@ def capping(examples):
 
 def test_a_request_cannot_land_after_a_later_one_even_if_that_changed_nothing():
     toy = Toy()
-    old = Intent("m", "site/x/", toy.revision, "old")
-    decided = intents.once(toy.view(), old, capping(10))
-    assert toy.commit(intents.once(toy.view(), Intent("m", "site/y/", toy.revision, "other"), lambda view: None))
-    assert intents.once(toy.view(), old, capping(10))
-    assert toy.commit(intents.once(toy.view(), Intent("m", "site/x/", toy.revision, "new"), capping(None)))
+    old = Fence("m", "site/x/", toy.revision, "old")
+    decided = fencing.once(toy.view(), old, capping(10))
+    assert toy.commit(fencing.once(toy.view(), Fence("m", "site/y/", toy.revision, "other"), lambda view: None))
+    assert fencing.once(toy.view(), old, capping(10))
+    assert toy.commit(fencing.once(toy.view(), Fence("m", "site/x/", toy.revision, "new"), capping(None)))
     assert not toy.commit(decided)
     with pytest.raises(Refused, match="came first"):
-        intents.once(toy.view(), old, capping(10))
+        fencing.once(toy.view(), old, capping(10))
 
 
 def test_a_request_cannot_reach_a_later_model_of_the_same_name():
@@ -86,32 +87,32 @@ def test_a_request_cannot_reach_a_later_model_of_the_same_name():
         return admin.add_sites(view, "m", {"old": Enrolment("hash")}, 0)
 
     toy = Toy()
-    old = Intent("m", "site/", toy.revision, "old")
-    decided = intents.in_time(toy.view(), old, enrol)
+    old = Fence("m", "site/", toy.revision, "old")
+    decided = fencing.in_time(toy.view(), old, enrol)
     assert toy.commit(admin.delete_model(toy.view(), "m", "m1", 0))
     toy.create("m2")
     assert not toy.commit(decided)
     with pytest.raises(Refused, match="before this model m existed"):
-        intents.in_time(toy.view(), old, enrol)
+        fencing.in_time(toy.view(), old, enrol)
 
 
 def test_a_request_that_lacked_its_revision_leaves_no_outcome():
     def lacking(view):
-        raise intents.revision_required()
+        raise fencing.revision_required()
 
     toy = Toy()
     with pytest.raises(Refused, match="revision"):
-        intents.once(toy.view(), Intent("m", "round/", toy.revision, "key"), lacking)
+        fencing.once(toy.view(), Fence("m", "round/", toy.revision, "key"), lacking)
 
 
 def test_an_enrolment_whose_twin_has_landed_is_not_called_stale():
     def enrol(site):
-        return intents.in_time(toy.view(), old, lambda view: admin.add_sites(view, "m", {site: Enrolment(site)}, 0))
+        return fencing.in_time(toy.view(), old, lambda view: admin.add_sites(view, "m", {site: Enrolment(site)}, 0))
 
     toy = Toy()
-    old = Intent("m", "site/", toy.revision, "old")
+    old = Fence("m", "site/", toy.revision, "old")
     assert toy.commit(enrol("landed"))
-    assert toy.commit(intents.once(toy.view(), Intent("m", "site/y/", toy.revision, "other"), lambda view: None))
+    assert toy.commit(fencing.once(toy.view(), Fence("m", "site/y/", toy.revision, "other"), lambda view: None))
     assert enrol("landed") is None
     with pytest.raises(Refused, match="came first"):
         enrol("late")

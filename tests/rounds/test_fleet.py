@@ -3,9 +3,11 @@ import pytest
 
 from exactmerge import Refused
 from exactmerge.formats.presence import Doing
-from exactmerge.rounds import admin, books, fleet, participation, rules, settings
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.sightings import Sightings
+from exactmerge.rounds import admin, participation, rules, settings
+from exactmerge.rounds.reports import fleet
+from exactmerge.rounds.reports.sightings import Sightings
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.facts import Enrolment
 from tests.rounds.toy import Toy
 
 X = ("m1", "x")

@@ -8,7 +8,7 @@ import pytest
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.manifest import Manifest
 from exactmerge.rounds import admin, rules
-from exactmerge.rounds.facts import Presence
+from exactmerge.rounds.state.facts import Presence
 from tests.rounds.toy import Toy
 
 SITES = "stuvw"

@@ -18,8 +18,8 @@ from exactmerge.rounds import admin
 from exactmerge.server.merger.following import Slice
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.tools import Tools
+from exactmerge.server.replica.mirror import Signals
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Signals
 from tests.rounds.toy import LAYOUT, Toy
 
 

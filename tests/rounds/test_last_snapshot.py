@@ -1,7 +1,8 @@
 """What a wrong clock must not put out of order: the last snapshot in each backup, and the runs of a node."""
 
-from exactmerge.rounds import admin, backup
-from exactmerge.rounds.facts import Member
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.state.facts import Member
 from tests.rounds.toy import Toy
 
 

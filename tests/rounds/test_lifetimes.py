@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from exactmerge.formats.names import token_hash
 from exactmerge.formats.renewals import Renewal
-from exactmerge.rounds import admin, expiry, takeover
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds import admin
+from exactmerge.rounds.identity import expiry, takeover
+from exactmerge.rounds.state.facts import Enrolment
+from exactmerge.rounds.state.ledger import Transaction
 from tests.rounds.toy import Toy
 
 DAY = 86400
@@ -63,7 +64,7 @@ def test_a_second_change_revives_no_token_that_expired_under_the_first():
 def test_a_renewal_that_a_takeover_shortened_stays_so():
     toy = Dated(365)
     toy.enrol(0, "a")
-    renewal = Renewal.sealed(expiry.terms_of(toy.view(), "m1").key, token_hash("a"), 100 * DAY, 465 * DAY)
+    renewal = Renewal.signed(expiry.terms_of(toy.view(), "m1").key, token_hash("a"), 100 * DAY, 465 * DAY)
     toy.add_heir(10)
     toy.move(110, "a")
     assert toy.end("a", "heir", renewal) == 120

@@ -9,7 +9,7 @@ import pytest
 from exactmerge import limits
 from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds import placement
+from exactmerge.rounds.cluster import placement
 from exactmerge.server.merger import job, scheduler, summing
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.reserving import SumMemory

@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.formats.api import Action
-from exactmerge.rounds import admin, backup, migration
-from exactmerge.rounds.facts import Cluster
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup, migration
+from exactmerge.rounds.state.facts import Cluster
 from exactmerge.server.files import Files
-from exactmerge.server.store.folder import CURRENT, OLD_NOTE, WITNESS, Folder
+from exactmerge.server.store.witness.folder import CURRENT, OLD_NOTE, WITNESS, Folder
 from tests.rounds.test_witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
 

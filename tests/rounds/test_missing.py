@@ -1,6 +1,8 @@
 """The status names what a round lacks, and who has it."""
 
-from exactmerge.rounds import admin, placement, status
+from exactmerge.rounds import admin
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.reports import status
 from tests.rounds.toy import LAYOUT, Toy
 
 

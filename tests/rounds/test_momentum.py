@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactmerge.rounds import obstacles
+from exactmerge.rounds.review import obstacles
 from tests.rounds.toy import Toy
 
 BOTH, FIRST, SECOND = b"\xc0", b"\x80", b"\x40"

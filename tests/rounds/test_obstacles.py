@@ -5,10 +5,14 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.upload import adapter_name
-from exactmerge.rounds import admin, backup, going_back, obstacles, refusals, rules, status, tokens
-from exactmerge.rounds.facts import Enrolment, Exposure
-from exactmerge.rounds.lasting import Lasting
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds import admin, refusals, rules
+from exactmerge.rounds.archive import backup, going_back
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state.facts import Enrolment, Exposure
+from exactmerge.rounds.state.lasting import Lasting
+from exactmerge.rounds.state.ledger import Transaction
 from tests.rounds.toy import LAYOUT, Toy
 
 BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"

@@ -3,12 +3,13 @@
 import pytest
 
 from exactmerge.errors import Damaged, Unavailable
-from exactmerge.rounds import report, rules
-from exactmerge.rounds.ledger import Change
+from exactmerge.rounds import rules
+from exactmerge.rounds.review import report
+from exactmerge.rounds.state.ledger import Change
+from tests.rounds.test_checksums import closed_round
 from tests.rounds.test_exposure import roll_back, upload
 from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.test_scores import Programme
-from tests.rounds.test_seals import closed_round
 from tests.rounds.toy import Toy
 
 

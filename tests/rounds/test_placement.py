@@ -3,8 +3,10 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, placement, retention, status
-from exactmerge.rounds.facts import Cluster, Member, Presence
+from exactmerge.rounds import admin
+from exactmerge.rounds.cluster import placement, retention
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.state.facts import Cluster, Member, Presence
 from tests.rounds.toy import Toy
 
 NODES = frozenset(f"node{number}" for number in range(64))

@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, charges, obstacles, precedents, refusals, rules, status
+from exactmerge.rounds import admin, charges, refusals, rules
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import obstacles, precedents
 from tests.rounds.toy import Toy
 
 DOMINANT, OUTLIER = "going by the last round", "times the usual"

@@ -10,9 +10,11 @@ from exactmerge import Unavailable
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.review import Measures
 from exactmerge.limits import EXAMPLES
-from exactmerge.rounds import books, erasure, receipts, retention
-from exactmerge.rounds.cutting import BATCH_BYTES, write_bytes
-from exactmerge.rounds.facts import Enrolment, Identity, Moved
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.state import books, receipts
+from exactmerge.rounds.state.facts import Enrolment, Identity, Moved
+from exactmerge.rounds.state.write_batches import BATCH_BYTES, write_bytes
 from tests.rounds.toy import Toy
 
 TITLE = books.Title("m", receipts.BOOK)

@@ -4,8 +4,9 @@ import pytest
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import Measures, RoundMetrics, metrics_csv
-from exactmerge.rounds import admin, outliers, refusals, report
-from exactmerge.rounds.facts import Entry
+from exactmerge.rounds import admin, refusals
+from exactmerge.rounds.review import outliers, report
+from exactmerge.rounds.state.facts import Entry
 from tests.rounds.toy import Toy
 
 

@@ -7,10 +7,13 @@ from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
-from exactmerge.rounds import admin, backup, books, erasure, trail
-from exactmerge.rounds.facts import Copies, Enrolment, Volume
-from exactmerge.rounds.lineage import Lineage
-from exactmerge.rounds.seals import sealed
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.state import audit_log, books
+from exactmerge.rounds.state.checksums import with_checksums
+from exactmerge.rounds.state.facts import Copies, Enrolment, Volume
+from exactmerge.rounds.state.lineage import Lineage
 from exactmerge.server.ledger.bounds import check_transaction
 from tests.rounds.toy import Toy
 
@@ -220,7 +223,7 @@ def test_a_snapshot_that_was_taken_while_a_fleet_sent_scores_fits_the_ledgers_tr
     finishing = begin(toy, saved)
     for step in finishing.steps:
         if adding := step(toy.view()):
-            check_transaction(sealed(adding))
+            check_transaction(with_checksums(adding))
             assert toy.commit(adding)
     assert toy.commit(finishing.end(toy.view(), 0))
     assert len(saved.books) >= 50 and snapshot(toy).models[0].books == saved.books
@@ -242,7 +245,7 @@ def test_lines_that_differ_only_in_a_name_or_in_their_hashes_are_all_restored(wa
     for toy in (old, new):
         toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("log/")}
     bare = [Action(1.0, "revoke_token", f"m: 'site {number}'") for number in range(45)]
-    assert old.act(trail.adding(bare))
+    assert old.act(audit_log.adding(bare))
     chained = list(old.view().log.values())
     for lines in backup.batches_of_lines(bare[:40] * was_unchained + chained):
         assert new.act(backup.add_lines(new.view(), lines, 2.0))

@@ -2,8 +2,10 @@
 
 from functools import partial
 
-from exactmerge.rounds import intents, retention, rules
-from exactmerge.rounds.retention import AT_ONCE, CLOSING, OUTCOMES
+from exactmerge.rounds import rules
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.cluster.retention import AT_ONCE, CLOSING, OUTCOMES
+from exactmerge.rounds.state import fencing
 from tests.rounds.toy import Toy
 
 
@@ -32,9 +34,7 @@ def test_the_outcome_of_a_close_goes_once_its_round_is_published():
     toy = Toy()
 
     def ask(request):
-        assert toy.commit(
-            intents.once(toy.view(), intents.Intent("m", "round/", toy.revision, request), lambda _: None)
-        )
+        assert toy.commit(fencing.once(toy.view(), fencing.Fence("m", "round/", toy.revision, request), lambda _: None))
 
     ask("exclusion")
     ask(f"{CLOSING}first")
@@ -48,12 +48,12 @@ def test_the_outcome_of_a_close_goes_once_its_round_is_published():
 def test_the_close_of_a_round_to_come_stays_refused():
     toy = Toy()
     early, close = (
-        intents.Intent("m", "round/", toy.revision, f"{CLOSING}early"),
+        fencing.Fence("m", "round/", toy.revision, f"{CLOSING}early"),
         partial(rules.close, name="m", number=2, now=0),
     )
-    assert toy.commit(intents.once(toy.view(), early, close))
+    assert toy.commit(fencing.once(toy.view(), early, close))
     toy.round()
     assert toy.commit(toy.accepting("y", "upload"))
     if forgetting := retention.forget_closes(toy.view()):
         assert toy.commit(forgetting)
-    assert intents.once(toy.view(), early, close) is None
+    assert fencing.once(toy.view(), early, close) is None

@@ -4,9 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import admin, backup, lineage, migration, report, returning, rules, status
-from exactmerge.rounds.expecting import Expected, as_expected
+from exactmerge.rounds import admin, rules
+from exactmerge.rounds.archive import backup, migration
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import report, returning
+from exactmerge.rounds.review.preconditions import Expected, as_expected
 from exactmerge.rounds.scores import asking, filing
+from exactmerge.rounds.state import lineage
 from tests.rounds.toy import LAYOUT, Toy
 
 

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from exactmerge.rounds import placement, retention, room
-from exactmerge.rounds.facts import BlobId, Copies, Presence
-from exactmerge.rounds.room import Need, Reserve
+from exactmerge.rounds.cluster import disk_room, placement, retention
+from exactmerge.rounds.cluster.disk_room import Need, Reserve
+from exactmerge.rounds.state.facts import BlobId, Copies, Presence
 from tests.rounds.toy import Toy
 
 
@@ -16,18 +16,18 @@ def tell(toy, nodes, **facts):
 
 def test_only_a_rounds_results_may_take_the_room_that_is_kept_for_them():
     view = Toy().view()
-    assert room.need_of(view, BlobId("m1", 1, "result"), "version") is Need.URGENT
-    assert room.need_of(view, BlobId("m1", 1, "upload"), "upload") is Need.NEW
-    assert room.need_of(view, BlobId("m2", 0, "chunk"), "version") is Need.NEW
-    urgent, new, extra = (room.reserve(view, "a", need).own_bytes for need in Need)
+    assert disk_room.need_of(view, BlobId("m1", 1, "result"), "version") is Need.URGENT
+    assert disk_room.need_of(view, BlobId("m1", 1, "upload"), "upload") is Need.NEW
+    assert disk_room.need_of(view, BlobId("m2", 0, "chunk"), "version") is Need.NEW
+    urgent, new, extra = (disk_room.reserve(view, "a", need).own_bytes for need in Need)
     assert 0 == urgent < view.models["m"].round.version_bytes == new < extra
 
 
 def test_a_new_model_leaves_room_only_for_rounds_that_have_begun():
     toy = Toy()
-    assert room.reserve(toy.view(), "a", Need.NEW, "m2") == Reserve()
+    assert disk_room.reserve(toy.view(), "a", Need.NEW, "m2") == Reserve()
     assert toy.commit(toy.accepting("x", "upload"))
-    assert room.reserve(toy.view(), "a", Need.NEW, "m2").own_bytes == toy.model().round.version_bytes
+    assert disk_room.reserve(toy.view(), "a", Need.NEW, "m2").own_bytes == toy.model().round.version_bytes
 
 
 def test_nodes_that_share_a_disk_keep_room_for_a_quorum_of_copies():
@@ -35,7 +35,7 @@ def test_nodes_that_share_a_disk_keep_room_for_a_quorum_of_copies():
     size = toy.model().round.version_bytes
     tell(toy, "ab", volume="shared")
     tell(toy, "c", volume="own")
-    assert [room.reserve(toy.view(), node, Need.NEW) for node in "ac"] == [(size, 2 * size), (size, size)]
+    assert [disk_room.reserve(toy.view(), node, Need.NEW) for node in "ac"] == [(size, 2 * size), (size, size)]
 
 
 def test_old_versions_do_not_wait_for_a_copy_that_no_node_has_room_for():
@@ -62,11 +62,11 @@ def test_with_no_node_out_a_copy_makes_way_for_an_upload_only_if_another_node_ca
     toy.round(nodes="abc")
     view = toy.view()
     blobs = [blob for blob, copies in view.blobs.items() if set(copies.holders) == set("abc")]
-    assert blobs and set(room.spare_copies(view, "a", blobs, Need.NEW)) == set(blobs)
-    assert not room.spare_copies(view, "b", blobs, Need.NEW)  # Its zone has no other node.
+    assert blobs and set(disk_room.spare_copies(view, "a", blobs, Need.NEW)) == set(blobs)
+    assert not disk_room.spare_copies(view, "b", blobs, Need.NEW)  # Its zone has no other node.
     tell(toy, "d", tight=True)
-    assert not room.spare_copies(toy.view(), "a", blobs, Need.NEW)
-    assert room.spare_copies(toy.view(), "a", blobs, Need.URGENT)
+    assert not disk_room.spare_copies(toy.view(), "a", blobs, Need.NEW)
+    assert disk_room.spare_copies(toy.view(), "a", blobs, Need.URGENT)
 
 
 def test_merged_uploads_make_way_first_and_the_round_under_way_never():
@@ -76,7 +76,7 @@ def test_merged_uploads_make_way_first_and_the_round_under_way_never():
     assert toy.commit(toy.accepting("x", "new", nodes="abc"))
     assert toy.commit(retention.set_holding(toy.view(), toy.view().blobs, "c", toy.holders("c")["c"], holds=True))
     view = toy.view()
-    spare = room.spare_copies(view, "a", view.blobs, Need.URGENT)
+    spare = disk_room.spare_copies(view, "a", view.blobs, Need.URGENT)
     order = dict.fromkeys((view.blobs[blob].kind, blob.round) for blob in spare)
     assert list(order) == [
         *(("upload", number) for number in (1, 2, 3)),
@@ -90,9 +90,9 @@ def test_the_room_for_a_version_grows_to_what_the_last_one_took(estimate, after)
     toy = Toy()
     toy.put("model/m", replace(toy.model().round, version_bytes=estimate))
     toy.round()
-    assert room.reserve(toy.view(), "a", Need.NEW).own_bytes == after
+    assert disk_room.reserve(toy.view(), "a", Need.NEW).own_bytes == after
 
 
 def test_a_node_among_many_keeps_room_for_half_as_much_again_as_its_share_once_another_is_lost():
     toy = Toy("abcdefg", "1231231")
-    assert room.reserve(toy.view(), "a", Need.NEW).own_bytes == toy.model().round.version_bytes // 2
+    assert disk_room.reserve(toy.view(), "a", Need.NEW).own_bytes == toy.model().round.version_bytes // 2

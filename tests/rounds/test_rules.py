@@ -3,7 +3,9 @@
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, retention, rules
+from exactmerge.rounds import admin, rules
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.cluster import retention
 from tests.rounds.toy import Toy
 
 

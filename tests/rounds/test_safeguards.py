@@ -8,8 +8,8 @@ from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.review import SETTINGS, Settings
 from exactmerge.rounds import admin, settings
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.safeguards import Limits, tightened
+from exactmerge.rounds.archive.safeguards import Limits, tightened
+from exactmerge.rounds.state.facts import Enrolment
 from tests.rounds.test_restoring import restore_in_place, snapshot
 from tests.rounds.toy import Toy
 

@@ -9,10 +9,12 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.limits import SAMPLE
-from exactmerge.rounds import admin, exposure, refusals, rules, sampling, status
-from exactmerge.rounds.facts import MOST_TAGS, Draw, Enrolment, Round
-from exactmerge.rounds.fleet import site_statuses
-from exactmerge.rounds.view import Model
+from exactmerge.rounds import admin, refusals, rules, sampling
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.reports.fleet import site_statuses
+from exactmerge.rounds.review import exposure
+from exactmerge.rounds.state.facts import MOST_TAGS, Draw, Enrolment, Round
+from exactmerge.rounds.state.view import Model
 from tests.rounds.toy import Toy
 
 SITES = "stuvwxyz"

@@ -46,7 +46,7 @@ async def test_a_stand_in_keeps_a_few_begun_sums_when_their_owners_return(planne
         step()
         node._mirror.view = toy.view()
         node._arrange()
-    own, summed = node._hand.own, {shard for job in node._jobs for shard in job.shards}
+    own, summed = node._assigned.own, {shard for job in node._jobs for shard in job.shards}
     assert len(own) == 4 and own <= summed and len(summed - own) == kept
 
 
@@ -55,7 +55,7 @@ async def test_repeated_tiles_that_wait_for_their_head_do_not_keep_it_from_being
     assert toy.commit(toy.accepting("x", "upload")) and toy.commit(toy.closing())
     node = planner(toy, layout)
     node._arrange()
-    others = [shard for shard in layout.shards if shard.number not in node._hand.own]
+    others = [shard for shard in layout.shards if shard.number not in node._assigned.own]
     tiles, head = [one.number for one in others if one.tiles], next(one.number for one in others if one.heads)
     node._arrange(behind=tiles)
     assert 0 < len(node._repeated()) < len(tiles)

@@ -8,12 +8,17 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds import admin, backup, erasure, exposure, placement, retention, status
-from exactmerge.rounds.facts import Volume
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.cluster import placement, retention
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import exposure
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
-from exactmerge.server.gateway import cluster
+from exactmerge.rounds.state.facts import Volume
+from exactmerge.server.gateway.routes import cluster
 from exactmerge.server.gateway.scores import ranker, standings
 from exactmerge.server.gateway.scores.columns import ColumnCache
 from exactmerge.server.gateway.scores.desk import Desk

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin
-from exactmerge.rounds.facts import MOST_TAGS, Entry, tag
-from exactmerge.rounds.ledger import Put
+from exactmerge.rounds.state.facts import MOST_TAGS, Entry, tag
+from exactmerge.rounds.state.ledger import Put
 from tests.rounds.toy import Toy
 
 ETCD_BYTES = 1536 << 10

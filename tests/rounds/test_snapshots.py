@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Action
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, backup, retention
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.history import Point
-from exactmerge.rounds.snapshots import Snapshot, builds_on, check_deleted, newest, newest_of, surplus
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.archive.snapshots import Snapshot, builds_on, check_deleted, newest, newest_of, surplus
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.reports.history import Point
+from exactmerge.rounds.state.facts import Enrolment
 from tests.rounds.test_restoring import (
     Toy,
     as_of_an_earlier_release,

@@ -1,7 +1,10 @@
 """A still copy of a view, and what is worked out on one."""
 
-from exactmerge.rounds import fleet, report, rules, status, still
-from exactmerge.rounds.facts import Copies, Enrolment
+from exactmerge.rounds import rules
+from exactmerge.rounds.reports import fleet, status
+from exactmerge.rounds.review import report
+from exactmerge.rounds.state import frozen_view
+from exactmerge.rounds.state.facts import Copies, Enrolment
 from tests.rounds.test_totals import Watched
 from tests.rounds.toy import LAYOUT
 
@@ -30,7 +33,7 @@ def go_on(watched):
 
 def test_a_copy_stays_at_its_revision_while_the_view_moves_on():
     watched = begun()
-    copy = still.of(watched.view)
+    copy = frozen_view.of(watched.view)
     go_on(watched)
     assert told(copy) == told(begun().view) != told(watched.view)
     assert told(watched.view) == told(go_on(begun()).view)
@@ -40,7 +43,7 @@ def test_rows_are_worked_out_once_for_each_state_whichever_copy_asks():
     watched = begun()
 
     def rows():
-        return report.under_way(still.of(watched.view).model("m")).sites
+        return report.under_way(frozen_view.of(watched.view).model("m")).sites
 
     assert rows() is rows()
     watched.upload("site3")

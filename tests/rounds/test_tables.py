@@ -10,12 +10,27 @@ from exactmerge.formats.api import Policy
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.recovery.founding import first_view
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import admin, backup, books, expiry, history, tables, tokens
-from exactmerge.rounds.facts import Asked, Outcome, Person, Ranking, Refusals, Volume
-from exactmerge.rounds.ledger import Delete, Put, Snapshot, Transaction
-from exactmerge.rounds.lineage import NOWHERE
-from exactmerge.rounds.tables import KEEP, MERGE, MODEL, MODEL_ID, NODE, ROLL_BACK, STRICTER, TABLES, UNITE, owned_by
-from exactmerge.rounds.view import View
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.identity import expiry, tokens
+from exactmerge.rounds.reports import history
+from exactmerge.rounds.state import books, tables
+from exactmerge.rounds.state.facts import Asked, Outcome, Person, Ranking, Refusals, Volume
+from exactmerge.rounds.state.ledger import Delete, Put, Snapshot, Transaction
+from exactmerge.rounds.state.lineage import NOWHERE
+from exactmerge.rounds.state.tables import (
+    KEEP,
+    MERGE,
+    MODEL,
+    MODEL_ID,
+    NODE,
+    ROLL_BACK,
+    STRICTER,
+    TABLES,
+    UNITE,
+    owned_by,
+)
+from exactmerge.rounds.state.view import View
 from tests.rounds.declared import check_fact, table_of
 from tests.rounds.toy import Toy
 
@@ -59,7 +74,7 @@ def live_on(toy, n):
         "lifetime/m1": expiry.Lifetime(n, n),
         "safeguards/m1": Policy(),
         tokens.ended("m1", f"{n}" * 64).key: 1,
-        "sealing": expiry.Sealing(f"key{n}", 0, 0),
+        "sealing": expiry.SigningKey(f"key{n}", 0, 0),
         "backed_up": n,
         "last_snapshots": {"place": str(n)},
         f"outcome/m/policy/{n}": Outcome(),

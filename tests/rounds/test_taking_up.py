@@ -1,7 +1,7 @@
 """When a node may raise the ledger's format."""
 
 from exactmerge.rounds import admin
-from exactmerge.rounds.facts import Cluster
+from exactmerge.rounds.state.facts import Cluster
 from tests.rounds.toy import Toy
 
 NEW = Cluster("other", 1)

@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.formats.manifest import EMPTY, Against, Piece, Result
 from exactmerge.rounds import rules
-from exactmerge.rounds.facts import Recorded
+from exactmerge.rounds.state.facts import Recorded
 from tests.rounds.toy import Toy
 
 

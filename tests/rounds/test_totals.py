@@ -10,9 +10,12 @@ from msgspec.structs import replace
 from exactmerge.formats.charges import TIMES_MEDIAN
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import Measures
-from exactmerge.rounds import exposure, obstacles, room, rules, status
-from exactmerge.rounds.facts import Claims, Copies, Enrolment, Entry, Precedent
-from exactmerge.rounds.ledger import Change
+from exactmerge.rounds import rules
+from exactmerge.rounds.cluster import disk_room
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import exposure, obstacles
+from exactmerge.rounds.state.facts import Claims, Copies, Enrolment, Entry, Precedent
+from exactmerge.rounds.state.ledger import Change
 from tests.rounds.toy import Toy
 
 MASKS = (None, b"\x00", b"\x80", b"\x40", b"\xc0", b"\xc1")
@@ -121,7 +124,7 @@ def test_the_totals_agree_with_walks_over_all_uploads(asked_share):
             assert found == list(naive_obstacles(model))
             so_far = naive_most_beside([receipt.examples for receipt in counted])
             assert obstacles.most_uncapped(model, "x") == max(2 * TIMES_MEDIAN, 30, so_far)
-            assert room.reserve(view, "a", room.Need.EXTRA).own_bytes == naive_earlier_bytes(view, model)
+            assert disk_room.reserve(view, "a", disk_room.Need.EXTRA).own_bytes == naive_earlier_bytes(view, model)
             codes.update(code for code, *_ in found)
     assert codes == {"too_few_sites", "exposed_update", "over_cap", "dominant_site"}
 
@@ -156,7 +159,7 @@ def cost_of_one_more(sites, situation):
         status.told_to_sites(model, 100)
         exposure.told_to(model, site)
         obstacles.most_uncapped(model, site)
-        room.reserve(view, "a", room.Need.EXTRA)
+        disk_room.reserve(view, "a", disk_room.Need.EXTRA)
 
     upload_and_ask(watched.sites[-2])
     return lines_run(lambda: upload_and_ask(watched.sites[-1]))

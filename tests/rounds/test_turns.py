@@ -6,10 +6,10 @@ from contextlib import AsyncExitStack
 
 import pytest
 
+from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Threads
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.merger.reserving import SumMemory
-from exactmerge.server.store.waiting import Budget
 
 
 async def test_the_party_that_holds_least_goes_first():

@@ -7,20 +7,13 @@ from exactmerge.errors import Refused
 from exactmerge.formats.proof import Proof, verdict_of
 from exactmerge.formats.upload import Cover
 from exactmerge.limits import CARRIED_VERSIONS
-from exactmerge.rounds import (
-    admin,
-    backup,
-    erasure,
-    lineage,
-    migration,
-    obstacles,
-    returning,
-    rules,
-    sampling,
-    status,
-    withdrawal,
-)
+from exactmerge.rounds import admin, rules, sampling
+from exactmerge.rounds.archive import backup, migration
+from exactmerge.rounds.identity import erasure, withdrawal
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.review import obstacles, returning
 from exactmerge.rounds.scores import asking
+from exactmerge.rounds.state import lineage
 from tests.rounds.toy import Toy
 
 

@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import decode
-from exactmerge.rounds import admin, lineage, retention
-from exactmerge.rounds.facts import Founding
-from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.witness import Note, Witness
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive.witness import Note, Witness
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.state import lineage
+from exactmerge.rounds.state.facts import Founding
+from exactmerge.rounds.state.ledger import Transaction
 from tests.rounds.toy import Toy
 
 

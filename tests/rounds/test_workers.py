@@ -16,8 +16,8 @@ import psutil
 import pytest
 from threadpoolctl import threadpool_limits
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors
 from exactmerge.codec.shard import heads_in
 from exactmerge.flow.memory import finishing_bytes, merge_bytes

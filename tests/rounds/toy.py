@@ -8,10 +8,12 @@ from exactmerge.formats.layout import Layout, Matrix, Tensor
 from exactmerge.formats.manifest import Manifest, Piece, Result
 from exactmerge.formats.review import Measures
 from exactmerge.formats.upload import Cover
-from exactmerge.rounds import admin, backup, lineage, rules, trail
-from exactmerge.rounds.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
-from exactmerge.rounds.ledger import Change, Is, Put, Reached, Snapshot, Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds import admin, rules
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.state import audit_log, lineage
+from exactmerge.rounds.state.facts import BlobId, Cluster, Enrolment, Member, Placed, Presence, Recorded
+from exactmerge.rounds.state.ledger import Change, Is, Put, Reached, Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from tests.rounds.declared import check_fact
 
 LAYOUT = Layout(
@@ -70,7 +72,9 @@ class Toy:
 
     def act(self, transaction, actor="root"):
         """As a node commits what has lines for the log."""
-        return self.commit(trail.chained(self.view(), transaction, trail.Actor(actor, "10.0.0.1"), secrets.token_hex))
+        return self.commit(
+            audit_log.chained(self.view(), transaction, audit_log.Actor(actor, "10.0.0.1"), secrets.token_hex)
+        )
 
     def put(self, key, value):
         self._commit(Transaction((), (Put(key, encode(value)),)))

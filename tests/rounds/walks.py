@@ -21,8 +21,8 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.formats.names import named_in, new_site_token, token_hash
-from exactmerge.rounds.safeguards import Limits
-from exactmerge.rounds.tokens import has_ended
+from exactmerge.rounds.archive.safeguards import Limits
+from exactmerge.rounds.identity.tokens import has_ended
 from tests.rounds.fleet_rules import Fleet
 
 DAY, STEPS = 86400, 70

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from tests.simulation.network import Network
 from tests.simulation.world import Hardware, Lane, Machine, Process

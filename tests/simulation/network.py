@@ -20,7 +20,9 @@ SEND_BUFFER_S, SEND_BUFFER_BYTES = 0.2, 2 << 20
 FIRST_RETRY_S, LONGEST_RETRY_S = 0.2, 3.2
 HANDSHAKE_TRIPS = 2  # TCP and TLS 1.3
 HANDSHAKE_S = 0.001  # of a core at each end, off the loop
-DOOR_SHARE = 0.2  # of a new connection and its request is paid before the HTTP server has it; see journal/overload.md
+SHEDDER_SHARE = (
+    0.2  # of a new connection and its request is paid before the HTTP server has it; see journal/overload.md
+)
 
 METHODS = (b"GET /", b"PUT /", b"POST /", b"HEAD /", b"PATCH /", b"DELETE ")
 END, RESET = "end", "reset"
@@ -143,8 +145,8 @@ class Socket(asyncio.Transport):
     def leave_backlog(self, protocol: asyncio.Protocol) -> None:
         hardware, self._is_in_backlog = self.machine.hardware, False
         cost_s = hardware.connection_s + (hardware.request_s if self.peer._sent_at else 0)
-        _charge(self.process, DOOR_SHARE * cost_s)
-        self._server_s = (1 - DOOR_SHARE) * cost_s
+        _charge(self.process, SHEDDER_SHARE * cost_s)
+        self._server_s = (1 - SHEDDER_SHARE) * cost_s
         self.set_protocol(protocol)
         self.attach(protocol)
         self.resume_reading()

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
-from exactmerge.bench.workload import RANKS
+from exactmerge.bench.load.workload import RANKS
 from tests.simulation import timing
 from tests.simulation.branches import Branches
 from tests.simulation.cluster import Cluster

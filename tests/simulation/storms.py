@@ -5,8 +5,8 @@ import time
 from dataclasses import dataclass, field
 
 from exactmerge import Unavailable
-from exactmerge.bench.workload import RANKS
-from exactmerge.server.gateway import downloads
+from exactmerge.bench.load.workload import RANKS
+from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.merger import following
 from tests.simulation import timing
 from tests.simulation.cluster import Cluster, Server

@@ -17,14 +17,15 @@ from aiohttp.http_writer import StreamWriter
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.counts import Counts
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download, outflow, transport
 from exactmerge.client.threads import Threads
 from exactmerge.formats.upload import Coded
-from exactmerge.server.gateway import app, inspecting
+from exactmerge.server.gateway import app
 from exactmerge.server.gateway.services import Services
+from exactmerge.server.gateway.upload import validation
 from exactmerge.server.merger import results
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.store import stopwatch
@@ -86,7 +87,7 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, judge, make = Accumulator.add_all, inspecting.decode_to_judge, results.make
+    add, judge, make = Accumulator.add_all, validation.decode_to_judge, results.make
 
     def values(factors) -> float:
         return (factors.a.size + factors.b.size) * world.scale
@@ -122,7 +123,7 @@ def _charge_for_arithmetic(world: World) -> None:
         return flops
 
     stopwatch.wall_flops = wall_flops
-    Accumulator.add_all, inspecting.decode_to_judge, results.make = charged_add, charged_judge, charged_make
+    Accumulator.add_all, validation.decode_to_judge, results.make = charged_add, charged_judge, charged_make
 
 
 def _scale_sizes(scale: int) -> None:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.http import attempt
 from exactmerge.client.http.nodes import Nodes
-from exactmerge.flow import admission, capacity, fitness, repeating
+from exactmerge.flow import admission, capacity, fitness, speculation
 from exactmerge.server.node import membership
 from tests.simulation.cluster import Cluster
 
@@ -42,7 +42,7 @@ def takeover() -> None:
 
 def cover() -> None:
     """No node repeats the shards of one that is behind."""
-    repeating.Pace.to_repeat = lambda *_: []
+    speculation.Pace.to_repeat = lambda *_: []
 
 
 def relief() -> None:

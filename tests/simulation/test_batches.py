@@ -13,8 +13,8 @@ from exactmerge.arithmetic.types import Factors
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.formats.upload import Cover, upload_buffers
-from exactmerge.server.store.folder import Folder
-from exactmerge.server.store.repair import Repair
+from exactmerge.server.store.care.repair import Repair
+from exactmerge.server.store.witness.folder import Folder
 from tests.drivers.programs import wait_until
 from tests.simulation.cluster import DATA
 from tests.simulation.runner import simulate
@@ -77,7 +77,7 @@ def test_an_upload_and_its_copies_take_a_fraction_of_a_write_and_of_a_request():
     assert revisions < SITES / 4 and requests < SITES
 
 
-def bad_company(cluster):
+def bad_upload_in_a_batch(cluster):
     sites = Crowd(cluster)
     sites.push(bad=("site50", "site51", "site120"))
     assert sorted(sites.refused) == ["site120", "site50", "site51"]
@@ -89,7 +89,7 @@ def bad_company(cluster):
 
 
 def test_a_bad_upload_fails_alone_and_a_snapshot_has_the_rest_in_the_order_that_was_watched():
-    simulate(bad_company)
+    simulate(bad_upload_in_a_batch)
 
 
 def fault_in_the_rush(cluster, fault):

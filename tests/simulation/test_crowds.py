@@ -13,7 +13,7 @@ import pytest
 
 from benchmarks.crowd import Load, Outcome, create_model, play
 from exactmerge.flow import files
-from exactmerge.server.gateway import admission, crowding, turns
+from exactmerge.server.gateway.overload import admission, fair_share, request_queue
 from exactmerge.wire import listener
 from tests.simulation.backlog import Backlog
 from tests.simulation.runner import simulate
@@ -23,10 +23,10 @@ SLOWER = 16
 SITES, OPEN_FILES, CALM_SITES, CALM_SENDERS = 20_000 // SLOWER, 20_000 // SLOWER, 100, 16
 SCALED = {
     admission: ["MOST_QUEUED"],
-    crowding: ["POLLS_PER_S", "ANSWERS_PER_S", "RETURNS_PER_S"],
+    fair_share: ["POLLS_PER_S", "ANSWERS_PER_S", "RETURNS_PER_S"],
     files: ["ENOUGH_OWN"],
     listener: ["BACKLOG", "MOST_A_TURN"],
-    turns: ["SITES_A_TURN"],
+    request_queue: ["SITES_A_TURN"],
 }
 
 

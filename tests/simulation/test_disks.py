@@ -9,7 +9,7 @@ import pytest
 from exactmerge import Admin
 from exactmerge.flow import hangs
 from exactmerge.formats.pack import Header
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
 from tests.drivers.programs import wait_until
 from tests.faults.cluster import is_whole_pack
 from tests.faults.workload import Shape, Trainer

@@ -11,7 +11,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http import blocking
 from exactmerge.client.http.transport import Transport
 from exactmerge.flow.probes import Probes
-from exactmerge.server.store import upkeep
+from exactmerge.server.store.care import upkeep
 from exactmerge.server.store.peers import Peers
 from tests.client.roles import auditor
 from tests.faults.checker import Traffic, check

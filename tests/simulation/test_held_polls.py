@@ -13,7 +13,7 @@ from exactmerge.client.http.versions import POLL_S
 from exactmerge.errors import Refused
 from exactmerge.flow.constants import HELD_POLL_S
 from exactmerge.formats.api import Latest
-from exactmerge.server.gateway import crowding
+from exactmerge.server.gateway.overload import fair_share
 from tests.simulation.network import Connector
 from tests.simulation.runner import simulate
 from tests.simulation.test_waiting import push, set_up
@@ -23,7 +23,7 @@ EVENT_S = 30
 
 def crowded(cluster):
     """One waiting site is a crowd. The first site has uploaded, and the second is still training."""
-    crowding.POLLS_PER_S = 0.01
+    fair_share.POLLS_PER_S = 0.01
     _, load, tokens = set_up(cluster, 2)
     push(load, *next(iter(tokens.items())))
     return list(tokens.values())

@@ -16,7 +16,7 @@ from exactmerge.client.http.uploading import send_upload
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.constants import LONGEST_RETURN_S
 from exactmerge.formats.upload import Cover, upload_buffers
-from exactmerge.server.gateway import admission, door
+from exactmerge.server.gateway.overload import admission, load_shedding
 from exactmerge.server.node import node as nodes_module
 from tests.simulation.runner import simulate
 from tests.simulation.world import Hardware
@@ -26,7 +26,7 @@ SITES, EVENT_S = 60, 4.0
 
 def set_up(cluster, nodes, sync_s=0.1):
     """A node takes one upload at a time, in about three syncs, and two more wait in its queue."""
-    admission.MOST_QUEUED, door.MOVED_A_TICK, nodes_module.LEAST_SLOT_BYTES = 4, 4, 1
+    admission.MOST_QUEUED, load_shedding.MOVED_A_TICK, nodes_module.LEAST_SLOT_BYTES = 4, 4, 1
     cluster.add_nodes(nodes, Hardware(sync_s=sync_s), copies=min(nodes, 3))
     manifest, tokens = create_model(cluster.admin(), cluster.folder / "base", SITES)
     b, a = np.random.default_rng(0).normal(0, 5e-3, (2, WIDTH, RANK)).astype(np.float32)

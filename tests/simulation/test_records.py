@@ -7,7 +7,7 @@ from collections import Counter
 from exactmerge.client.admin.backup import back_up, restore, snapshots
 from exactmerge.client.http.transport import route
 from exactmerge.formats.api import UploadState
-from exactmerge.rounds import books
+from exactmerge.rounds.state import books
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.runner import simulate
 from tests.simulation.test_found import SimulatedWorkload

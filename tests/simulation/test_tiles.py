@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from exactmerge.arithmetic.closing import TileSum
+from exactmerge.arithmetic.sums.closing import TileSum
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.flow.repeating import Pace
-from exactmerge.rounds.dealing import Deal
+from exactmerge.flow.speculation import Pace
+from exactmerge.rounds.cluster.shard_assignment import Assignment
 from exactmerge.server.merger import keeping, results
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.job import Job
@@ -21,7 +21,7 @@ from tests.simulation.seeds import SimulatedWorkload
 
 def deal_heads_apart():
     """Each node's tiles wait for the next node's heads."""
-    deal = Deal.__init__
+    deal = Assignment.__init__
 
     def apart(self, model, work, table):
         deal(self, model, work, table)
@@ -29,7 +29,7 @@ def deal_heads_apart():
         seats = (one.part + first for one, first in zip(work, is_first, strict=True))
         self.owners = [self.working[seat % len(self.working)] for seat in seats]
 
-    Deal.__init__ = apart
+    Assignment.__init__ = apart
 
 
 def checked_round(cluster, prepare, rounds=1):
@@ -102,7 +102,7 @@ def with_stuck_heads_and_little_room():
         is_head = [not at or work[at - 1].part != one.part for at, one in enumerate(work)]
         self.owners = ["node0" if first else self.working[at % len(self.working)] for at, first in enumerate(is_head)]
 
-    deal, Deal.__init__, Finisher._record = Deal.__init__, heads_to_one_node, stuck
+    deal, Assignment.__init__, Finisher._record = Assignment.__init__, heads_to_one_node, stuck
 
 
 def test_a_node_whose_further_tiles_wait_for_memory_still_repeats_the_heads_of_a_stuck_one():

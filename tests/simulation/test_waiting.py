@@ -13,7 +13,8 @@ from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
-from exactmerge.server.gateway import dashboard, warming
+from exactmerge.server.gateway import warming
+from exactmerge.server.gateway.routes import dashboard
 from tests.faults.workload import Shape, Trainer
 from tests.simulation import switches
 from tests.simulation.network import Connector

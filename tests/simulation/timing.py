@@ -12,7 +12,7 @@ from safetensors.numpy import save_file
 
 from exactmerge import Site, Unavailable
 from exactmerge.arithmetic.types import Factors, Head
-from exactmerge.bench.workload import RANKS, REFERENCE_RESIDUAL, ROW_MOVE
+from exactmerge.bench.load.workload import RANKS, REFERENCE_RESIDUAL, ROW_MOVE
 from exactmerge.client.http.download import download
 from exactmerge.client.http.versions import get_version, wait_for_version
 from tests.simulation.cluster import Cluster

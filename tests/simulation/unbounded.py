@@ -2,9 +2,9 @@
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow.peering import Roster
+from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.node import membership
 from exactmerge.server.store import peers, reading, slices, transfers
-from exactmerge.server.store.waiting import all_of
 
 NO_LIMIT = 10**9
 

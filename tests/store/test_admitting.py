@@ -13,9 +13,10 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.fitness import UNKNOWN, Standing
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
-from exactmerge.server.gateway import admission, internal
+from exactmerge.server.gateway.overload import admission
+from exactmerge.server.gateway.routes import internal
 from exactmerge.server.store import stopwatch
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from exactmerge.client.admin.backup import back_up, restore, restoring, snapshots
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import books
+from exactmerge.rounds.state import books
 from tests.client.federation import Federation
 from tests.ops.tools import request, until
 

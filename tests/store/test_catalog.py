@@ -9,7 +9,7 @@ import numpy as np
 from exactmerge.arithmetic.head import advance, first_head
 from exactmerge.codec.head import encode_head
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.store import catalog
 
 WIDTH, RANK = 1024, 16

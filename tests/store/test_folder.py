@@ -9,13 +9,13 @@ import pytest
 
 from exactmerge import Unavailable
 from exactmerge.limits import MIB
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Reserve
+from exactmerge.rounds.cluster.disk_room import Reserve
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
-from exactmerge.server.store.memory import load_witness
 from exactmerge.server.store.meter import Meter
+from exactmerge.server.store.witness.ledger_checkpoint import load_witness
 
 BLOB = BlobId("m", 1, "hash")
 

@@ -11,8 +11,8 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import HANG_LOOK_S, HUNG_S, LONGEST_READ_BYTES, MOST_HUNG_READS, SLOWEST_BYTES_PER_S
 from exactmerge.flow.hangs import Hangs, Read
 from exactmerge.formats.pack import Header
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Reserve
+from exactmerge.rounds.cluster.disk_room import Reserve
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk

@@ -9,7 +9,7 @@ import pytest
 from exactmerge.errors import Unavailable
 from exactmerge.flow import hedging
 from exactmerge.flow.constants import STEP_BYTES
-from exactmerge.rounds.facts import Presence
+from exactmerge.rounds.state.facts import Presence
 from exactmerge.server.store import peers as peering
 from exactmerge.server.store import transfers
 from exactmerge.server.store.peers import Peers

@@ -7,12 +7,12 @@ from contextlib import asynccontextmanager, closing
 import pytest
 
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.rounds.ledger import Change, Is, Put, Snapshot, Transaction
-from exactmerge.rounds.placement import serving
-from exactmerge.rounds.view import View
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.cluster.placement import serving
+from exactmerge.rounds.state.ledger import Change, Is, Put, Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.sqlite import SqliteLedger
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.replica.mirror import Mirror
 
 
 def put(key, value=b"1"):

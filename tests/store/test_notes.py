@@ -2,9 +2,9 @@
 
 import pytest
 
-from exactmerge.rounds.witness import Note
+from exactmerge.rounds.archive.witness import Note
 from exactmerge.server.files import Files
-from exactmerge.server.store.folder import CURRENT, NOTE, SEQUELS, Folder
+from exactmerge.server.store.witness.folder import CURRENT, NOTE, SEQUELS, Folder
 from tests.rounds.toy import Toy
 
 

@@ -8,14 +8,14 @@ from blake3 import blake3
 
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.formats.pack import HELD_BYTES, SMALL_BYTES, Checker, Header, digest
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Reserve
+from exactmerge.rounds.cluster.disk_room import Reserve
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store import disk
 from exactmerge.server.store.intake import Cut, Source, copy_in, keeping_the_rest
 from exactmerge.server.store.meter import Meter
-from exactmerge.server.store.waiting import Budget
 
 PARTS = [b"", os.urandom(50), b"", b"", os.urandom(7), b""]
 

@@ -6,8 +6,8 @@ import pytest
 
 from exactmerge.errors import Unavailable
 from exactmerge.limits import MIB
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Reserve
+from exactmerge.rounds.cluster.disk_room import Reserve
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk

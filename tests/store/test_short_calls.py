@@ -7,7 +7,7 @@ import pytest
 
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import Checker, Header
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.files import Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import MANY_BLOBS, MANY_CALLS, MOST_COPIED_BYTES, SHORT_BYTES, Disk

@@ -10,10 +10,10 @@ from aiohttp import web
 
 from exactmerge.flow.constants import QUESTIONS_EACH, READS_EACH, STEP_BYTES
 from exactmerge.formats.pack import Header
-from exactmerge.rounds.facts import BlobId, Copies, Member, Presence
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.state.facts import BlobId, Copies, Member, Presence
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.reading import Reader
 from exactmerge.server.store.slices import read_slices

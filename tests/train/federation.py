@@ -5,7 +5,8 @@ import torch
 from transformers import AutoModelForCausalLM
 
 from exactmerge import Admin, Site
-from exactmerge.train import Learner, steps
+from exactmerge.train import Learner
+from exactmerge.train.command import steps
 from examples.clinic_notes import CLINICS, training_notes
 
 TOKENS = torch.arange(2, 40)[None]

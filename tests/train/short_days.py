@@ -8,8 +8,8 @@ import threading
 from pathlib import Path
 
 from exactmerge.cli.main import run
-from exactmerge.train import shifts
-from exactmerge.train.hours import Hours
+from exactmerge.train.command import shifts
+from exactmerge.train.command.hours import Hours
 
 DUSK = Path(f"dusk-{os.environ['RANK']}")
 

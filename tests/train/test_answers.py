@@ -8,8 +8,8 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 from transformers import PreTrainedTokenizerFast
 
 from exactmerge import Refused
-from exactmerge.train.records import Conversation, read_records
-from exactmerge.train.tokens import tokenize
+from exactmerge.train.data.records import Conversation, read_records
+from exactmerge.train.data.tokens import tokenize
 
 WORDS = ["unk", "eos", "end", "done", "system", "user", "assistant", "tool", "think", "call"]
 WORDS += ["scan", "go", "fever", "rest", "cough", "water", "clear", "hello"]

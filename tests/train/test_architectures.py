@@ -12,7 +12,7 @@ from safetensors.torch import load_file, save_file
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.starting import target_modules
+from exactmerge.checkpoints.peft.starting import target_modules
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import apart, nudge, outputs, tiny

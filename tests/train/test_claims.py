@@ -14,8 +14,9 @@ from exactmerge import Site, Unavailable
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.body import Body
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Round, carrier, steps
-from exactmerge.train.source import Source, Withdrawn
+from exactmerge.train import Round, carrier
+from exactmerge.train.command import steps
+from exactmerge.train.data.source import Source, Withdrawn
 from tests.ops.tools import until
 from tests.train.marked import COUNT, Marked
 from tests.train.test_command import command

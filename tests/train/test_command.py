@@ -12,7 +12,10 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
-from exactmerge.train import Round, carrier, loading, privacy, steps, troubles
+from exactmerge.train import Round, carrier
+from exactmerge.train.command import recoverable_refusals, steps
+from exactmerge.train.model import loading
+from exactmerge.train.private import privacy
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import Federation, gap, train
 from tests.train.test_overlap import push_for
@@ -91,14 +94,14 @@ def after_each_push(monkeypatch, action):
 
 def when_blocked(monkeypatch, *actions):
     """Each wait for the admin begins with one of these, once it is plain that the wait would not end by itself."""
-    watch, waiting = troubles.watch, list(actions)
+    watch, waiting = recoverable_refusals.watch, list(actions)
 
     def watched(site, is_over, for_s):
         if not is_over(site.latest()):
             waiting.pop(0)()
         return watch(site, is_over, for_s)
 
-    monkeypatch.setattr(troubles, "watch", watched)
+    monkeypatch.setattr(recoverable_refusals, "watch", watched)
     return waiting
 
 

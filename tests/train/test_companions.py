@@ -15,8 +15,8 @@ from exactmerge.client.admin.creating import base_folder
 from exactmerge.client.files import listing
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import File, Layout
-from exactmerge.train.records import Conversation
-from exactmerge.train.tokens import tokenize
+from exactmerge.train.data.records import Conversation
+from exactmerge.train.data.tokens import tokenize
 from tests.train.architectures import tiny
 from tests.train.federation import Federation
 from tests.train.test_extras import curl

@@ -11,7 +11,7 @@ import transformers
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.saved_config import check_saved_config
+from exactmerge.checkpoints.peft.saved_config import check_saved_config
 from tests.train.architectures import TOKENS, nudge, tiny
 from tests.train.federation import Federation
 from tests.train.test_saved_folders import save_trained

@@ -8,8 +8,8 @@ import pytest
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from exactmerge import Site
-from exactmerge.bench.links import SiteLink
-from exactmerge.bench.pacing import pacing
+from exactmerge.bench.load.links import SiteLink
+from exactmerge.bench.load.pacing import pacing
 from exactmerge.client.site.timing import Pushes, TimedPush, upload_bytes
 from exactmerge.train import Learner
 from exactmerge.train.deadline import Uplink

@@ -9,8 +9,8 @@ from peft import AutoPeftModelForCausalLM
 from transformers import AutoModelForCausalLM, AutoTokenizer, Trainer, TrainingArguments
 
 from exactmerge.cli.main import run
-from exactmerge.train import steps
-from exactmerge.train.loading import language_loader
+from exactmerge.train.command import steps
+from exactmerge.train.model.loading import language_loader
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation, train
 

@@ -14,7 +14,7 @@ from safetensors.torch import load_file, save_file
 
 from exactmerge import Admin, Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.whole import whole_factors
+from exactmerge.checkpoints.peft.whole import whole_factors
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.formats.layout import Matrix

@@ -11,8 +11,8 @@ from safetensors.torch import save_file
 
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.train.loading import language_loader
-from exactmerge.train.weights import quantized_bits
+from exactmerge.train.model.loading import language_loader
+from exactmerge.train.model.weights import quantized_bits
 from tests.train.architectures import TOKENS, apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 

@@ -12,7 +12,8 @@ from exactmerge import Site
 from exactmerge.cli.main import run
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.body import Body
-from exactmerge.train import evaluator, metrics, troubles
+from exactmerge.train import evaluator, metrics
+from exactmerge.train.command import recoverable_refusals
 from exactmerge.train.evaluator import Evaluator
 from tests.client.roles import auditor
 from tests.train.federation import Federation
@@ -117,7 +118,7 @@ def test_it_pauses_while_the_cluster_misses_the_sites_upload(federation, evaluat
 
     monkeypatch.setattr(Site, "latest", missing)
     monkeypatch.setattr(evaluator, "wait_for_version", answer_at_once)
-    monkeypatch.setattr(troubles, "time", SimpleNamespace(monotonic=time.monotonic, sleep=end))
+    monkeypatch.setattr(recoverable_refusals, "time", SimpleNamespace(monotonic=time.monotonic, sleep=end))
     assert evaluate("--follow") == [0]
 
 

@@ -2,7 +2,7 @@
 
 import torch
 
-from exactmerge.train import moments
+from exactmerge.train.model import moments
 
 
 def test_an_optimizer_of_copies_is_not_taken_for_the_plain_one_before_it():

@@ -21,9 +21,9 @@ from transformers import (
 from transformers.pytorch_utils import Conv1D
 
 from exactmerge import Refused
-from exactmerge.train import steps
-from exactmerge.train.loading import language_loader
-from exactmerge.train.watch import CHANGED, ROUNDED, Watch
+from exactmerge.train.command import steps
+from exactmerge.train.model.loading import language_loader
+from exactmerge.train.model.watch import CHANGED, ROUNDED, Watch
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import TOKENS, Federation, gap, train
 

@@ -25,7 +25,7 @@ def stored(folder):
 
 
 def test_every_folder_keeps_the_stored_tensors_while_a_learner_trains_parts_of_them(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr("exactmerge.client.site.inheriting.OWN_FILE_BYTES", 1)
+    monkeypatch.setattr("exactmerge.client.site.pull.inheriting.OWN_FILE_BYTES", 1)
     nudge(tiny("JinaEmbeddingsV3Model")).save_pretrained(base := tmp_path / "base", max_shard_size="40KB")
     federation = Federation(cluster, tmp_path, base, ["q_proj", "v_proj"], extras=["bias"], tile_weights=400)
     learner = federation.learner("learner", rank=2)

@@ -17,7 +17,7 @@ from exactmerge import Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.config import without_fetched_attention
 from exactmerge.formats.layout import Chunk
-from exactmerge.train.loading import language_loader, without_code
+from exactmerge.train.model.loading import language_loader, without_code
 from tests.ops.tools import request
 from tests.train.federation import Federation, train
 

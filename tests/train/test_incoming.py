@@ -5,8 +5,8 @@ import torch
 from transformers import AutoModelForCausalLM, BitsAndBytesConfig
 
 from exactmerge import Refused
-from exactmerge.client.site.pieces import Pieces
-from exactmerge.train import incoming
+from exactmerge.client.site.pull.pieces import Pieces
+from exactmerge.train.model import incoming
 from tests.train.federation import TOKENS, Federation, gap, train
 
 LOADS = {

@@ -17,7 +17,7 @@ from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 from exactmerge import ExactMergeError, Refused, Unavailable
 from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.deploy.local import down
-from exactmerge.train import steps
+from exactmerge.train.command import steps
 from exactmerge.train.schedule import Schedule
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation, gap, train

@@ -6,8 +6,9 @@ import torch
 import transformers
 
 from exactmerge.errors import Refused
-from exactmerge.train import metrics, steps
-from exactmerge.train.records import Conversation
+from exactmerge.train import metrics
+from exactmerge.train.command import steps
+from exactmerge.train.data.records import Conversation
 from tests.train.architectures import tiny
 
 TEMPLATE = (

@@ -5,9 +5,9 @@ import itertools
 import pytest
 
 from exactmerge import Refused, Site
-from exactmerge.train import shifts
+from exactmerge.train.command import shifts
+from exactmerge.train.command.options import Options
 from exactmerge.train.evaluator import Evaluator
-from exactmerge.train.options import Options
 from tests.train.federation import Federation
 from tests.train.test_command import after_each_push, command
 from tests.train.test_scoring import evaluate, held_out

@@ -5,9 +5,9 @@ import torch
 import transformers
 
 from exactmerge import Refused
-from exactmerge.train import steps
-from exactmerge.train.loading import language_loader
-from exactmerge.train.tokens import Piece
+from exactmerge.train.command import steps
+from exactmerge.train.data.tokens import Piece
+from exactmerge.train.model.loading import language_loader
 
 PIECES = [Piece(tokens, tokens, number) for number, tokens in enumerate([[5, 9, 7, 12, 3], [8, 4, 6]])]
 DECODER = {"d_model": 16, "decoder_layers": 1, "decoder_attention_heads": 2, "decoder_ffn_dim": 16, "init_std": 0.5}

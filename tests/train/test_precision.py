@@ -7,7 +7,8 @@ import torch
 from transformers import AutoModelForCausalLM, Trainer, TrainingArguments
 
 from exactmerge import Refused
-from exactmerge.train import privacy, steps
+from exactmerge.train.command import steps
+from exactmerge.train.private import privacy
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.federation import TOKENS, Federation, gap, take_version
 from tests.train.test_overlap import push_for, step

@@ -14,7 +14,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.deploy.local import down
 from exactmerge.train import metrics
-from exactmerge.train.records import read_records
+from exactmerge.train.data.records import read_records
 from tests.ops.tools import ROOT
 
 ASKING = "exactmerge scores request"

@@ -5,8 +5,8 @@ import torch
 import transformers
 
 from exactmerge.cli.main import run
-from exactmerge.train.loading import language_loader
-from exactmerge.train.weights import quantized_bits
+from exactmerge.train.model.loading import language_loader
+from exactmerge.train.model.weights import quantized_bits
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import TOKENS, apart, tiny
 from tests.train.federation import Federation

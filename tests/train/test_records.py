@@ -8,8 +8,8 @@ from transformers import AutoTokenizer, BertConfig, BertForMaskedLM
 from exactmerge import Admin, Refused
 from exactmerge.cli.main import run
 from exactmerge.train import Round
-from exactmerge.train.records import Conversation, read_records
-from exactmerge.train.steps import tokenize
+from exactmerge.train.command.steps import tokenize
+from exactmerge.train.data.records import Conversation, read_records
 from tests.train.federation import Federation, take_version, train
 
 NOTES = ["Fièvre à 39 °C", "a line\u2028separator"]

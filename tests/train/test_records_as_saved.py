@@ -7,7 +7,7 @@ import json
 import pytest
 
 from exactmerge import Refused
-from exactmerge.train.records import read_records
+from exactmerge.train.data.records import read_records
 from tests.train.test_records import CHAT, read
 
 NOTES = ["Fièvre.\nRest.", 'Said "no pain".']

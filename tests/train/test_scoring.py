@@ -9,9 +9,10 @@ from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
-from exactmerge.train import metrics, steps
+from exactmerge.train import metrics
+from exactmerge.train.command import steps
+from exactmerge.train.data.records import read_records
 from exactmerge.train.evaluator import Evaluator
-from exactmerge.train.records import read_records
 from examples.clinic_notes import CLINICS, training_notes
 from tests.ops.tools import until
 from tests.train.federation import Federation, take_version, train
@@ -194,7 +195,7 @@ def test_evaluate_sends_nothing_beside_a_private_train_that_has_yet_to_pay(
     tmp_path,
 ):
     with monkeypatch.context() as patched:
-        patched.setattr("exactmerge.train.job.run_job", lambda *_: interrupt())
+        patched.setattr("exactmerge.train.command.job.run_job", lambda *_: interrupt())
         assert command(*PRIVATE, "--budget", tmp_path / "elsewhere.json")[0] == 130
     assert "trains privately" in evaluate(code=3) and filed(federation) == {}
     assert command("--rounds", 1, "--steps", 1)[0] == 0

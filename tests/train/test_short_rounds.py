@@ -66,7 +66,7 @@ def test_train_says_so_when_a_signal_stops_it(federation, cluster, tmp_path, mon
     (tmp_path / "notes.txt").write_text("".join(f"Triage: arrived by ambulance {at}\n" for at in range(400)))
     for name in "ab":
         with monkeypatch.context() as patched:
-            patched.setattr("exactmerge.train.job.Job._is_to_stop", lambda _: True)
+            patched.setattr("exactmerge.train.command.job.Job._is_to_stop", lambda _: True)
             command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / name), "--rounds", "1"]
             command += ["--no-overlap", "--batch-size", "1", "--rank", "2", "--seed", str(ord(name))]
             assert run([*command, "--url", cluster.url, "--token", federation.token(name)]) == 0

@@ -15,7 +15,8 @@ from exactmerge import Refused
 from exactmerge.cli.main import run
 from exactmerge.simulate import simulate
 from exactmerge.simulate.plan import Plan
-from exactmerge.train import metrics, steps
+from exactmerge.train import metrics
+from exactmerge.train.command import steps
 from examples.clinic_notes import CLINICS, training_notes
 from tests.drivers.programs import _ended, wait_until
 from tests.train.federation import Federation, gap

@@ -15,7 +15,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
 from exactmerge.deploy.ports import take_ports
-from exactmerge.train import steps
+from exactmerge.train.command import steps
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation
 

@@ -5,8 +5,8 @@ import json
 import pytest
 
 from exactmerge import Refused
-from exactmerge.train import source
-from exactmerge.train.source import Source, Withdrawn
+from exactmerge.train.data import source
+from exactmerge.train.data.source import Source, Withdrawn
 
 ONE, TWO, HALF = '{"text": "one"}\n', '{"text": "two"}\n', '{"text": "a longer no'
 

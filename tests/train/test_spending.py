@@ -13,7 +13,9 @@ from exactmerge import ExactMergeError, Refused, Site
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import route
-from exactmerge.train import Round, payments, privacy, steps
+from exactmerge.train import Round
+from exactmerge.train.command import steps
+from exactmerge.train.private import payments, privacy
 from tests.train.federation import train
 from tests.train.test_command import after_each_push, command, interrupt, when_blocked
 from tests.train.test_privacy import GOAL

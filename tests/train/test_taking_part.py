@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from exactmerge.client.settings import Settings
-from exactmerge.train.options import follow
+from exactmerge.train.command.options import follow
 from tests.train.test_command import command
 
 __all__ = ["command"]

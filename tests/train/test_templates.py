@@ -9,10 +9,10 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
 from exactmerge import Refused
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.formats.layout import Chunk
-from exactmerge.train.frames import frame_of
-from exactmerge.train.loading import load_tokenizer
-from exactmerge.train.records import record_of
-from exactmerge.train.tokens import IGNORED, question_of, tokenize
+from exactmerge.train.data.frames import frame_of
+from exactmerge.train.data.records import record_of
+from exactmerge.train.data.tokens import IGNORED, question_of, tokenize
+from exactmerge.train.model.loading import load_tokenizer
 from tests.train.federation import Federation, as_the_card_says
 
 MARKERS = ["<bos>", "<eos>", "<turn>", "<done>"]
@@ -196,7 +196,7 @@ def test_a_learner_and_each_export_of_a_base_model_stop_at_the_end_of_a_turn(clu
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model's files never change after it is created")
 def test_so_does_the_export_of_a_model_that_an_earlier_release_created(cluster, tmp_path, monkeypatch):
     with monkeypatch.context() as earlier:
-        earlier.setattr("exactmerge.checkpoints.stops.settle_stops", lambda *_: ({}, []))
+        earlier.setattr("exactmerge.checkpoints.text.stops.settle_stops", lambda *_: ({}, []))
         federation = Federation(cluster, tmp_path, base_in(tmp_path / "base"))
     federation.admin.export(federation.model, tmp_path / "whole")
     assert transformers.GenerationConfig.from_pretrained(tmp_path / "whole").eos_token_id == [1, 3]

@@ -6,9 +6,9 @@ from tokenizers import Tokenizer, decoders, models
 from transformers import PreTrainedTokenizerFast
 
 from exactmerge.train import metrics
-from exactmerge.train.records import Conversation
-from exactmerge.train.thinking import going_on_from
-from exactmerge.train.tokens import IGNORED, question_of, tokenize
+from exactmerge.train.data.records import Conversation
+from exactmerge.train.data.thinking import going_on_from
+from exactmerge.train.data.tokens import IGNORED, question_of, tokenize
 
 THOUGHT = "<|channel>thought\n"
 

@@ -8,8 +8,8 @@ from safetensors.torch import load_file, save_file
 from transformers import AutoModelForCausalLM
 
 from exactmerge import Refused, Site
-from exactmerge.checkpoints.adapter import read_adapter
 from exactmerge.checkpoints.base import Checkpoint
+from exactmerge.checkpoints.peft.adapter import read_adapter
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import TOKENS, apart, outputs, tiny

@@ -10,8 +10,8 @@ import transformers
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
 from exactmerge import Refused
-from exactmerge.checkpoints.tokenizer import check_tokenizer
-from exactmerge.train.frozen import Setup
+from exactmerge.checkpoints.text.tokenizer import check_tokenizer
+from exactmerge.train.model.frozen import Setup
 from tests.train.federation import TOKENS
 
 pytestmark = pytest.mark.filterwarnings("ignore")

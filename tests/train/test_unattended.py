@@ -17,8 +17,10 @@ import torch
 
 from exactmerge import Refused, Site
 from exactmerge.deploy.local import down, up
-from exactmerge.train import Round, privacy, shifts, steps, stopping, troubles
-from exactmerge.train.hours import Hours
+from exactmerge.train import Round
+from exactmerge.train.command import recoverable_refusals, shifts, steps, stopping
+from exactmerge.train.command.hours import Hours
+from exactmerge.train.private import privacy
 from exactmerge.train.schedule import Schedule
 from tests.ops.tools import until
 from tests.train.test_command import after_each_push, command, interrupt, when_blocked
@@ -37,7 +39,7 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(autouse=True)
 def unhurried(monkeypatch):
-    monkeypatch.setattr(troubles, "FAREWELL_S", 120)
+    monkeypatch.setattr(recoverable_refusals, "FAREWELL_S", 120)
 
 
 def status(federation):
@@ -143,9 +145,9 @@ def test_an_unmended_site_tries_again_ever_more_rarely(federation, command, monk
         return interrupt() if len(waits) == 3 else site.latest()
 
     change(federation, learning_rate=1e30)
-    monkeypatch.setattr(troubles, "watch", watch)
+    monkeypatch.setattr(recoverable_refusals, "watch", watch)
     command("--steps", 3)
-    assert (waits, troubles.retry_s(10_000)) == ([600, 1200, 2400], 12 * 3600)
+    assert (waits, recoverable_refusals.retry_s(10_000)) == ([600, 1200, 2400], 12 * 3600)
 
 
 def test_an_accepted_upload_makes_the_next_mistake_the_first_again(federation, command, monkeypatch):
@@ -156,7 +158,7 @@ def test_an_accepted_upload_makes_the_next_mistake_the_first_again(federation, c
 
     waits = []
     change(federation, learning_rate=1e30)
-    monkeypatch.setattr(troubles, "watch", watch)
+    monkeypatch.setattr(recoverable_refusals, "watch", watch)
     after_each_push(monkeypatch, lambda: (change(federation, learning_rate=1e30), federation.close()))
     assert (command("--steps", 3, "--rounds", 2, "--no-overlap")[0], waits) == (0, [600, 600])
 

@@ -12,10 +12,11 @@ from transformers import Trainer, TrainingArguments
 
 from exactmerge import Refused, Site
 from exactmerge.arithmetic.carry import SHARE
-from exactmerge.client.site import dropped
 from exactmerge.client.site.check import check
+from exactmerge.client.site.push import dropped
 from exactmerge.formats.proof import PROOF_FILE
-from exactmerge.train import Learner, Round, carrier, watch
+from exactmerge.train import Learner, Round, carrier
+from exactmerge.train.model import watch
 from exactmerge.train.schedule import Schedule
 from exactmerge.verify import proofs
 from tests.train.federation import gap, take_version

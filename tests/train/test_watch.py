@@ -1,7 +1,7 @@
 import pytest
 import torch
 
-from exactmerge.train import watch
+from exactmerge.train.model import watch
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32, torch.int8])

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from exactmerge import ExactMergeError
-from exactmerge.client.site.marks import MachineMark
+from exactmerge.client.site.privacy_markers import MachineMarker
 from tests.train.test_command import command
 from tests.train.test_spending import PRIVATE
 
@@ -39,12 +39,12 @@ def test_a_home_that_cannot_be_entered_bars_only_private_training(command, tmp_p
 def test_an_account_without_a_home_has_paid_nothing(monkeypatch):
     monkeypatch.delenv("XDG_STATE_HOME", raising=False)
     monkeypatch.setattr(Path, "home", mock.Mock(side_effect=RuntimeError))
-    assert MachineMark("model", "site").rounds() == 0
+    assert MachineMarker("model", "site").rounds() == 0
 
 
 def test_a_state_folder_that_cannot_be_read_is_not_taken_for_empty(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    (mark := MachineMark("model", "site")).note(2)
+    (mark := MachineMarker("model", "site")).note(2)
     shut(monkeypatch, tmp_path / "exactmerge")
     with pytest.raises(ExactMergeError, match="Permission denied"):
         mark.rounds()

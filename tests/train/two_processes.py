@@ -8,8 +8,9 @@ import torch
 from transformers import Trainer, TrainingArguments
 
 from exactmerge import Site
-from exactmerge.train import Learner, incoming
-from exactmerge.train.frozen import fingerprint
+from exactmerge.train import Learner
+from exactmerge.train.model import incoming
+from exactmerge.train.model.frozen import fingerprint
 
 folder = sys.argv[1]
 learner = Learner(Site(os.environ["EXACTMERGE_URL"], os.environ["EXACTMERGE_TOKEN"], folder), rank=4)

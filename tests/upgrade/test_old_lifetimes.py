@@ -7,10 +7,10 @@ import sys
 import pytest
 
 from exactmerge.formats.documents import decode
-from exactmerge.rounds import going_back
-from exactmerge.rounds.backup import Backup
-from exactmerge.rounds.ledger import Change, Snapshot
-from exactmerge.rounds.view import View
+from exactmerge.rounds.archive import going_back
+from exactmerge.rounds.archive.backup import Backup
+from exactmerge.rounds.state.ledger import Change, Snapshot
+from exactmerge.rounds.state.view import View
 from tests.rounds.fleet_rules import Fleet
 from tests.upgrade.releases import LAST, ROOT, built, needs_history
 

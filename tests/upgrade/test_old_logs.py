@@ -7,8 +7,11 @@ from exactmerge.client.admin.backup.old_logs import ended_in_logs
 from exactmerge.errors import quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
-from exactmerge.rounds import admin, backup, tokens, trail
-from exactmerge.rounds.facts import Enrolment
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.state import audit_log
+from exactmerge.rounds.state.facts import Enrolment
 from tests.rounds.toy import Toy
 
 MOVE = "take_over_sites", "heir: 'a', 'b', from m"
@@ -27,7 +30,7 @@ def toy():
     toy = Toy()
     toy.keys = {key: fact for key, fact in toy.keys.items() if not key.startswith("log/")}
     assert toy.act(admin.add_sites(toy.view(), "m", {site: Enrolment(f"{site}'s token") for site in "ab"}, 0))
-    assert toy.act(trail.adding([Action(1, "revoke_token", "m: 'b'"), Action(2, "backup", "snapshot")]))
+    assert toy.act(audit_log.adding([Action(1, "revoke_token", "m: 'b'"), Action(2, "backup", "snapshot")]))
     return toy
 
 
@@ -40,7 +43,7 @@ def ended(taken, later, is_deleted=True):
 @pytest.mark.parametrize("case", LATER)
 def test_a_later_line_ends_only_the_token_that_it_is_about(toy, case):
     (lines, is_ended), taken = LATER[case], backup.snapshot(toy.view(), 0)
-    assert toy.act(trail.adding(Action(3, *line) for line in lines))
+    assert toy.act(audit_log.adding(Action(3, *line) for line in lines))
     later = list(toy.view().log.values())
     assert ended(taken, later) == ({"a's token"} if is_ended else set())
     assert not ended(taken, later, is_deleted=False)

@@ -9,8 +9,8 @@ from peft import LoraConfig, get_peft_model
 from safetensors.torch import load_file, save_file
 
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import target_options, whole_options
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import target_options, whole_options
 from exactmerge.verify import proofs, switch
 from exactmerge.verify.judging import judge_folder
 from exactmerge.verify.pulls import leave

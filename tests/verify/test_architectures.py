@@ -7,8 +7,8 @@ from peft import LoraConfig, get_peft_model
 from safetensors.torch import load_file, save_file
 
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import target_modules
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import target_modules
 from exactmerge.formats.proof import Verdict
 from exactmerge.verify.judging import judge_folder
 from exactmerge.verify.pulls import leave

@@ -16,8 +16,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.checkpoints.base import Checkpoint
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.client.site.folding import AdapterWriter, Scaling
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.client.site.pull.folding import AdapterWriter, Scaling
 from exactmerge.formats.proof import Verdict
 from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, judge_folder, read_trained

@@ -11,7 +11,7 @@ import transformers
 from peft import PeftModel
 from safetensors.torch import load_file, save_file
 
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import PROOF_FILE, Proof
 from exactmerge.limits import MATRICES

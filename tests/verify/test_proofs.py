@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 
 from exactmerge.arithmetic.types import BFLOAT16, Factors
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.formats.proof import Extra, Proof, Verdict, mark, match
 from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, judge_factors

@@ -18,11 +18,11 @@ import workers
 
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import BFLOAT16, Head
-from exactmerge.bench.workload import RANKS, Training, Workload, blank_factors
+from exactmerge.bench.load.workload import RANKS, Training, Workload, blank_factors
 from exactmerge.codec import upload
 from exactmerge.formats.pack import Header, digest
 from exactmerge.formats.upload import Cover, record_buffers
-from exactmerge.server.gateway.inspecting import Inspection
+from exactmerge.server.gateway.upload.validation import Inspection
 from exactmerge.server.node.tuning import tune_process
 from exactmerge.server.store.intake import runs_of_parts
 

@@ -7,7 +7,7 @@ from exactmerge.server.node.tuning import exec_with_tunables
 
 
 def compare_on_the_merges_threads():
-    from exactmerge.server.gateway.inspecting import Inspection
+    from exactmerge.server.gateway.upload.validation import Inspection
 
     compare = Inspection.compare
     Inspection.compare = lambda self, _: compare(self, self._call.services.threads.run)

@@ -22,8 +22,8 @@ from exactmerge.arithmetic.types import BFLOAT16, Head
 from exactmerge.codec import upload
 from exactmerge.errors import Damaged
 from exactmerge.formats.pack import digest
-from exactmerge.server.gateway.accepting import Incoming
-from exactmerge.server.gateway.inspecting import Inspection
+from exactmerge.server.gateway.upload.accepting import Incoming
+from exactmerge.server.gateway.upload.validation import Inspection
 from exactmerge.server.node.tuning import tune_process
 from exactmerge.server.store import intake
 

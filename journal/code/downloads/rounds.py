@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 
 import exactmerge.arithmetic.head
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import advance, first_head, starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 
 # Turns off the grid that `advance` rounds to, so that every rounding here starts from a full bfloat16 head.

@@ -15,8 +15,8 @@ import torch
 from rounds import advance_rounded, matched_grid, plain
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head, starting_factors
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import Factors
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"

@@ -4,10 +4,10 @@ from functools import cached_property
 
 import numpy as np
 
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.grid import typical_step
 from exactmerge.arithmetic.head import Scale, _leading, _published
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.factored import Factored
 from exactmerge.arithmetic.types import BFLOAT16
 
 

@@ -15,7 +15,7 @@ import numpy as np
 from exactmerge.arithmetic.grid import place, survey
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.types import BFLOAT16
-from exactmerge.bench.workload import Training, Workload
+from exactmerge.bench.load.workload import Training, Workload
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
 from exactmerge.codec.patch import encode_patch

@@ -18,7 +18,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.arithmetic.head import first_head, starting_factors
 from exactmerge.arithmetic.types import Factors
-from exactmerge.bench.workload import RANKS
+from exactmerge.bench.load.workload import RANKS
 from journal.code.heads import candidates
 
 MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"

@@ -13,8 +13,8 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from benchmarks.arithmetic import make_sites
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.codec.head import decode_head
 from exactmerge.codec.patch import decode_grid

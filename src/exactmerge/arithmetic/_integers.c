@@ -3,15 +3,15 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "arguments.h"
+#include "native/arguments.h"
 
 static int kernel_in_use; /* 1 with AVX2, and 2 with VNNI */
 
 #ifdef __x86_64__
-#include "integers.h"
-#include "integers_avx2.h"
-#include "integers_linear.h"
-#include "integers_vnni.h"
+#include "native/integers.h"
+#include "native/integers_avx2.h"
+#include "native/integers_linear.h"
+#include "native/integers_vnni.h"
 
 #define MOST_RUNS 1024
 

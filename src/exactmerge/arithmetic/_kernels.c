@@ -5,7 +5,7 @@
 #include <stdlib.h>
 
 #include "../_runs.h"
-#include "arguments.h"
+#include "native/arguments.h"
 
 #define SET portable
 #define TARGET
@@ -23,7 +23,7 @@
 #define FMA(a, b, c) ((a) * (b) + (c))
 #define WIDE_FMA FMA
 #endif
-#include "loops.h"
+#include "native/loops.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -37,7 +37,7 @@
 #define WIDEN _mm256_cvtps_pd
 #define LARGER _mm256_max_pd
 #define FROM_INTS(v) _mm256_cvtepi32_pd((__m128i)(v))
-#include "loops.h"
+#include "native/loops.h"
 
 #define SET avx512
 #define TARGET __attribute__((target("avx2,fma,avx512f,avx512bw,avx512dq,avx512vl")))
@@ -48,7 +48,7 @@
 #define WIDEN _mm512_cvtps_pd
 #define LARGER _mm512_max_pd
 #define FROM_INTS(v) _mm512_cvtepi32_pd((__m256i)(v))
-#include "loops.h"
+#include "native/loops.h"
 #endif
 
 /* Getting the GIL back can take milliseconds, so a pass of a few microseconds keeps it. */

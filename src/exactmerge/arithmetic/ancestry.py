@@ -11,10 +11,10 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from exactmerge.arithmetic.differences import NEAR
 from exactmerge.arithmetic.movement import FIRST_ROWS, Movement, movement_of
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.signs import Signs
+from exactmerge.arithmetic.sums.differences import NEAR
 from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.errors import Refused
 

@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.blocks import Spread, row_blocks
-from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.panels import LEAST_FACTOR, add_product
 from exactmerge.arithmetic.pulled import pulled_b
+from exactmerge.arithmetic.sums.factored import Factored
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8

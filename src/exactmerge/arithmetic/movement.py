@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic import _kernels
-from exactmerge.arithmetic.differences import differences
 from exactmerge.arithmetic.panels import KINDS
+from exactmerge.arithmetic.sums.differences import differences
 from exactmerge.arithmetic.types import LEAST_SQUARE, Factors, Head
 
 # Of the terms' squares. Below it, so much cancels that float32 would leave the norm under four digits.

@@ -11,9 +11,9 @@ import numpy as np
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS
 from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
-from exactmerge.arithmetic.factored import Factored
 from exactmerge.arithmetic.head import residual_step
 from exactmerge.arithmetic.panels import Panels, aligned, in_panels, padded
+from exactmerge.arithmetic.sums.factored import Factored
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 

@@ -7,9 +7,9 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from msgspec import Struct
 
+from exactmerge.bench.load.workload import Workload, site_name
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import CallKind, RoundRecord, Rows, SiteRun, VersionId
-from exactmerge.bench.workload import Workload, site_name
 
 TOLERANCE = 1e-6
 

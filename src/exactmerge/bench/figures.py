@@ -9,11 +9,11 @@ from msgspec import Struct
 
 from exactmerge.bench.checks import Verdict
 from exactmerge.bench.floors import Floors
+from exactmerge.bench.load.workload import Workload
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.ready import held_at, ready_at
 from exactmerge.bench.records import RoundRecord, SiteRun
 from exactmerge.bench.waiting import NodeFigures, Queueing, last_to_end, nodes_by_phase, queueing
-from exactmerge.bench.workload import Workload
 from exactmerge.formats.manifest import KINDS, Kind, Manifest
 from exactmerge.formats.pack import digest
 

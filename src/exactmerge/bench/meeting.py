@@ -94,7 +94,7 @@ class Group(NamedTuple):
                 task.cancel()
 
 
-class _Door:
+class _Arrivals:
     def __init__(self, members: int, key: bytes) -> None:
         self._members, self._key = members, key
         self._links: dict[int, Link] = {}
@@ -132,18 +132,18 @@ class _Door:
 @asynccontextmanager
 async def chair(listener: socket.socket, members: int, key: bytes) -> AsyncIterator[Group]:
     """Wait for all members. Each must show that it holds `key`, which never crosses the wire."""
-    door, failure = _Door(members, key), None
-    server = await asyncio.start_server(door.admit, sock=listener, backlog=4096)
+    arrivals, failure = _Arrivals(members, key), None
+    server = await asyncio.start_server(arrivals.admit, sock=listener, backlog=4096)
     try:
-        await door.gather()
+        await arrivals.gather()
         server.close()
-        yield Group(door.links)
+        yield Group(arrivals.links)
     except BaseException as error:
         failure = error
         raise
     finally:
         server.close()
-        await asyncio.gather(*(link.close(failure) for link in door.links))
+        await asyncio.gather(*(link.close(failure) for link in arrivals.links))
 
 
 async def _connect(address: Address) -> Link:

@@ -8,9 +8,9 @@ from contextlib import suppress
 from msgspec.structs import asdict
 
 from exactmerge import limits
+from exactmerge.bench.load.workload import Workload, site_name
 from exactmerge.bench.plan import Access, Moment, Plan
 from exactmerge.bench.records import Reading, VersionId
-from exactmerge.bench.workload import Workload, site_name
 from exactmerge.client.admin.changing import change
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import get_latest, get_origin, get_version, wait_for_version

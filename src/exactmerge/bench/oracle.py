@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 
 from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
-from exactmerge.bench.workload import RANKS, Training, Workload, blank_factors
+from exactmerge.bench.load.workload import RANKS, Training, Workload, blank_factors
 
 PROBES = 8  # on each side, so a matrix is seen through 64 numbers
 STACKED_SITES = 40

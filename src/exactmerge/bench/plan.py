@@ -9,9 +9,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.bench.links import Links, SiteLink, sample_link, with_rare
-from exactmerge.bench.shapes import SHORTEST_SIDE, Shapes
-from exactmerge.bench.workload import HEAD_RANK, Workload, site_name
+from exactmerge.bench.load.links import Links, SiteLink, sample_link, with_rare
+from exactmerge.bench.load.shapes import SHORTEST_SIDE, Shapes
+from exactmerge.bench.load.workload import HEAD_RANK, Workload, site_name
 from exactmerge.client.http.download import LANES
 from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Refused

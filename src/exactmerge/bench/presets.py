@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from exactmerge.bench.shapes import GEMMA_27B, LLAMA_8B, Layers
+from exactmerge.bench.load.shapes import GEMMA_27B, LLAMA_8B, Layers
 
 MODELS: dict[str, Layers] = {"pilot": LLAMA_8B, "national": GEMMA_27B}
 

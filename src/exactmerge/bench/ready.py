@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from exactmerge.bench.links import SiteLink
+from exactmerge.bench.load.links import SiteLink
 from exactmerge.bench.records import Pull, SiteRun
 
 

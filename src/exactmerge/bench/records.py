@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from exactmerge.bench.links import SiteLink
+from exactmerge.bench.load.links import SiteLink
 from exactmerge.formats.api import ClusterStatus, VersionStatus
 from exactmerge.formats.manifest import Manifest, Receipt, Receipts
 

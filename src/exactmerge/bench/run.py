@@ -17,10 +17,11 @@ from typing import NamedTuple
 
 from threadpoolctl import threadpool_limits
 
-from exactmerge.bench import baseline_http, loader, meeting, real_site
+from exactmerge.bench import baseline_http, meeting
 from exactmerge.bench.conductor import Conduct, Conductor
 from exactmerge.bench.cores import Cores, Seating
 from exactmerge.bench.figures import Report
+from exactmerge.bench.load import loader, real_site
 from exactmerge.bench.meeting import Address
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.errors import ExactMergeError

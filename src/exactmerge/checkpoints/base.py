@@ -20,10 +20,10 @@ from exactmerge.checkpoints.config import without_fetched_attention
 from exactmerge.checkpoints.experts import choosing
 from exactmerge.checkpoints.experts.naming import is_named
 from exactmerge.checkpoints.fused import rows_of_parts
+from exactmerge.checkpoints.peft.whole import BIAS, tensors_of, whole_matrices, within
 from exactmerge.checkpoints.quantized.scheme import Scheme, drop_settings, read_scheme
 from exactmerge.checkpoints.tensorfile import LONGEST_HEADER_BYTES, open_file, read_header, read_json, transpose
 from exactmerge.checkpoints.untrained import account
-from exactmerge.checkpoints.whole import BIAS, tensors_of, whole_matrices, within
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.layout import ITEM_BYTES, Chunk, File, FileName, Layout, Matrix, Tensor
@@ -254,10 +254,10 @@ class Checkpoint:
     ) -> "Inspection":
         try:
             from exactmerge.checkpoints.inspection import Inspection
-            from exactmerge.checkpoints.padding import TOKENIZER_CONFIG, settle_padding
             from exactmerge.checkpoints.skeleton import check_release
-            from exactmerge.checkpoints.stops import GENERATION_CONFIG, settle_stops
             from exactmerge.checkpoints.tasks import for_task
+            from exactmerge.checkpoints.text.padding import TOKENIZER_CONFIG, settle_padding
+            from exactmerge.checkpoints.text.stops import GENERATION_CONFIG, settle_stops
         except ImportError as error:
             raise Refused(
                 f"creating a {quote(model_type)} model asks transformers and PEFT for the names of its layers "

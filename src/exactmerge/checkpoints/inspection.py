@@ -17,12 +17,12 @@ import transformers
 from msgspec.structs import replace
 from transformers.pytorch_utils import Conv1D
 
-from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.architecture import NO_LAYER, Architecture, Layer, Role, in_order
 from exactmerge.checkpoints.bypassing import is_bypassed, is_only_called, is_table_read
 from exactmerge.checkpoints.experts.choosing import reasons_by_key
 from exactmerge.checkpoints.experts.finding import find_stacks, packs_experts
 from exactmerge.checkpoints.names import Names, parameter_name
+from exactmerge.checkpoints.peft import starting
 from exactmerge.checkpoints.skeleton import Skeleton, auto_classes, cause_of, kept_in_float32, quietly, read_config
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Tensor

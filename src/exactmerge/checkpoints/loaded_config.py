@@ -9,8 +9,8 @@ from typing import Any
 import torch
 import transformers
 
-from exactmerge.checkpoints.padding import reads_padding
 from exactmerge.checkpoints.skeleton import auto_classes, quietly, read_config
+from exactmerge.checkpoints.text.padding import reads_padding
 
 Settings = dict[str, Any]
 

@@ -115,7 +115,7 @@ def _restore(args: argparse.Namespace) -> int:
         return 0
     spare_blas_threads()
     from exactmerge.client.admin.backup import restore
-    from exactmerge.rounds.tokens import how_to_unlock
+    from exactmerge.rounds.identity.tokens import how_to_unlock
 
     admin, accepts = open_admin(args), args.accept_exposure
     summary = restore(admin, args.folder, args.model, args.snapshot, key_file=args.key_file, accept_exposure=accepts)
@@ -146,7 +146,7 @@ def _verify(args: argparse.Namespace) -> None:
 def _list(args: argparse.Namespace) -> None:
     spare_blas_threads()
     from exactmerge.client.admin.backup import snapshots
-    from exactmerge.rounds.snapshots import tips, versions_text
+    from exactmerge.rounds.archive.snapshots import tips, versions_text
 
     found = snapshots(args.folder, key_file=args.key_file)
     newest = {each.id for each in tips(found)}
@@ -175,7 +175,7 @@ def _prune(args: argparse.Namespace) -> None:
     spare_blas_threads()
     from exactmerge.client.admin.backup import prune
     from exactmerge.client.units import size_text
-    from exactmerge.rounds.obstacles import counted
+    from exactmerge.rounds.review.obstacles import counted
 
     done = prune(args.folder, args.keep, args.drop, key_file=args.key_file)
     dropped, freed = counted(len(done.dropped), "snapshot"), size_text(done.freed_bytes)

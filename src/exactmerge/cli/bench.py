@@ -9,8 +9,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from exactmerge.bench.load.shapes import Layers, Shapes, read_layers, squares
 from exactmerge.bench.presets import MODELS, PRESETS
-from exactmerge.bench.shapes import Layers, Shapes, read_layers, squares
 from exactmerge.cli.common import EXIT_ERROR, Commands, add_command, connection, duration, show
 from exactmerge.errors import Refused
 from exactmerge.limits import MATRICES

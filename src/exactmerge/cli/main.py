@@ -13,7 +13,7 @@ from exactmerge.cli.common import exit_code, report
 # Modules of this package, in the order of the help. Each has `register(commands)` and imports little until it runs.
 MODULES: tuple[str, ...] = (
     "demo",
-    "simulate",
+    "training.simulate",
     "cluster",
     "recover",
     "admin",
@@ -32,8 +32,8 @@ MODULES: tuple[str, ...] = (
     "site",
     "withdraw",
     "run",
-    "train",
-    "evaluate",
+    "training.train",
+    "training.evaluate",
     "bench",
 )  # fmt: skip
 

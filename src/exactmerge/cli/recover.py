@@ -16,7 +16,7 @@ from exactmerge.formats.text import printable
 if TYPE_CHECKING:
     from exactmerge.recovery.command import Founded
     from exactmerge.recovery.survey import Survey
-    from exactmerge.rounds.view import View
+    from exactmerge.rounds.state.view import View
 
 
 def register(commands: Commands) -> None:

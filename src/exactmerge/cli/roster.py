@@ -21,7 +21,7 @@ def register(commands: Commands) -> None:
 
 def _import(args: argparse.Namespace) -> None:
     from exactmerge.client.roster import DEAD, enrol, read_roster
-    from exactmerge.rounds.obstacles import listed
+    from exactmerge.rounds.review.obstacles import listed
 
     sites = read_roster(args.file, args.column, args.encoding, args.cap_column)
     done = enrol(open_admin(args), args.model, sites, args.out)

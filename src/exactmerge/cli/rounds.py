@@ -74,7 +74,7 @@ def report_text(report: "RoundReport", most: int | None) -> str:
         lines.append(f"Uploads that were trained with the own code {name}: {sites:,}.")
     lines += [f"It restores version {report.restores}."] if report.restores is not None else []
     if report.returned:
-        from exactmerge.rounds.returning import UNLISTED
+        from exactmerge.rounds.review.returning import UNLISTED
 
         lines.append("It has come back with a restore or a recovery, and takes `round approve --accept-exposure`.")
         more = ", ..." if most and len(report.missing) > most else ""

@@ -23,7 +23,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
 from exactmerge.formats.names import check_name, check_site_name, named_in, new_site_token, token_hash
 from exactmerge.formats.text import as_cell
-from exactmerge.rounds.backup import Backup
+from exactmerge.rounds.archive.backup import Backup
 
 FILE_BYTES = 32 * limits.MIB
 NAME_HEADINGS = ("site", "sitename", "name", "clinic", "clinicname", "hospital", "hospitalname")  # best first

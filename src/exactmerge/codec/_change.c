@@ -4,7 +4,7 @@
 #include <fenv.h>
 
 #include "../_runs.h"
-#include "change.h"
+#include "native/change.h"
 
 #define MOST_VALUES ((Py_ssize_t)1 << 28)
 #define QUICK_BYTES 512 /* Of waters. Plans for so few take less time than handing the GIL over. */

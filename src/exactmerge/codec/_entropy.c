@@ -2,9 +2,9 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-#include "factor.h"
-#include "grid.h"
-#include "traces.h"
+#include "native/factor.h"
+#include "native/grid.h"
+#include "native/traces.h"
 
 #define MOST_ENTRIES ((Py_ssize_t)1 << 30) /* Counts are 32 bits wide. */
 

@@ -6,7 +6,7 @@
 #include <Python.h>
 #include <math.h>
 
-#include "bits.h"
+#include "native/bits.h"
 
 #define FRACTION 3 /* bits of a predicted key below the point */
 #define HALF (1 << (FRACTION - 1))

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.counts import LARGEST_CHANGE, Counts, Units, spreads_for
 from exactmerge.arithmetic.panels import KINDS
 from exactmerge.arithmetic.pulled import pulled_b
+from exactmerge.arithmetic.sums.counts import LARGEST_CHANGE, Counts, Units, spreads_for
 from exactmerge.arithmetic.types import LEAST_SQUARE, Array, Factors, Head
 from exactmerge.codec import _change
 from exactmerge.formats.upload import Coded

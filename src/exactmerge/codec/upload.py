@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import has_moved
-from exactmerge.arithmetic.counts import Counts
+from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, Head
 from exactmerge.codec import change
 from exactmerge.codec.change import Trained

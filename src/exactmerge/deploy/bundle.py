@@ -18,7 +18,7 @@ from exactmerge.deploy.member.config import Seat, url_of
 from exactmerge.durable import exists, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
-from exactmerge.rounds.zones import majority_warning
+from exactmerge.rounds.cluster.zones import majority_warning
 
 RECORD_FILE = "hosts.json"
 TOKEN_FILE = "admin-token"

@@ -64,7 +64,7 @@ POLLS_PER_S = 100  # of sites that wait for a version. If they would make more, 
 HELD_POLL_S = 120.0  # for so long. The answer's words on what the round waits for grow no older.
 SHORTEST_HELD_S = 5.0  # A poll that asks for less is not held, since its caller must be in a hurry.
 
-# The line at the door. See journal/upload-line.md.
+# The line at the load shedder. See journal/upload-line.md.
 NOTICES_PER_S = 100  # to those who wait, as far as these bounds on the time between two allow:
 SHORTEST_NOTICE_S, LONGEST_NOTICE_S = 2, 18  # The manual asks a proxy to allow 20 s of silence.
 EARLY_SHARE = 0.75  # of the time that the line should still take, for which those who find no place stay away
@@ -73,7 +73,7 @@ MOVED_A_TICK = 128  # from the end of the line, while a peer has no queue. They 
 # Batches. See journal/upload-batches.md.
 SMALL_UPLOAD_BYTES = 128 << 10  # Up to here, a request or a trip to a thread costs more than an upload's bytes do.
 CROWD_PER_S = 4  # of such uploads at one node, from which they go in batches. Fewer would only wait in vain.
-COMPANY_S = 0.05  # for which the first of a batch waits for others
+BATCH_WAIT_S = 0.05  # for which the first of a batch waits for others
 BATCH_UPLOADS = 24  # Their accepts fit in one transaction, and the least admission window lets them all in.
 BATCH_STEPS = 4  # A batch is gathered, checked, stored and accepted.
 

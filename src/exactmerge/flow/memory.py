@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum, auto
 from typing import NamedTuple, TypeVar
 
-from exactmerge.arithmetic.accumulate import few, stack_bytes
+from exactmerge.arithmetic.sums.accumulate import few, stack_bytes
 from exactmerge.codec.finishing import work_bytes, work_bytes_with_sum
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix

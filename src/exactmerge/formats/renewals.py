@@ -5,9 +5,9 @@ import re
 from typing import NamedTuple
 
 RENEWAL_HEADER = "Exactmerge-Renewal"  # of an answer
-SEAL_DIGITS = 32
-MODELS_HALF, CLUSTERS_HALF = slice(0, SEAL_DIGITS // 2), slice(SEAL_DIGITS // 2, SEAL_DIGITS)
-_FORM = re.compile(rf"~([0-9]{{1,12}})~([0-9]{{1,12}})~([0-9a-f]{{{SEAL_DIGITS}}})\Z")
+SIGNATURE_DIGITS = 32
+MODELS_HALF, CLUSTERS_HALF = slice(0, SIGNATURE_DIGITS // 2), slice(SIGNATURE_DIGITS // 2, SIGNATURE_DIGITS)
+_FORM = re.compile(rf"~([0-9]{{1,12}})~([0-9]{{1,12}})~([0-9a-f]{{{SIGNATURE_DIGITS}}})\Z")
 
 
 class Renewal(NamedTuple):
@@ -15,23 +15,23 @@ class Renewal(NamedTuple):
 
     issued_at: int
     expires_at: int
-    seal: str
+    signature: str
 
     def __str__(self) -> str:
-        return f"~{self.issued_at}~{self.expires_at}~{self.seal}"
+        return f"~{self.issued_at}~{self.expires_at}~{self.signature}"
 
     def _code(self, key: str, token_hash: str) -> str:
         return hmac.digest(key.encode(), f"{token_hash}~{self.issued_at}~{self.expires_at}".encode(), "sha256").hex()
 
     @classmethod
-    def sealed(cls, key: str, token_hash: str, issued_at: int, expires_at: int, own_key: str = "") -> "Renewal":
-        """One half of the seal is by the model's key, and the other by the cluster's own, which no backup has."""
+    def signed(cls, key: str, token_hash: str, issued_at: int, expires_at: int, own_key: str = "") -> "Renewal":
+        """One half of the signature is by the model's key, and the other by the cluster's own, which no backup has."""
         bare = cls(issued_at, expires_at, "")
         halves = bare._code(key, token_hash)[MODELS_HALF], bare._code(own_key or key, token_hash)[CLUSTERS_HALF]
         return cls(issued_at, expires_at, "".join(halves))
 
-    def is_sealed(self, key: str, token_hash: str, half: slice = MODELS_HALF) -> bool:
-        return hmac.compare_digest(self.seal[half], self._code(key, token_hash)[half])
+    def is_signed(self, key: str, token_hash: str, half: slice = MODELS_HALF) -> bool:
+        return hmac.compare_digest(self.signature[half], self._code(key, token_hash)[half])
 
 
 def split_renewal(text: str) -> tuple[str, Renewal | None]:

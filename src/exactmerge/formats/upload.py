@@ -20,7 +20,7 @@ from msgspec import Meta
 from msgspec.structs import replace
 
 from exactmerge import limits
-from exactmerge.arithmetic.counts import Units
+from exactmerge.arithmetic.sums.counts import Units
 from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Factors, raw_bytes
 from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats import bundle

@@ -6,10 +6,10 @@ from pathlib import Path
 from exactmerge.client.admin.backup import snapshots
 from exactmerge.formats.documents import encode
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds.backup import lasting_of
-from exactmerge.rounds.ledger import Put
-from exactmerge.rounds.saved_view import as_view
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.archive.backup import lasting_of
+from exactmerge.rounds.archive.saved_view import as_view
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.state.ledger import Put
 
 
 def add_snapshots(survey: Survey, place: str | Path, key_file: str | Path | None) -> None:

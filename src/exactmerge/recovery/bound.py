@@ -4,9 +4,9 @@ from collections.abc import Mapping, Sequence
 
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
-from exactmerge.rounds import books
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.view import View
 
 Volumes = Mapping[BlobId, Sequence[Action]]  # those that could be read
 

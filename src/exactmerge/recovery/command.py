@@ -24,11 +24,11 @@ from exactmerge.recovery.nodes import Nodes, RunningNode, StoppedNode
 from exactmerge.recovery.settings import Settings
 from exactmerge.recovery.sqlite import SqliteHome
 from exactmerge.recovery.survey import MOST_NAMED, Candidate, Survey, name_of, without_mark
-from exactmerge.rounds.facts import Cluster
-from exactmerge.rounds.lineage import NOWHERE
-from exactmerge.rounds.obstacles import listed
-from exactmerge.rounds.view import View
-from exactmerge.server.store.folder import Report
+from exactmerge.rounds.review.obstacles import listed
+from exactmerge.rounds.state.facts import Cluster
+from exactmerge.rounds.state.lineage import NOWHERE
+from exactmerge.rounds.state.view import View
+from exactmerge.server.store.witness.folder import Report
 
 T = TypeVar("T")
 

@@ -12,8 +12,8 @@ from exactmerge.deploy.ports import accepts_connections
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.recovery import founding
 from exactmerge.recovery.survey import Candidate, Survey, name_of
-from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.etcd import EtcdLedger
 
 

@@ -14,31 +14,33 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.recovery import rewritten
 from exactmerge.recovery.survey import Candidate, Survey
-from exactmerge.rounds import (
-    admin,
-    erasure,
-    expiry,
-    going_back,
-    key_of,
-    lineage,
-    people,
-    retention,
-    returning,
-    safeguards,
-    tokens,
-    trail,
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive import going_back, safeguards
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.identity import erasure, expiry, people, tokens
+from exactmerge.rounds.review import returning
+from exactmerge.rounds.state import audit_log, key_of, lineage
+from exactmerge.rounds.state.checksums import with_checksums
+from exactmerge.rounds.state.facts import Cluster, Founding
+from exactmerge.rounds.state.lasting import Lasting
+from exactmerge.rounds.state.ledger import (
+    MOST_OPERATIONS,
+    Change,
+    Delete,
+    Is,
+    NotWritten,
+    Put,
+    Snapshot,
+    Transaction,
+    Write,
 )
-from exactmerge.rounds.cutting import cut, write_bytes
-from exactmerge.rounds.facts import Cluster, Founding
-from exactmerge.rounds.lasting import Lasting
-from exactmerge.rounds.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Snapshot, Transaction, Write
-from exactmerge.rounds.lineage import INHERITED, SAVED, STRETCH
-from exactmerge.rounds.seals import sealed
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.lineage import INHERITED, SAVED, STRETCH
+from exactmerge.rounds.state.view import View
+from exactmerge.rounds.state.write_batches import cut, write_bytes
 
 ATTEMPTS = 20
 BLOB = "blob/"
-AT_ONCE = MOST_OPERATIONS - 1  # beside the mark
+AT_ONCE = MOST_OPERATIONS - 1  # beside the marker
 
 
 class NewLedger(Protocol):
@@ -92,9 +94,9 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
         for node in sorted(view.members):  # Even one that does not start again has the files that an undo needs.
             apply(retention.note_left(view, node, has_any=True))
         for name in sorted(view.admins):
-            apply(people.set_token(view, name, None, trail.RECOVERY, now))
-        if expiry.SEALING in view.raw:  # The history that is given up may have sealed renewals with another key.
-            apply(expiry.heed_other_seals(view, now))
+            apply(people.set_token(view, name, None, audit_log.RECOVERY, now))
+        if expiry.SIGNING_KEY in view.raw:  # The history that is given up may have signed renewals with another key.
+            apply(expiry.heed_other_signatures(view, now))
     despite = returning.ACCEPTED if accepts_exposure and not (is_lossless or chosen.is_snapshot) else ""
     apply(admin.logged(Transaction((), ()), now, "recover", f"founded ledger {new.id} from {chosen.name}{despite}"))
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
@@ -129,8 +131,8 @@ def _delete(view: View, writes: Sequence[Write]) -> None:
 
 
 def _signed(fact: Put) -> bytes:
-    line = trail.line_in(fact)
-    return encode(trail.Actor(trail.RECOVERY, socket.gethostname()).sign(line)) if line else fact.value
+    line = audit_log.line_in(fact)
+    return encode(audit_log.Actor(audit_log.RECOVERY, socket.gethostname()).sign(line)) if line else fact.value
 
 
 def _inherited(view: View) -> Iterator[Change]:
@@ -148,15 +150,15 @@ async def fill(ledger: NewLedger, view: View) -> None:
 
     Each write is guarded by the one before, so none can land late, twice, or in another recovery's ledger.
     """
-    mark = Put(f"filling/{view.founding.id}", b"1")
-    revision = await _claim(ledger, view, mark)
+    marker = Put(f"filling/{view.founding.id}", b"1")
+    revision = await _claim(ledger, view, marker)
     *batches, opening = _by_revision(view)
     stretch = Put(f"{STRETCH}/{view.founding.id}", b"1")
-    steps: list[tuple[str, Sequence[Write], Put]] = [("filling", facts, mark) for facts in batches]
-    steps.append(("before_opening", (*opening, Delete(mark.key)), stretch))
+    steps: list[tuple[str, Sequence[Write], Put]] = [("filling", facts, marker) for facts in batches]
+    steps.append(("before_opening", (*opening, Delete(marker.key)), stretch))
     for step, writes, own in steps:
         failpoints.reach(step)
-        transaction = Transaction((Is(mark.key, revision),), (*writes, own))
+        transaction = Transaction((Is(marker.key, revision),), (*writes, own))
         if (landed := await _commit(ledger, transaction, own.key, revision)) is None:
             raise Unavailable("another recovery has taken over the new ledger", "conflict")
         revision = landed
@@ -166,7 +168,7 @@ async def _commit(ledger: NewLedger, transaction: Transaction, own_key: str, aft
     """Repeats a guarded write that got no answer. Only this recovery writes `own_key`, which shows if it landed."""
     for failures in count():
         try:
-            if (revision := await ledger.commit(sealed(transaction))) is not None or not failures:
+            if (revision := await ledger.commit(with_checksums(transaction))) is not None or not failures:
                 return revision
             written = View.of(await ledger.snapshot()).revision_of(own_key)
             break
@@ -186,7 +188,7 @@ def _by_revision(view: View) -> Iterator[Sequence[Put]]:
         yield from cut((Put(fact.key, fact.value or b"") for fact in facts), write_bytes, AT_ONCE)
 
 
-async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
+async def _claim(ledger: NewLedger, view: View, marker: Put) -> int:
     """A node with an empty disk may have taken the ledger for a new cluster's. Without its stretch it cannot write."""
     closed = Put("founding", encode(replace(view.founding, is_open=False)))
     for _ in range(ATTEMPTS):
@@ -195,8 +197,8 @@ async def _claim(ledger: NewLedger, view: View, mark: Put) -> int:
             break
         guards = (found.unchanged("cluster"), Is("founding", 0), NotWritten("log/", 0))
         deletes = (Delete(prefix, prefix=True) for prefix in (f"{STRETCH}/", "node/", *lineage.HEARTBEATS))
-        writes: tuple[Write, ...] = (closed, Put("cluster", encode(view.cluster)), mark, *deletes)
-        if (revision := await _commit(ledger, Transaction(guards, writes), mark.key, 0)) is not None:
+        writes: tuple[Write, ...] = (closed, Put("cluster", encode(view.cluster)), marker, *deletes)
+        if (revision := await _commit(ledger, Transaction(guards, writes), marker.key, 0)) is not None:
             if found.cluster:
                 known = (view.founding.known or {}) | dict.fromkeys(found.lineage.ends, revision)
                 founding = replace(view.founding, replaces=(*view.founding.replaces, found.cluster.id), known=known)

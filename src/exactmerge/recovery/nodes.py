@@ -12,10 +12,10 @@ from exactmerge.deploy.owners import require_same_user
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action, Problem
 from exactmerge.formats.documents import decode
-from exactmerge.rounds.witness import Note
+from exactmerge.rounds.archive.witness import Note
 from exactmerge.server.files import Files
 from exactmerge.server.node.config import NodeConfig
-from exactmerge.server.store.folder import WITNESS, Folder, Report
+from exactmerge.server.store.witness.folder import WITNESS, Folder, Report
 
 T = TypeVar("T")
 

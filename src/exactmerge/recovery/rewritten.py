@@ -8,10 +8,12 @@ from collections.abc import Container, Iterator
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import backup, books, key_of, retention
-from exactmerge.rounds.facts import BlobId, Volume
-from exactmerge.rounds.ledger import Change, Delete, Put
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.state import books, key_of
+from exactmerge.rounds.state.facts import BlobId, Volume
+from exactmerge.rounds.state.ledger import Change, Delete, Put
+from exactmerge.rounds.state.view import Model, View
 
 
 def _continued(view: View, later: View) -> list[str]:

@@ -12,8 +12,8 @@ from exactmerge import durable, failpoints
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.recovery import founding
 from exactmerge.recovery.survey import Candidate, Survey, name_of
-from exactmerge.rounds.ledger import Snapshot, Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.ledger import Snapshot, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.sqlite_tables import Tables
 
 JOURNALS = ("-wal", "-shm")

@@ -15,13 +15,13 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
 from exactmerge.recovery.rewritten import expired, superseded
-from exactmerge.rounds import receipts
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.lineage import NOWHERE, STRETCH, Lineage, Position, is_fact
-from exactmerge.rounds.migration import OldWitness
-from exactmerge.rounds.obstacles import listed
-from exactmerge.rounds.view import Model, View
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.archive.migration import OldWitness
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.review.obstacles import listed
+from exactmerge.rounds.state import receipts
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.lineage import NOWHERE, STRETCH, Lineage, Position, is_fact
+from exactmerge.rounds.state.view import Model, View
 
 Kind = Literal["ledger", "note", "copy", "snapshot"]
 ID_DIGITS = 6

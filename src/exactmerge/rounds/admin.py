@@ -12,26 +12,13 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
-from exactmerge.rounds import (
-    expiry,
-    exposure,
-    identities,
-    key_of,
-    last_copies,
-    obstacles,
-    participation,
-    placement,
-    retention,
-    returning,
-    room,
-    rules,
-    safeguards,
-    sampling,
-    settings,
-    tables,
-    tokens,
-)
-from exactmerge.rounds.facts import (
+from exactmerge.rounds import participation, rules, sampling, settings
+from exactmerge.rounds.archive import safeguards
+from exactmerge.rounds.cluster import disk_room, last_copies, placement, retention
+from exactmerge.rounds.identity import expiry, identities, tokens
+from exactmerge.rounds.review import exposure, obstacles, returning
+from exactmerge.rounds.state import key_of, tables
+from exactmerge.rounds.state.facts import (
     MOST_TAGS,
     Cluster,
     Enrolment,
@@ -43,8 +30,8 @@ from exactmerge.rounds.facts import (
     blob_prefix,
     tag,
 )
-from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write, joined
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write, joined
+from exactmerge.rounds.state.view import Model, View
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
@@ -108,7 +95,7 @@ def create_model(
         return None
     check_not_deleted(view, name, model_id)
     guards, copies = rules.register(view, placed, "version")
-    first = Round(model_id, placed.blob.hash, room.version_bytes(layout), 0, False, now, now)
+    first = Round(model_id, placed.blob.hash, disk_room.version_bytes(layout), 0, False, now, now)
     writes: list[Write] = [Put(key_of.model(name), encode(first)), Put(key_of.policy(name), encode(policy)), copies]
     if unfinished := view.models.get(name):
         writes += leftovers(unfinished)

@@ -6,9 +6,9 @@ needs the time of day. See journal/bugs/fast-clock-closes-round.md.
 
 from typing import NamedTuple
 
-from exactmerge.rounds import key_of
-from exactmerge.rounds.facts import Round
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Round
+from exactmerge.rounds.state.view import View
 
 
 class Which(NamedTuple):

@@ -9,10 +9,12 @@ from exactmerge.errors import Refused
 from exactmerge.formats.charges import Charge, Standing
 from exactmerge.formats.documents import encode
 from exactmerge.formats.review import PRIVATE_ROUNDS
-from exactmerge.rounds import key_of, obstacles, refusals
-from exactmerge.rounds.facts import Refusals
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds import refusals
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Refusals
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
 
 EARLIER_KEPT = 64  # budgets of a site, beside the one that paid last
 

@@ -11,11 +11,11 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
-from exactmerge.rounds import books, key_of
-from exactmerge.rounds.cutting import cut
-from exactmerge.rounds.facts import Enrolment
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import books, key_of
+from exactmerge.rounds.state.facts import Enrolment
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
+from exactmerge.rounds.state.write_batches import cut
 
 ERASED = "erased-"  # how each alias begins
 BOOK = "counted"

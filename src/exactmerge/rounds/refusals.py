@@ -20,10 +20,10 @@ from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.text import printable
 from exactmerge.formats.upload import adapter_name
-from exactmerge.rounds import key_of
-from exactmerge.rounds.facts import MISSES, Entry, Refusals
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import MISSES, Entry, Refusals
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
 
 KEPT = 5  # for each site
 NAMES_KEPT, NAME_CHARACTERS = 128, 12  # of those before them. Past that, a site must show that it knows of them all.

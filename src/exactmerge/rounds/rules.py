@@ -17,22 +17,12 @@ from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_e
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.formats.withdrawal import check_later
 from exactmerge.limits import CARRIED_VERSIONS, RECENT_ADAPTERS
-from exactmerge.rounds import (
-    exposure,
-    key_of,
-    obstacles,
-    outliers,
-    participation,
-    placement,
-    precedents,
-    refusals,
-    report,
-    returning,
-    room,
-    sampling,
-    settings,
-)
-from exactmerge.rounds.facts import (
+from exactmerge.rounds import participation, refusals, sampling, settings
+from exactmerge.rounds.cluster import disk_room, placement
+from exactmerge.rounds.review import exposure, obstacles, outliers, precedents, report, returning
+from exactmerge.rounds.scores import filing
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import (
     BlobId,
     BlobKind,
     Copies,
@@ -44,9 +34,8 @@ from exactmerge.rounds.facts import (
     blob_prefix,
     tag,
 )
-from exactmerge.rounds.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
-from exactmerge.rounds.scores import filing
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.state.view import Model, View
 
 FEW_UPLOADS = 100
 
@@ -390,7 +379,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     name, current, receipts = model.name, model.round, model.receipts
     set_aside = {site: entry.round for site, entry in sorted(model.entries.items()) if model.is_set_aside(site)}
     whole = current.discarded if current.restores is None else current.discarded | {current.number}
-    version_bytes = room.next_version_bytes(view, model)
+    version_bytes = disk_room.next_version_bytes(view, model)
     following = replace(
         Round(current.model_id, current.layout, version_bytes, current.number + 1, True, version.published_at),
         precedent=precedents.after(model),

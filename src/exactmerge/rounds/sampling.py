@@ -15,11 +15,12 @@ from exactmerge.errors import Refused
 from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import encode
 from exactmerge.limits import SAMPLE
-from exactmerge.rounds import key_of, obstacles
-from exactmerge.rounds.facts import Draw
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.roll import mark
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Draw
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.site_sets import name_hash
+from exactmerge.rounds.state.view import Model, View
 
 
 def check_policy(policy: Policy) -> None:
@@ -42,7 +43,7 @@ def takes_turns(model: Model) -> bool:
 
 
 def is_drawn(model: Model, site: str) -> bool:
-    return (model.drawn is None or mark(site) in model.drawn) and not model.sits_out(site)
+    return (model.drawn is None or name_hash(site) in model.drawn) and not model.sits_out(site)
 
 
 def awaited(model: Model) -> set[str]:
@@ -66,9 +67,9 @@ def short_of_close(model: Model) -> int | None:
     return max(0, min(close_at - model.turnout.drawn, len(awaited(model))))
 
 
-def _places(marks: NDArray[np.uint64], seed: int) -> NDArray[np.uint64]:
+def _places(hashes: NDArray[np.uint64], seed: int) -> NDArray[np.uint64]:
     """SplitMix64's mixing. It is one to one, so no two sites share a place."""
-    places: NDArray[np.uint64] = marks ^ np.uint64(seed)
+    places: NDArray[np.uint64] = hashes ^ np.uint64(seed)
     places = (places ^ (places >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     places = (places ^ (places >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     places ^= places >> np.uint64(31)
@@ -77,12 +78,12 @@ def _places(marks: NDArray[np.uint64], seed: int) -> NDArray[np.uint64]:
 
 def _turns(model: Model, last: Draw) -> Iterator[tuple[int, int, int]]:
     """The lap, the place and the site of each turn after those that `last` took."""
-    marks = model.roll.marks
+    hashes = model.roll.hashes
     for lap in count(last.lap):
-        places = _places(marks, mark(f"{model.round.model_id}/{lap}"))
+        places = _places(hashes, name_hash(f"{model.round.model_id}/{lap}"))
         order = np.argsort(places)
         taken = np.count_nonzero(places <= np.uint64(last.place)) if lap == last.lap else 0
-        yield from ((lap, places.item(at), marks.item(at)) for at in order[taken:])
+        yield from ((lap, places.item(at), hashes.item(at)) for at in order[taken:])
 
 
 def _filled(model: Model, draw: Draw, size: int) -> Draw:

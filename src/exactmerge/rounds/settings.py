@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.review import SETTINGS, Setting, Settings, plain, with_epsilon
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 
 
 def changed(settings: Settings, changes: Mapping[str, Setting | None]) -> Settings:

@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 
 from exactmerge.flow.constants import TICK_S
-from exactmerge.rounds.ledger import Ledger
+from exactmerge.rounds.state.ledger import Ledger
 from exactmerge.server.files import Files
 from exactmerge.server.workers import Workers
 

@@ -14,9 +14,10 @@ from exactmerge.client.settings import Settings
 from exactmerge.errors import Refused
 from exactmerge.simulate.results import Method, Score
 from exactmerge.simulate.stage import Stage
-from exactmerge.train import metrics, steps
-from exactmerge.train.records import Record
-from exactmerge.train.tokens import Piece
+from exactmerge.train import metrics
+from exactmerge.train.command import steps
+from exactmerge.train.data.records import Record
+from exactmerge.train.data.tokens import Piece
 
 log = logging.getLogger(__name__)
 

@@ -12,7 +12,7 @@ import numpy as np
 from exactmerge.errors import Refused, quote
 from exactmerge.simulate.splits import Split
 from exactmerge.simulate.topics import topics
-from exactmerge.train.records import (
+from exactmerge.train.data.records import (
     SYSTEM_FIELDS,
     TEXT_FIELDS,
     TURNS_FIELDS,

@@ -11,7 +11,7 @@ from typing import Any
 
 from exactmerge import limits
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.site.site import Site
 from exactmerge.client.threads import Threads
@@ -19,8 +19,8 @@ from exactmerge.deploy.local import LocalCluster
 from exactmerge.formats.proof import Verdict
 from exactmerge.simulate.node import own_node
 from exactmerge.train.learner import Learner
-from exactmerge.train.loading import Load
-from exactmerge.train.weights import unthreaded
+from exactmerge.train.model.loading import Load
+from exactmerge.train.model.weights import unthreaded
 from exactmerge.verify.judging import declare
 
 MODEL = "simulation"

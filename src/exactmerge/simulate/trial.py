@@ -17,10 +17,11 @@ from exactmerge.simulate.comparing import Comparison, Player, steps_of
 from exactmerge.simulate.plan import Plan
 from exactmerge.simulate.results import Results, SiteRow
 from exactmerge.simulate.stage import Stage, open_stage
-from exactmerge.train import metrics, steps
-from exactmerge.train.loading import language_loader, recompute_activations
-from exactmerge.train.records import Record
-from exactmerge.train.tokens import Piece
+from exactmerge.train import metrics
+from exactmerge.train.command import steps
+from exactmerge.train.data.records import Record
+from exactmerge.train.data.tokens import Piece
+from exactmerge.train.model.loading import language_loader, recompute_activations
 
 log = logging.getLogger(__name__)
 

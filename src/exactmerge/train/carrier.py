@@ -13,7 +13,7 @@ from msgspec import structs
 
 from exactmerge.arithmetic.carry import Trail, carry, carry_whole
 from exactmerge.arithmetic.types import Array, Factors
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.files import DRAFT
 from exactmerge.client.site.fates import Fate, Work
@@ -28,7 +28,7 @@ from exactmerge.formats.proof import mark
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.train import unsent
 from exactmerge.train.group import Group
-from exactmerge.train.live import LiveModel
+from exactmerge.train.model.live import LiveModel
 from exactmerge.train.patience import patiently
 from exactmerge.train.unsent import Claim, Unsent, Values
 from exactmerge.verify.trainer.verifier import Verifier

@@ -14,7 +14,7 @@ from exactmerge.client.http.blocking import THREAD_NAME
 from exactmerge.client.site.site import Site
 from exactmerge.errors import Refused
 from exactmerge.formats.presence import Activity, Trouble
-from exactmerge.train import troubles
+from exactmerge.train.command import recoverable_refusals
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +46,7 @@ class Ending:
     def tell(self, state: Activity, trouble: Trouble | None = None) -> None:
         # The garbage collector may close a loop on the very thread that would have to send this.
         if self.tells and threading.current_thread().name != THREAD_NAME:
-            troubles.tell(self._site, state, trouble)
+            recoverable_refusals.tell(self._site, state, trouble)
 
     def keeping_errors(self, leave: Callable[[], None]) -> None:
         """Call it where Python would only print an error."""

@@ -16,11 +16,12 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.scores import ScoreRequest
-from exactmerge.train import metrics, troubles
-from exactmerge.train.loading import Load, load_tokenizer
-from exactmerge.train.options import for_scoring
+from exactmerge.train import metrics
+from exactmerge.train.command import recoverable_refusals
+from exactmerge.train.command.options import for_scoring
+from exactmerge.train.data.source import Source
+from exactmerge.train.model.loading import Load, load_tokenizer
 from exactmerge.train.patience import patiently
-from exactmerge.train.source import Source
 
 log = logging.getLogger(__name__)
 
@@ -90,7 +91,7 @@ class Evaluator:
 
     def follow(self) -> None:
         """A restart repeats nothing that the cluster is known to have."""
-        troubles.following(self._site, self._follow_one_model)
+        recoverable_refusals.following(self._site, self._follow_one_model)
 
     def _follow_one_model(self) -> None:
         site, answered = self._site, files.read_document(self._answered, Answered) or Answered()
@@ -143,7 +144,7 @@ class Evaluator:
         site = self._site
         log.info("waiting for version %d, or for a request", latest.version + 1)
         if latest.resend:  # The cluster holds no poll for as long as it misses the site's upload.
-            troubles.watch(site, lambda now: is_news(now) or not now.resend)
+            recoverable_refusals.watch(site, lambda now: is_news(now) or not now.resend)
             return
         patiently(lambda: site.run(wait_for_version(site.transport, site.model, latest.version, is_news=is_news)))
 

@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.train.options import SHIFT
+from exactmerge.train.command.options import SHIFT
 
 T = TypeVar("T")
 PATIENCE = datetime.timedelta(days=365)  # A wait for a version has no limit, and torch's usual one is 30 minutes.

@@ -3,7 +3,7 @@
 import functools
 from collections.abc import Generator
 
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.train.deadline import Pace
 from exactmerge.train.ending import Ending, Rounds

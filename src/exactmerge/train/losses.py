@@ -5,7 +5,7 @@ from typing import Any
 
 import torch
 
-from exactmerge.train.tokens import IGNORED
+from exactmerge.train.data.tokens import IGNORED
 
 
 def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:

@@ -15,14 +15,14 @@ from msgspec.structs import replace
 from transformers import AutoProcessor
 
 from exactmerge.checkpoints import passed_over
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.skeleton import check_release
-from exactmerge.checkpoints.stamp import Stamp
 from exactmerge.checkpoints.targets import select_for_site
 from exactmerge.client.site.fates import Fate
-from exactmerge.client.site.folding import Scaling
+from exactmerge.client.site.pull.folding import Scaling
+from exactmerge.client.site.pull.unfolded import Unfolded, target_list
 from exactmerge.client.site.site import Site
 from exactmerge.client.site.timing import upload_bytes
-from exactmerge.client.site.unfolded import Unfolded, target_list
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused
 from exactmerge.formats.api import Latest
@@ -30,23 +30,23 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.own_code import patterns_of
 from exactmerge.formats.presence import Trouble
 from exactmerge.formats.proof import Verdict
-from exactmerge.train import frozen, incoming
+from exactmerge.train.background_transfer import Trip
 from exactmerge.train.carrier import Carrier
+from exactmerge.train.data.held_out import HeldOutFile
+from exactmerge.train.data.records import Record, read_records
 from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import own_group
-from exactmerge.train.held_out import HeldOutFile
 from exactmerge.train.idle import IdleClock
-from exactmerge.train.incoming import Arrived, Prepared
-from exactmerge.train.live import LiveModel, Lora
-from exactmerge.train.loading import Load, load_tokenizer, loader_for, without_code
 from exactmerge.train.metrics import evaluating
+from exactmerge.train.model import frozen, incoming
+from exactmerge.train.model.incoming import Arrived, Prepared
+from exactmerge.train.model.live import LiveModel, Lora
+from exactmerge.train.model.loading import Load, load_tokenizer, loader_for, without_code
+from exactmerge.train.model.saving import SavedBase, save_with_base
+from exactmerge.train.model.weights import unthreaded
+from exactmerge.train.model.wrappers import taken_off
 from exactmerge.train.patience import patiently
-from exactmerge.train.records import Record, read_records
-from exactmerge.train.saving import SavedBase, save_with_base
 from exactmerge.train.scorer import Evaluate, Measured, Scorer
-from exactmerge.train.trip import Trip
-from exactmerge.train.weights import unthreaded
-from exactmerge.train.wrappers import taken_off
 from exactmerge.verify.switch import switch_on
 from exactmerge.verify.trainer.verifier import Verifier
 

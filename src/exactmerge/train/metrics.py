@@ -14,11 +14,11 @@ import torch
 
 from exactmerge.client.site.notes import checked_metrics
 from exactmerge.errors import Refused, quote
-from exactmerge.train import steps
-from exactmerge.train.frames import Frame, answer_in, frame_of
+from exactmerge.train.command import steps
+from exactmerge.train.data.frames import Frame, answer_in, frame_of
+from exactmerge.train.data.records import Record
+from exactmerge.train.data.tokens import question_of
 from exactmerge.train.group import Group
-from exactmerge.train.records import Record
-from exactmerge.train.tokens import question_of
 
 Value = float | Mapping[str, float]  # One function may give several figures, by name.
 Metric = Callable[[Any, Any, Sequence[Record]], Value]

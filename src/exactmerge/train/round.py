@@ -13,9 +13,9 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate
 from exactmerge.client.site.notes import checked_metrics, figures_among
+from exactmerge.client.site.push import dropped
 from exactmerge.client.site.timing import SLOWER
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Refused
@@ -24,18 +24,18 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.own_code import check_allowed_by_site, unallowed
 from exactmerge.formats.proof import Verdict, worst
 from exactmerge.formats.review import BASE_BITS, EPSILON, IDLE_SHARE, METRICS_A_PUSH, OF_START
-from exactmerge.train import frozen, moments, unreached
+from exactmerge.train.background_transfer import Trip
 from exactmerge.train.callback import RoundCallback
 from exactmerge.train.carrier import Carried
+from exactmerge.train.command.recoverable_refusals import Mendable
 from exactmerge.train.deadline import Deadline, Pace
 from exactmerge.train.ending import note_heard
 from exactmerge.train.group import Group
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.losses import LossMeter
 from exactmerge.train.member import Arrival, Member
+from exactmerge.train.model import frozen, moments, unreached
 from exactmerge.train.scorer import Measured
-from exactmerge.train.trip import Trip
-from exactmerge.train.troubles import Mendable
 from exactmerge.train.unsent import Claim
 from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader, last_pushed
 

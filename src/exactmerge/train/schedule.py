@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.history import SEAL_LOST
 from exactmerge.client.site.timing import SPARE_S
@@ -18,13 +18,13 @@ from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.presence import Activity, Trouble
 from exactmerge.formats.review import asked_epsilon
-from exactmerge.train import incoming
+from exactmerge.train.background_transfer import Trip
 from exactmerge.train.deadline import Deadline, Pace
 from exactmerge.train.ending import Ending
 from exactmerge.train.member import Arrival, Member
+from exactmerge.train.model import incoming
 from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
-from exactmerge.train.trip import Trip
 from exactmerge.train.upload import last_pushed
 
 log = logging.getLogger(__name__)

@@ -8,21 +8,21 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.http.uploading import guarded_by
 from exactmerge.client.site.fates import name_of
-from exactmerge.client.site.judging import check_records
+from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push.judging import check_records
 from exactmerge.client.site.site import Site
-from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict
 from exactmerge.train.carrier import Carrier, LateWork
+from exactmerge.train.command.recoverable_refusals import mendable
 from exactmerge.train.deadline import Uplink
-from exactmerge.train.live import LiveModel
+from exactmerge.train.model.live import LiveModel
 from exactmerge.train.patience import patiently
-from exactmerge.train.troubles import mendable
 from exactmerge.train.unsent import Claim, Values
 from exactmerge.verify.judging import declare
 

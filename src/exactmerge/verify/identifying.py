@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.adapter import named_stamp
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.adapter import named_stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Trained

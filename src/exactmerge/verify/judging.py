@@ -8,11 +8,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
-from exactmerge.checkpoints.adapter import _scaled_factors, _sort_tensors, checked_weights
-from exactmerge.checkpoints.mlx import MlxFile
 from exactmerge.checkpoints.names import Names
-from exactmerge.checkpoints.options import read_options
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.adapter import _scaled_factors, _sort_tensors, checked_weights
+from exactmerge.checkpoints.peft.mlx import MlxFile
+from exactmerge.checkpoints.peft.options import read_options
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode

@@ -10,7 +10,7 @@ from zipfile import BadZipFile
 import numpy as np
 
 from exactmerge.arithmetic.types import Array
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.durable import sync_tree
 from exactmerge.errors import Refused

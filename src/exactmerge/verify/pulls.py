@@ -9,8 +9,8 @@ from msgspec import field
 
 from exactmerge.arithmetic.types import Array, raw_bytes
 from exactmerge.checkpoints.fused import file_with_parts
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import factor_keys
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import factor_keys
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.layout import Layout

@@ -9,9 +9,9 @@ import numpy as np
 
 from exactmerge.arithmetic.types import FLOATS, Array, Factors
 from exactmerge.checkpoints.fused import file_with_parts
-from exactmerge.checkpoints.options import read_options
-from exactmerge.checkpoints.stamp import Stamp
-from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS, factor_keys
+from exactmerge.checkpoints.peft.options import read_options
+from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.checkpoints.peft.starting import ADAPTER_WEIGHTS, factor_keys
 from exactmerge.checkpoints.tensorfile import TensorFile
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from exactmerge.checkpoints.architecture import Stack, ends_in
 from exactmerge.checkpoints.experts.naming import is_named, ways_to_name
-from exactmerge.checkpoints.whole import within
+from exactmerge.checkpoints.peft.whole import within
 from exactmerge.formats.layout import Matrix
 
 

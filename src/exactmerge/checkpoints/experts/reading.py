@@ -5,8 +5,8 @@ from collections.abc import Collection
 
 from exactmerge.checkpoints.experts.naming import is_among, wrapped
 from exactmerge.checkpoints.names import Names
-from exactmerge.checkpoints.options import Options
-from exactmerge.checkpoints.starting import target_options
+from exactmerge.checkpoints.peft.options import Options
+from exactmerge.checkpoints.peft.starting import target_options
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
 

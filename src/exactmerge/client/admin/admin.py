@@ -200,7 +200,7 @@ class Admin(Erasing, Scores):
             served_in,
             with_source,
         )
-        from exactmerge.client.site.unfolded import target_list
+        from exactmerge.client.site.pull.unfolded import target_list
 
         check_name(name, "model")
         given = _policy_fields(policy)
@@ -337,7 +337,7 @@ class Admin(Erasing, Scores):
 
     def revoke_token(self, model: str, site: str) -> None:
         """Warns if too few sites remain for a round: the minimum does not fall when a site that has pulled leaves."""
-        from exactmerge.rounds.obstacles import too_few_remain  # It loads numpy, which most calls do not need.
+        from exactmerge.rounds.review.obstacles import too_few_remain  # It loads numpy, which most calls do not need.
 
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
         if (left := self.model_status(model)).sites < left.min_sites:

@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 
 from exactmerge.checkpoints import companions
 from exactmerge.checkpoints.base import CONFIG, INDEX, PICKLED, PICKLES, Checkpoint
-from exactmerge.checkpoints.whole import BIAS
+from exactmerge.checkpoints.peft.whole import BIAS
 from exactmerge.client.admin.changing import change
 from exactmerge.client.admin.costs import experts_cost
 from exactmerge.client.admin.exporting import dtype_code

@@ -12,8 +12,8 @@ from exactmerge.arithmetic.rounding import in_range, merged
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.casting import sparing
-from exactmerge.checkpoints.model_card import CARD
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.model_card import CARD
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.admin.card import model_card
@@ -25,7 +25,7 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version, fixed_spans, get_origin, get_version
-from exactmerge.client.site.folding import ADAPTER, BASE, AdapterWriter, Scaling
+from exactmerge.client.site.pull.folding import ADAPTER, BASE, AdapterWriter, Scaling
 from exactmerge.client.tiles import TileWriter, head_of
 from exactmerge.client.units import whole_number
 from exactmerge.durable import exists

@@ -15,10 +15,10 @@ from exactmerge.arithmetic import lowrank
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.rounding import in_range
 from exactmerge.arithmetic.types import FLOATS, Array, raw_bytes
-from exactmerge.checkpoints import starting
 from exactmerge.checkpoints.base import CONFIG, select
 from exactmerge.checkpoints.casting import sparing
 from exactmerge.checkpoints.experts.factors import pack
+from exactmerge.checkpoints.peft import starting
 from exactmerge.checkpoints.quantized.scheme import with_settings
 from exactmerge.checkpoints.tensorfile import header_for
 from exactmerge.checkpoints.writer import WIDER

@@ -12,19 +12,19 @@ import numpy as np
 from exactmerge.arithmetic.carry import Trail, carry, carry_whole
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.types import Array, Factors
-from exactmerge.checkpoints import starting
-from exactmerge.checkpoints.adapter import named_stamp, stamp_of, trained_keys
 from exactmerge.checkpoints.experts.factors import pack
-from exactmerge.checkpoints.options import read_options
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft import starting
+from exactmerge.checkpoints.peft.adapter import named_stamp, stamp_of, trained_keys
+from exactmerge.checkpoints.peft.options import read_options
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import open_file, read_header
 from exactmerge.client.files import disk_errors
-from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import Fate, Work
-from exactmerge.client.site.folding import ADAPTER, Scaling
-from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
-from exactmerge.client.site.pushes import Pushed, saved_digest
-from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.pull.folding import ADAPTER, Scaling
+from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push import dropped
+from exactmerge.client.site.push.judging import check_records, check_saved_model, read_saved
+from exactmerge.client.site.push.pushes import Pushed, saved_digest
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.workers import in_runs, useful_threads
 from exactmerge.errors import Refused, Unavailable, quote

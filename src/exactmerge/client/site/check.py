@@ -11,21 +11,21 @@ from urllib.parse import urlsplit
 import aiohttp
 from msgspec import Struct
 
-from exactmerge.checkpoints.adapter import Adapter, stamp_of
+from exactmerge.checkpoints.peft.adapter import Adapter, stamp_of
 from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
-from exactmerge.client.site import dropped
 from exactmerge.client.site.fates import name_of
-from exactmerge.client.site.judging import check_records, check_saved_model, read_saved
 from exactmerge.client.site.notes import objection_to_plain
-from exactmerge.client.site.pieces import Pieces
-from exactmerge.client.site.space import pull_bytes
+from exactmerge.client.site.pull.pieces import Pieces
+from exactmerge.client.site.pull.space import pull_bytes
+from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push import dropped
+from exactmerge.client.site.push.judging import check_records, check_saved_model, read_saved
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
-from exactmerge.client.site.unfolded import Unfolded
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import size_text, time_text, whole_number
 from exactmerge.errors import ExactMergeError, Refused

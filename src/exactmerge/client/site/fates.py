@@ -12,7 +12,7 @@ from typing import Literal
 from msgspec import Struct
 
 from exactmerge.arithmetic.types import Factors
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.formats.api import Latest, how_set_aside
 from exactmerge.formats.manifest import Manifest
 from exactmerge.formats.upload import adapter_digest, record_digest

@@ -11,24 +11,25 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.own_code import naming_steps, refuse_unasked_code
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.addresses import Urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest, get_version, which_version
-from exactmerge.client.site import scoring, withdrawing
+from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
-from exactmerge.client.site.changes import Changes, Each
 from exactmerge.client.site.fates import Fate, Work, decide, name_of
-from exactmerge.client.site.folding import Folding, Scaling
-from exactmerge.client.site.judging import check_saved_model, read_saved
-from exactmerge.client.site.marks import FolderMark, MachineMark
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
-from exactmerge.client.site.pulling import Output, Pull
-from exactmerge.client.site.pushes import saved_digest
-from exactmerge.client.site.sending import UNJUDGED, Sender
-from exactmerge.client.site.unfolded import Unfolded
+from exactmerge.client.site.privacy_markers import FolderMarker, MachineMarker
+from exactmerge.client.site.pull.changes import Changes, Each
+from exactmerge.client.site.pull.folding import Folding, Scaling
+from exactmerge.client.site.pull.pulling import Output, Pull
+from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push import withdrawing
+from exactmerge.client.site.push.judging import check_saved_model, read_saved
+from exactmerge.client.site.push.pushes import saved_digest
+from exactmerge.client.site.push.sending import UNJUDGED, Sender
 from exactmerge.client.site.watching import Heard, Watcher, has_turn
 from exactmerge.client.site.workspace import BUDGET_FILE, PRIVATE, Workspace
 from exactmerge.client.units import whole_number
@@ -354,9 +355,9 @@ class Site(Client):
 
     def check_may_score(self, latest: Latest) -> None:
         """Refuses if a figure about this site's records must not leave it without noise."""
-        folder, machine = self.workspace.folder, MachineMark(latest.model_id, self.name)
+        folder, machine = self.workspace.folder, MachineMarker(latest.model_id, self.name)
         with disk_errors(folder, "the privacy budget"):
-            sign = next(filter(exists, (folder / BUDGET_FILE, FolderMark(folder).path)), None)
+            sign = next(filter(exists, (folder / BUDGET_FILE, FolderMarker(folder).path)), None)
         if not (sign or latest.why_private) and machine.rounds():
             sign = machine.path
         check_not_private(f"{sign} shows that this site trains privately" if sign else latest.why_private)

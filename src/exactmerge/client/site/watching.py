@@ -14,12 +14,12 @@ from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
-from exactmerge.client.site.basis import Unjudged, Withdrawn
 from exactmerge.client.site.history import SEAL_LOST, Accepted, History
 from exactmerge.client.site.notes import Teller
-from exactmerge.client.site.sending import send_again
-from exactmerge.client.site.unfolded import Unfolded
-from exactmerge.client.site.withdrawing import declare
+from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push.basis import Unjudged, Withdrawn
+from exactmerge.client.site.push.sending import send_again
+from exactmerge.client.site.push.withdrawing import declare
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable

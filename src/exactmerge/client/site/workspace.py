@@ -21,14 +21,14 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client import files
 from exactmerge.client.files import Listing
-from exactmerge.client.site.folding import ADAPTER, BASE
 from exactmerge.client.site.history import History
-from exactmerge.client.site.outbox import Outbox
-from exactmerge.client.site.pieces import Pieces
-from exactmerge.client.site.pushes import Pushes
+from exactmerge.client.site.pull.folding import ADAPTER, BASE
+from exactmerge.client.site.pull.pieces import Pieces
+from exactmerge.client.site.push.outbox import Outbox
+from exactmerge.client.site.push.pushes import Pushes
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode

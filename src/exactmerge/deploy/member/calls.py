@@ -15,7 +15,7 @@ from msgspec import Struct, field
 from exactmerge.deploy.member.config import Charter, LedgerId, MemberConfig, Seat
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing
 from exactmerge.errors import ExactMergeError, clock_advice
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
 from exactmerge.server.ledger.etcd_wire import Status

@@ -8,8 +8,8 @@ from typing import NamedTuple
 import msgspec
 
 from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls
-from exactmerge.rounds.ledger import Change
-from exactmerge.rounds.seals import DamagedFact, opened
+from exactmerge.rounds.state.checksums import DamagedFact, opened
+from exactmerge.rounds.state.ledger import Change
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd import PAGE_KEYS
 

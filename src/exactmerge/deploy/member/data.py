@@ -132,24 +132,24 @@ class Data:
 
     def joined(self) -> None:
         """Before it may vote, since its data then counts."""
-        self._unmark(self._joining)
+        self._remove_marker(self._joining)
 
     def used(self) -> None:
-        self._unmark(self.live / UNUSED)
+        self._remove_marker(self.live / UNUSED)
 
-    def _unmark(self, mark: Path) -> None:
-        if exists(mark):
-            mark.unlink()
+    def _remove_marker(self, marker: Path) -> None:
+        if exists(marker):
+            marker.unlink()
             sync(self.live)
 
     def retired(self) -> dict[str, dict[str, Seat]]:
         """With the seats of each ledger, where they were known."""
-        marks: dict[str, dict[str, Seat]] = {}
+        markers: dict[str, dict[str, Seat]] = {}
         for path in files_in(self._config.dir / "retired", ".json"):
-            marks[path.stem] = {}
-            with suppress(ValueError):  # The name of a damaged mark still says what matters.
-                marks[path.stem] = msgspec.json.decode(path.read_bytes(), type=dict[str, Seat])
-        return marks
+            markers[path.stem] = {}
+            with suppress(ValueError):  # The name of a damaged marker still says what matters.
+                markers[path.stem] = msgspec.json.decode(path.read_bytes(), type=dict[str, Seat])
+        return markers
 
     def retire(self, ledger_id: str, seats: dict[str, Seat]) -> None:
         self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -23,7 +23,7 @@ from exactmerge.deploy.member.copies import is_whole
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.reading import snapshot_at
 from exactmerge.errors import Refused, Unavailable
-from exactmerge.rounds.ledger import Snapshot
+from exactmerge.rounds.state.ledger import Snapshot
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 
 ANSWER_S = 15.0  # A supervisor may have to read its logs first.

@@ -1,6 +1,6 @@
 """What a machine remembers of its ledger member until it restarts: which folder it ran from, and how far its log went.
 
-Any mark on a disk is rolled back with the disk, so this note is kept in memory. It outlives the supervisor.
+Any marker on a disk is rolled back with the disk, so this note is kept in memory. It outlives the supervisor.
 """
 
 import hashlib

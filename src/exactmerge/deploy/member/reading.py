@@ -30,7 +30,7 @@ from exactmerge.deploy.member.log import LogReader, fields, files_in, requests_a
 from exactmerge.deploy.ports import take_ports
 from exactmerge.durable import exists
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.ledger import Snapshot, Transaction
+from exactmerge.rounds.state.ledger import Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.etcd_gateway import CallFailed
@@ -102,7 +102,7 @@ async def snapshot_at(config: MemberConfig, url: str) -> Snapshot:
 
 
 def _is_unused(data: Path) -> bool:
-    """Whether etcd's first start was cut short. An etcd that outlives its supervisor goes on with the mark in place."""
+    """Whether etcd's first start was cut short. One that outlives its supervisor goes on with the marker in place."""
     if not exists(data / UNUSED) or LogReader(data).read().position[1]:
         return False
     with suppress(FileNotFoundError, *_SENSELESS):

@@ -21,7 +21,7 @@ from exactmerge.deploy.member.running import GREET_S, STOP_S, Member
 from exactmerge.deploy.owners import require_access
 from exactmerge.deploy.ports import require_free
 from exactmerge.errors import Refused
-from exactmerge.rounds.ledger import Snapshot
+from exactmerge.rounds.state.ledger import Snapshot
 from exactmerge.server.ledger.supervisors import Health
 
 log = logging.getLogger(__name__)

@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import BEST, HELD, OPEN_REQUESTS, ScoreRequest, Which
-from exactmerge.rounds import key_of, obstacles, returning
 from exactmerge.rounds.admin import logged
-from exactmerge.rounds.facts import Ask, Asked
-from exactmerge.rounds.ledger import Put, Transaction
+from exactmerge.rounds.review import obstacles, returning
 from exactmerge.rounds.scores.filing import had_another_merge, shown_to
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Ask, Asked
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
 
 SHOWN_ROUNDS = 64  # of which the ledger remembers that a site fetched a merge that was then withdrawn
 

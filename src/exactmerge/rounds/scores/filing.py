@@ -6,11 +6,13 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import books, charges, key_of, participation, refusals, settings, tokens
-from exactmerge.rounds.facts import Enrolment, Generation, Version
-from exactmerge.rounds.ledger import Guard, NotWritten, Put, Transaction
+from exactmerge.rounds import charges, participation, refusals, settings
+from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import books, key_of
+from exactmerge.rounds.state.facts import Enrolment, Generation, Version
+from exactmerge.rounds.state.ledger import Guard, NotWritten, Put, Transaction
+from exactmerge.rounds.state.view import Model, View
 
 BOOK = "scores"
 TURNS_A_LIFE = 1 << 32  # A restore may lack some rows, and its turns must still come after those of the others.

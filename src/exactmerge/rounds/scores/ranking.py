@@ -13,14 +13,14 @@ from msgspec.structs import asdict, replace
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import Goal
 from exactmerge.limits import PLATEAU
-from exactmerge.rounds import books, key_of
 from exactmerge.rounds.admin import logged
-from exactmerge.rounds.facts import Ranking
-from exactmerge.rounds.ledger import Put, Transaction
-from exactmerge.rounds.retention import SETTLED
+from exactmerge.rounds.cluster.retention import SETTLED
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Column, Sheet, mean
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import books, key_of
+from exactmerge.rounds.state.facts import Ranking
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
 
 TIE = 1e-12  # of the largest value: means that differ by less differ only by their rounding
 UNBEATEN = 3  # the most former bests that are kept

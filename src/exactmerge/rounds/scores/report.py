@@ -6,7 +6,7 @@ from collections.abc import Container, Sequence
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.scores import Goal, ScoreReport, SiteScores, VersionScores
 from exactmerge.rounds.scores.sheets import Sheet, mean
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 
 
 def _goal(model: Model, asked: str | None, values: Counter[str]) -> Goal:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from exactmerge.formats.scores import Score, State
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 
 
 class Line(Struct, frozen=True, array_like=True, gc=False):

@@ -3,8 +3,8 @@
 from msgspec import Struct
 
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds import status
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.reports import status
+from exactmerge.rounds.state.view import Model, View
 
 MOST_BOXES = 600
 

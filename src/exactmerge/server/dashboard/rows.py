@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.review import RoundReport, SiteReport
 from exactmerge.rounds import sampling
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.dashboard import names
 
 State = Literal["flagged", "lost", "excluded", "missing", "uploaded", "resting", "absent", "moved", "revoked"]

@@ -7,8 +7,8 @@ from msgspec import Struct
 
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import OF_START, RoundReport, SiteReport
-from exactmerge.rounds import report
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.review import report
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.dashboard import rows, scatter
 from exactmerge.server.dashboard.rows import Row, Table, TableQuery
 from exactmerge.server.dashboard.scatter import Scatter

@@ -6,12 +6,14 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Role
 from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_hash, token_matches
 from exactmerge.formats.people import ROOT
-from exactmerge.rounds import admin, obstacles, takeover, tokens
-from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds import admin
+from exactmerge.rounds.identity import takeover, tokens
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
+from exactmerge.server.gateway.admin_changes import request_name
 from exactmerge.server.gateway.call import Access, Call, Route
-from exactmerge.server.gateway.changing import request_name
 from exactmerge.server.gateway.renewing import check_expiry
 
 _NO_TOKEN = "0" * 64

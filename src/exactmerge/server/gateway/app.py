@@ -17,52 +17,51 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
 from exactmerge.formats.staging import STAGED_HEADER
-from exactmerge.rounds import placement, trail
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.state import audit_log
 from exactmerge.server import host
-from exactmerge.server.gateway import (
-    access,
-    archive,
+from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.gateway import access, access_log, relaying
+from exactmerge.server.gateway.call import BYTES, Access, BadRange, Call, HeadersSent, Route
+from exactmerge.server.gateway.overload.fair_share import CROWD, Crowd
+from exactmerge.server.gateway.routes import (
     backups,
     cluster,
-    creating,
     dashboard,
     downloads,
+    erasure,
     fleet,
     internal,
-    leaving,
+    log_reading,
     metrics,
+    model_creation,
     models,
     multipart,
     openapi,
     people,
     proxied,
-    reading_log,
     receipts,
-    recovering,
-    refusing,
-    relaying,
-    reviewing,
-    taking_over,
+    recovery,
+    review,
+    takeover,
+    tar_pull,
     uploads,
-    watching,
-    withdrawing,
+    withdrawal,
 )
-from exactmerge.server.gateway.call import BYTES, Access, BadRange, Call, HeadersSent, Route
-from exactmerge.server.gateway.crowding import CROWD, Crowd
 from exactmerge.server.gateway.scores.routes import routes as score_routes
 from exactmerge.server.gateway.services import ANSWER_WAITS_S, Services
-from exactmerge.server.store.mirror import ACTOR
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.gateway.upload import final_refusals
+from exactmerge.server.replica.mirror import ACTOR
 from exactmerge.wire.transport import Transport
 
 # The router tries a model's routes in this order, so those of a round come first.
 ROUTES: list[Route] = [
     route
-    for part in (uploads, archive, downloads, cluster, creating, models, fleet, multipart, receipts, internal)
+    for part in (uploads, tar_pull, downloads, cluster, model_creation, models, fleet, multipart, receipts, internal)
     for route in part.routes
 ]
-ROUTES += [*reviewing.routes, *recovering.routes, *taking_over.routes, *withdrawing.routes]
-ROUTES += [*people.routes, *leaving.routes, *reading_log.routes]
+ROUTES += [*review.routes, *recovery.routes, *takeover.routes, *withdrawal.routes]
+ROUTES += [*people.routes, *erasure.routes, *log_reading.routes]
 ROUTES += score_routes
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
@@ -180,7 +179,7 @@ async def _answer(call: Call, route: Route) -> web.StreamResponse:
         call.services.presence.see((call.generation.model_id, call.site), call.request.headers.get(PRESENCE_HEADER))
     async with crowd.requests.claim(1, 0) if call.site else nullcontext():
         with _one_of_a_few(call, route), _using_up_staged(call, route):
-            value = await (refusing.final(call, route.answer_to) if route.final else route.answer_to(call))
+            value = await (final_refusals.final(call, route.answer_to) if route.final else route.answer_to(call))
     await _save_witness(call, route, value)
     if call.site:
         crowd.note_served(call.caller, route.name)
@@ -244,8 +243,8 @@ async def _earlier_answers(transport: asyncio.Transport | None) -> None:
         await sent.wait()
 
 
-def _actor_of(reference: "weakref.ref[Call]") -> trail.Actor:
-    return call.actor if (call := reference()) else trail.Actor(trail.NODE)
+def _actor_of(reference: "weakref.ref[Call]") -> audit_log.Actor:
+    return call.actor if (call := reference()) else audit_log.Actor(audit_log.NODE)
 
 
 def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
@@ -255,12 +254,12 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
         except Exception as error:
             return await fail(call, error)
         if call.admin:
-            await watching.note_outcome(call, route, response.status)
+            await access_log.note_outcome(call, route, response.status)
         return response
 
     async def fail(call: Call, error: Exception) -> web.StreamResponse:
         response = _failure(call, route, error)
-        await watching.note_outcome(call, route, response.status, error)
+        await access_log.note_outcome(call, route, response.status, error)
         return response
 
     async def handle(request: web.Request) -> web.StreamResponse:

@@ -19,11 +19,11 @@ from exactmerge.formats.names import named_in, token_hash
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.renewals import split_renewal
 from exactmerge.formats.staging import STAGED_HEADER, Staged
-from exactmerge.rounds import trail
-from exactmerge.rounds.facts import Generation
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.scores import filing
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state import audit_log
+from exactmerge.rounds.state.facts import Generation
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.clock import Reading
 from exactmerge.server.gateway.services import Services
@@ -109,11 +109,11 @@ class Call:
         return None if named is None else Staged.parse(named)
 
     @property
-    def actor(self) -> trail.Actor:
-        name = self.admin or (trail.SITE if self.site else trail.UNKNOWN)
+    def actor(self) -> audit_log.Actor:
+        name = self.admin or (audit_log.SITE if self.site else audit_log.UNKNOWN)
         # A proxy adds to the end, so that is the part to keep.
         claimed = ",".join(self.request.headers.getall("X-Forwarded-For", ()))[-FORWARDED_CHARACTERS:]
-        return trail.Actor(name, self._address or self._peer(), ascii(claimed)[1:-1])
+        return audit_log.Actor(name, self._address or self._peer(), ascii(claimed)[1:-1])
 
     def _peer(self) -> str:
         with suppress(OSError):
@@ -283,7 +283,7 @@ class Route:
     body: Any = None  # a type for JSON, or a media type
     answer: Any = None  # likewise
     current: bool = True  # whether the node first makes sure that its view of the ledger is current
-    final: bool = False  # whether a refusal is first recorded against the site; see refusing.py
+    final: bool = False  # whether a refusal is first recorded against the site; see final_refusals.py
 
     async def answer_to(self, call: Call) -> object:
         if self.access not in (Access.ANYONE, Access.PEER):  # A peer may run a later release.

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Usage
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.waiting import spawn
 
 AGREE_S = 60.0  # Clocks that differ by no more count as one.
 FRESH_S = 1.0  # for which callers share a reading

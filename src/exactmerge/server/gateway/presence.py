@@ -10,7 +10,7 @@ import msgspec
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.presence import ONLOOKER, Doing
-from exactmerge.rounds.sightings import Key, News, Sightings
+from exactmerge.rounds.reports.sightings import Key, News, Sightings
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 

@@ -6,8 +6,8 @@ import hmac
 from contextlib import suppress
 
 from exactmerge.errors import Unavailable
-from exactmerge.rounds.lineage import Position
-from exactmerge.rounds.witness import Witness
+from exactmerge.rounds.archive.witness import Witness
+from exactmerge.rounds.state.lineage import Position
 from exactmerge.server.gateway.services import Services
 
 DIGITS = 32  # of the signature

@@ -1,10 +1,10 @@
-"""Refuses a site's token that has expired, and renews one that is due. The rules are in rounds/expiry.py."""
+"""Refuses a site's token that has expired, and renews one that is due. The rules are in rounds/identity/expiry.py."""
 
 from itertools import islice
 
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import RENEWAL_HEADER
-from exactmerge.rounds import expiry
+from exactmerge.rounds.identity import expiry
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Call
 from exactmerge.server.gateway.services import Services
@@ -53,15 +53,15 @@ def renew(call: Call) -> float | None:
     return end
 
 
-async def heed_other_seals(services: Services, lifetime_s: float = 0) -> None:
+async def heed_other_signatures(services: Services, lifetime_s: float = 0) -> None:
     now = (await services.clock.read()).latest
-    await services.mirror.transact(lambda view: expiry.heed_other_seals(view, now, lifetime_s))
+    await services.mirror.transact(lambda view: expiry.heed_other_signatures(view, now, lifetime_s))
 
 
 async def note_seen(services: Services) -> None:
     """What a failure or a restart loses is seen again at the site's next poll."""
     if expiry.lacks_own_key(services.view) and services.store.holdings.incarnation:  # By then no older node runs.
-        await heed_other_seals(services)
+        await heed_other_signatures(services)
     seen = services.renewals_seen
     if batch := {named: seen.pop(named) for named in list(islice(seen, NOTED_AT_ONCE))}:
         await services.mirror.transact(lambda view: expiry.note_seen(view, batch))

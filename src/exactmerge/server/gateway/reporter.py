@@ -5,10 +5,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from exactmerge.errors import Refused
-from exactmerge.rounds import still
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import frozen_view
+from exactmerge.rounds.state.view import Model, View
 from exactmerge.server.host import Threads
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.replica.mirror import Mirror
 
 T = TypeVar("T")
 
@@ -24,7 +24,7 @@ class Reporter:
 
     async def read(self, work: Callable[[View], T]) -> T:
         async with self._turn:
-            return await self._thread.run(work, still.of(self._mirror.view))
+            return await self._thread.run(work, frozen_view.of(self._mirror.view))
 
     async def read_model(self, model: Model, work: Callable[[View, Model], T]) -> T:
         """Of this very model, since the caller may have read its layout or its receipts."""

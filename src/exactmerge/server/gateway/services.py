@@ -16,25 +16,26 @@ from exactmerge.formats.api import Usage
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
-from exactmerge.rounds import key_of, placement
-from exactmerge.rounds.view import View
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
-from exactmerge.server.gateway.admission import Admission
-from exactmerge.server.gateway.clerk import Clerk
+from exactmerge.server.asyncio_tools import Budget
+from exactmerge.server.gateway.audit_writer import AuditWriter
 from exactmerge.server.gateway.clock import Clock
-from exactmerge.server.gateway.company import Company
+from exactmerge.server.gateway.overload.admission import Admission
 from exactmerge.server.gateway.presence import Presence
 from exactmerge.server.gateway.reporter import Reporter
 from exactmerge.server.gateway.scores.desk import Desk
 from exactmerge.server.gateway.scores.standings import Standings
-from exactmerge.server.gateway.staging import Staging
 from exactmerge.server.gateway.timings import Timings
+from exactmerge.server.gateway.upload.staging import Staging
+from exactmerge.server.gateway.upload.upload_batches import UploadBatches
 from exactmerge.server.host import Credentials, Threads
+from exactmerge.server.replica.mirror import CURRENT_FOR_S, Mirror
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
-from exactmerge.server.store.mirror import CURRENT_FOR_S, Mirror
-from exactmerge.server.store.waiting import Budget
 from exactmerge.server.workers import Workers, memory_of
 
 # For the witness to be saved. An admin must be able to drain a node whose disk hangs, and sites to read from it.
@@ -68,8 +69,8 @@ class Services:
     timings: Timings = field(default_factory=Timings)
 
     @cached_property
-    def clerk(self) -> Clerk:
-        return Clerk(self.store)
+    def audit_writer(self) -> AuditWriter:
+        return AuditWriter(self.store)
 
     @cached_property
     def clock(self) -> Clock:
@@ -80,8 +81,8 @@ class Services:
         return Staging(self.store)
 
     @cached_property
-    def company(self) -> Company:
-        return Company(self.store.writer, self.admission)
+    def upload_batches(self) -> UploadBatches:
+        return UploadBatches(self.store.writer, self.admission)
 
     @cached_property
     def desk(self) -> Desk:
@@ -150,7 +151,7 @@ class Services:
 
         Large uploads are slower than the least rate of returns, so more returns would only be more refusals.
         """
-        return min(NODES_TRIED, max(1, len(self.view.fit))) if self.company.has_a_crowd else 1
+        return min(NODES_TRIED, max(1, len(self.view.fit))) if self.upload_batches.has_a_crowd else 1
 
     def check_serving(self) -> None:
         if (

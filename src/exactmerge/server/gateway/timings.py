@@ -4,7 +4,7 @@ from functools import cache
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, disable_created_metrics
 
-from exactmerge.rounds.history import Steps
+from exactmerge.rounds.reports.history import Steps
 from exactmerge.server import host
 
 ROUNDS = 4  # of each model, after which a site that has still not fetched a version is no longer waited for

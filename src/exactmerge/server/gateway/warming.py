@@ -6,12 +6,12 @@ from contextlib import suppress
 
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.manifest import Result
-from exactmerge.rounds import placement
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Address, Catalog, PieceCache, address_in
-from exactmerge.server.store.waiting import all_of
 
 LANES = 12
 EARLY_LANES = 4  # before the publish, while the holders may still be making and copying results

@@ -3,7 +3,7 @@
 from collections import Counter
 
 from exactmerge.errors import Refused
-from exactmerge.rounds.ledger import MOST_OPERATIONS, Delete, NotWritten, Put, Transaction, Write
+from exactmerge.rounds.state.ledger import MOST_OPERATIONS, Delete, NotWritten, Put, Transaction, Write
 
 CALL_DEADLINE_S = 5.0
 MOST_BYTES = 1_500_000  # Of one transaction's keys and values. etcd takes 1.5 MiB, framing included.

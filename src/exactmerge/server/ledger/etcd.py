@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.ledger import Change, Snapshot, Transaction
+from exactmerge.rounds.state.ledger import Change, Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction

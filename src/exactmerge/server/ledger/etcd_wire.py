@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from exactmerge.rounds.ledger import Change, Delete, Guard, Is, Put, Reached, Transaction, Write
+from exactmerge.rounds.state.ledger import Change, Delete, Guard, Is, Put, Reached, Transaction, Write
 from exactmerge.server.ledger.bounds import prefix_end
 
 ROOT = b"/exactmerge/"

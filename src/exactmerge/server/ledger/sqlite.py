@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.ledger import Change, Snapshot, Transaction
+from exactmerge.rounds.state.ledger import Change, Snapshot, Transaction
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.sqlite_tables import Tables
 from exactmerge.server.ledger.sqlite_writer import Call, WriterProcess

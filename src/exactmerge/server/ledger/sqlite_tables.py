@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.rounds.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction, Write
+from exactmerge.rounds.state.ledger import Change, Guard, Is, Put, Reached, Snapshot, Transaction, Write
 from exactmerge.server.ledger.bounds import prefix_end
 
 FORMAT = 1

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future, wait
 from typing import TypeVar
 
+from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Pool
-from exactmerge.server.store.waiting import Budget
 
 T = TypeVar("T")
 R = TypeVar("R")

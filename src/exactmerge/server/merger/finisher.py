@@ -6,21 +6,22 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from exactmerge import failpoints
-from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import RETURN_S
 from exactmerge.flow.memory import finishing_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
-from exactmerge.rounds import gaps, rules
-from exactmerge.rounds.facts import Recorded
+from exactmerge.rounds import rules
+from exactmerge.rounds.cluster import gaps
+from exactmerge.rounds.state.facts import Recorded
+from exactmerge.server.asyncio_tools import persist
 from exactmerge.server.merger import results
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.keeping import worth_keeping
 from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.tools import Tools
-from exactmerge.server.store.waiting import persist
 
 # Up to this, a matrix is finished in a worker process. Beyond it, its calls are long enough for threads.
 SMALL_WEIGHTS = 1 << 21

@@ -14,12 +14,12 @@ from exactmerge.flow.constants import GATHER_BYTES, GATHER_S, WAVE_LOOK_S, WAVES
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import ROW
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import Signal, spawn
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.slices import read_slices
-from exactmerge.server.store.waiting import Signal, spawn
 
 # A wave takes a request to each holder, so it has so many uploads for each so many nodes, up to so many times.
 WAVE_UPLOADS, WAVE_NODES, MOST_TIMES = 256, 6, 4

@@ -7,10 +7,10 @@ from functools import partial
 from exactmerge.arithmetic.types import Head
 from exactmerge.flow.memory import Urgency
 from exactmerge.formats.layout import Layout
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
+from exactmerge.server.asyncio_tools import all_of, persist, spawn
 from exactmerge.server.merger import results
 from exactmerge.server.merger.tools import Tools
-from exactmerge.server.store.waiting import all_of, persist, spawn
 
 
 class Inputs:

@@ -7,22 +7,22 @@ from collections.abc import AsyncIterator, Collection
 from contextlib import aclosing, asynccontextmanager
 from functools import partial
 
-from exactmerge.arithmetic.accumulate import Accumulator
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.errors import ExactMergeError
 from exactmerge.flow.constants import LONGEST_PAUSE_S, SAMPLES, TICK_S
 from exactmerge.flow.memory import Urgency, few_components, record_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
-from exactmerge.rounds import gaps, placement
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.cluster import gaps, placement
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import all_of, spawn
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.following import Shares, follow
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.summing import Sums
 from exactmerge.server.merger.tools import Tools
-from exactmerge.server.store.waiting import all_of, spawn
 
 OUT_OF_MEMORY = "the node runs out of memory: raise its limit, or set memory_bytes well below that"
 

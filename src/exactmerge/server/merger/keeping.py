@@ -1,4 +1,4 @@
-"""Keeps the shards that a node has made for the next round, in which it will be dealt the same ones."""
+"""Keeps the shards that a node has made for the next round, in which it will be assigned the same ones."""
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial

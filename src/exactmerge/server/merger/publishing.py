@@ -9,9 +9,12 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Manifest, Origin
 from exactmerge.formats.pack import digest
-from exactmerge.rounds import key_of, placement, report, rules, sampling
-from exactmerge.rounds.facts import Recorded, Round
-from exactmerge.rounds.view import Model
+from exactmerge.rounds import rules, sampling
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.review import report
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Recorded, Round
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog

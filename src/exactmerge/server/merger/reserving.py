@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 from exactmerge.flow.memory import Reservation, evictions
-from exactmerge.server.store.waiting import Signal
+from exactmerge.server.asyncio_tools import Signal
 
 
 @dataclass(frozen=True, eq=False)

@@ -7,12 +7,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactmerge.arithmetic.accumulate import Accumulator
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, typical_step
 from exactmerge.arithmetic.head import first_head
-from exactmerge.arithmetic.means import Mean
 from exactmerge.arithmetic.signs import signed
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.means import Mean
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.codec.finishing import Finished, finish_matrix, finish_tile
 from exactmerge.codec.shard import bases_in, grid_of, heads_in
@@ -21,7 +21,7 @@ from exactmerge.formats.manifest import Against, Kind
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds import rules
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.merger.keeping import AtHand
 from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack, pack_first
 from exactmerge.server.merger.packing import PackedResult as PackedResult

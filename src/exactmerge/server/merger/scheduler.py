@@ -1,4 +1,4 @@
-"""Keeps a node's jobs in step with the shards that it is dealt, and with those that it repeats."""
+"""Keeps a node's jobs in step with the shards that it is assigned, and with those that it repeats."""
 
 import asyncio
 import logging
@@ -7,19 +7,19 @@ from itertools import groupby
 
 from exactmerge.flow.constants import LOOK_S, TICK_S
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.flow.repeating import Progress, most_repeats
+from exactmerge.flow.speculation import Progress, most_repeats
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
-from exactmerge.rounds import gaps, placement
-from exactmerge.rounds.dealing import NO_HAND, Dealer
-from exactmerge.rounds.facts import Round
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.cluster import gaps, placement
+from exactmerge.rounds.cluster.shard_assignment import NO_SHARDS, Assigner
+from exactmerge.rounds.state.facts import Round
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import all_of, forever, spawn
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.lookout import Lookout
 from exactmerge.server.merger.tools import Tools
-from exactmerge.server.store.waiting import all_of, forever, spawn
 
 SLICE_BYTES = 16 * MIB  # the most of one upload that a job reads at once, unless one part takes more
 MOST_PARTS = 256  # of one job, whose requests list them in a URL
@@ -73,7 +73,7 @@ class Scheduler:
 
     def __init__(self, tools: Tools, name: str, layout: Layout) -> None:
         self._tools, self._name, self._layout, self._mirror = tools, name, layout, tools.store.mirror
-        self._dealer, self._hand = Dealer(name, layout, tools.store.node), NO_HAND
+        self._assigner, self._assigned = Assigner(name, layout, tools.store.node), NO_SHARDS
         self._jobs: dict[Job, asyncio.Task[None]] = {}
         self._lookout = Lookout(tools.store, self._model, layout)
 
@@ -102,8 +102,10 @@ class Scheduler:
         self._arrange()
         model, lookout, signals = self._model, self._lookout, self._mirror.signals(self._name)
         lookout.pace.note(host.now(), self._progress(model))
-        lookout.pace.learn(max((job.busy_s for job in self._jobs if not job.is_repeat), default=0), len(self._hand.own))
-        if self._hand.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
+        lookout.pace.learn(
+            max((job.busy_s for job in self._jobs if not job.is_repeat), default=0), len(self._assigned.own)
+        )
+        if self._assigned.seats < 2 or (model.round.open and not self._repeated() and lookout.all_are_level(model)):
             await signals.changed.wait(None)
         elif placement.unreachable_inputs(self._mirror.view, model):  # No other node would get further.
             await signals.changed.wait(RESTART_S)
@@ -118,7 +120,7 @@ class Scheduler:
 
     def _repeated(self) -> list[int]:
         """In the order in which they were begun. A sum whose owner has come back is a repeat like any other."""
-        return [shard for job in self._jobs for shard in sorted(job.shards - self._hand.own)]
+        return [shard for job in self._jobs for shard in sorted(job.shards - self._assigned.own)]
 
     def _progress(self, model: Model) -> Progress:
         """Tiles that lack both memory and their heads do not count, or the node would never repeat those heads."""
@@ -131,14 +133,14 @@ class Scheduler:
 
     def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
         tools, view, model = self._tools, self._mirror.view, self._model
-        hand = self._hand = NO_HAND if tools.store.health.is_degraded() else self._dealer.hand(view)
+        assigned = self._assigned = NO_SHARDS if tools.store.health.is_degraded() else self._assigner.shards_in(view)
         if not _same_work(self._lookout.round, model.round):
             self._lookout = Lookout(tools.store, model, self._layout)
             self._keep(set())
             tools.kept.forget(self._name, but_for=model.version)
-        self._lookout.take(hand)
-        own = gaps.missing(view, model, hand.own)
-        repeats = [*self._repeated(), *behind] if not model.round.open or (hand.seats and model.accepted) else []
+        self._lookout.take(assigned)
+        own = gaps.missing(view, model, assigned.own)
+        repeats = [*self._repeated(), *behind] if not model.round.open or (assigned.seats and model.accepted) else []
         needed = gaps.missing(view, model, set(repeats)).difference(own, caught_up)
         repeats = self._within_bounds([shard for shard in repeats if shard in needed])
         self._keep(own.union(repeats))
@@ -150,7 +152,7 @@ class Scheduler:
 
     def _within_bounds(self, repeats: list[int]) -> list[int]:
         """Heads have a bound of their own, or tiles that wait for one could keep it out."""
-        most = most_repeats(len(self._hand.own), self._tools.cores, self._model.round.open)
+        most = most_repeats(len(self._assigned.own), self._tools.cores, self._model.round.open)
         heads = [shard for shard in repeats if not self._layout.shards[shard].tiles]
         return heads[:most] + [shard for shard in repeats if self._layout.shards[shard].tiles][:most]
 

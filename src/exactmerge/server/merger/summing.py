@@ -5,8 +5,8 @@ from functools import partial
 from itertools import chain, islice
 from typing import Any
 
-from exactmerge.arithmetic.accumulate import Accumulator
-from exactmerge.arithmetic.counts import Counts
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import RUN_VALUES, Parsed, decode_to_merge, in_runs
 from exactmerge.formats.layout import Layout

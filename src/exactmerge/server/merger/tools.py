@@ -6,7 +6,8 @@ from typing import Protocol
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.manifest import Receipt
-from exactmerge.rounds.facts import Round
+from exactmerge.rounds.state.facts import Round
+from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.merger.keeping import Kept
@@ -14,7 +15,6 @@ from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
-from exactmerge.server.store.waiting import Budget
 from exactmerge.server.workers import Workers
 
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.

@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from contextlib import AbstractAsyncContextManager
 
 from exactmerge.loops import new_loop
-from exactmerge.rounds.ledger import Ledger
+from exactmerge.rounds.state.ledger import Ledger
 
 
 class AsideLoops:

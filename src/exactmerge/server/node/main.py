@@ -19,8 +19,9 @@ from exactmerge.flow.files import check_enough
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.loops import new_loop
 from exactmerge.machine import memory_limit
-from exactmerge.rounds import erasure
-from exactmerge.rounds.ledger import Ledger
+from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.state.ledger import Ledger
+from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
 from exactmerge.server.ledger.etcd import EtcdLedger
@@ -32,8 +33,7 @@ from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
 from exactmerge.server.node.seats import Seats
 from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process
-from exactmerge.server.store.mirror import NEW_LEDGER
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.replica.mirror import NEW_LEDGER
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
 from exactmerge.wire.listener import Listener

@@ -8,18 +8,19 @@ from functools import partial
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.documents import encode
-from exactmerge.rounds import admin, key_of
-from exactmerge.rounds.facts import Cluster, Member
-from exactmerge.rounds.ledger import Delete, Is, Ledger, Put, Transaction
-from exactmerge.rounds.obstacles import listed
-from exactmerge.rounds.view import View
-from exactmerge.rounds.witness import RECOVERY_HAS_BEGUN
+from exactmerge.rounds import admin
+from exactmerge.rounds.archive.witness import RECOVERY_HAS_BEGUN
+from exactmerge.rounds.review.obstacles import listed
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Cluster, Member
+from exactmerge.rounds.state.ledger import Delete, Is, Ledger, Put, Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import persist
 from exactmerge.server.host import Aside
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.seats import Seats
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.waiting import persist
 
 LEASE_S = 3
 BEAT_S = 0.5

@@ -15,17 +15,20 @@ from exactmerge.flow.constants import LEAST_SLOT_BYTES, TICK_S
 from exactmerge.flow.files import FilePlan
 from exactmerge.flow.memory import head_bytes, plan_for
 from exactmerge.formats.names import token_hash
-from exactmerge.rounds import going_back, migration, participation, trail
-from exactmerge.rounds.facts import Generation
-from exactmerge.rounds.view import Model
+from exactmerge.rounds import participation
+from exactmerge.rounds.archive import going_back, migration
+from exactmerge.rounds.state import audit_log
+from exactmerge.rounds.state.facts import Generation
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import Budget, all_of, cancel_spawned, forever, persist, spawn
 from exactmerge.server.gateway import renewing
-from exactmerge.server.gateway.admission import Admission
 from exactmerge.server.gateway.app import build_app
-from exactmerge.server.gateway.crowding import Crowd
-from exactmerge.server.gateway.dashboard import keep_history
-from exactmerge.server.gateway.door import Door
+from exactmerge.server.gateway.overload.admission import Admission
+from exactmerge.server.gateway.overload.fair_share import Crowd
+from exactmerge.server.gateway.overload.load_shedding import LoadShedder
 from exactmerge.server.gateway.reporter import Reporter
+from exactmerge.server.gateway.routes.dashboard import keep_history
 from exactmerge.server.gateway.scores.ranker import Ranker
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
@@ -38,15 +41,14 @@ from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.node.openings import keep_openings, load_openings
 from exactmerge.server.node.seats import Seats
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.care.upkeep import Upkeep
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.disk import Disk
-from exactmerge.server.store.memory import load_witness
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
-from exactmerge.server.store.upkeep import Upkeep
-from exactmerge.server.store.waiting import Budget, all_of, cancel_spawned, forever, persist, spawn
+from exactmerge.server.store.witness.ledger_checkpoint import load_witness
 
 STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
 WAITING_THREADS = 48  # Many, because most of them are waiting for a sync.
@@ -117,7 +119,7 @@ class Node:
     async def start(self) -> Callable[[], asyncio.Protocol]:
         """Returns the factory of a protocol for each connection."""
         await self._runner.setup()
-        return Door(cast(web.Server, self._runner.server), self.services, self._crowd)
+        return LoadShedder(cast(web.Server, self._runner.server), self.services, self._crowd)
 
     def _each_core_s(self) -> float:
         return (self._host.cpu_s() + self._host.workers.cpu_s()) / self._tools.cores
@@ -170,7 +172,7 @@ class Node:
             await asyncio.wait([mirroring])
             with suppress(Unavailable, TimeoutError):
                 await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
-                await asyncio.wait_for(services.clerk.save_last(), STOP_S)
+                await asyncio.wait_for(services.audit_writer.save_last(), STOP_S)
                 await asyncio.wait_for(services.presence.save(), STOP_S)
             await self.store.peers.close()
 
@@ -178,7 +180,7 @@ class Node:
 async def _work(membership: Membership, tools: Tools, services: Services) -> None:
     await membership.take_up(services.hold_back)
     await persist(partial(tools.store.memory.take_up, services.hold_back), "reading this node's notes")
-    for rule in (migration.next_write, trail.chain_loose_lines):
+    for rule in (migration.next_write, audit_log.chain_loose_lines):
         while rule(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, rule), "migrating the ledger")
     for plan in (participation.numbering, partial(going_back.upgrade, now=host.wall())):
@@ -198,7 +200,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
         forever(lambda: renewing.note_seen(services), renewing.NOTE_EVERY_S, "noting renewals of tokens"),
         forever(services.presence.keep, 0, "keeping the sites' presence"),
-        forever(services.clerk.flush, 1, "logging refused calls"),
+        forever(services.audit_writer.flush, 1, "logging refused calls"),
         Upkeep(tools.store).run(),
         _tend_models(tools, services),
     )

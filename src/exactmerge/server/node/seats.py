@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from exactmerge.errors import Refused
 from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.etcd_gateway import Gateway
-from exactmerge.server.store.mirror import NEW_LEDGER, Mirror
+from exactmerge.server.replica.mirror import NEW_LEDGER, Mirror
 
 MOVED_TO = "_EXACTMERGE_LEDGER_MOVED_TO"  # the variable in which a node that starts afresh keeps the new URLs
 LOOK_S = 2.0

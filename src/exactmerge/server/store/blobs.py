@@ -1,14 +1,14 @@
 """The parts of a node's blob store, put together."""
 
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.health import Health
-from exactmerge.server.store.hearing import Hearing
 from exactmerge.server.store.holdings import Holdings
-from exactmerge.server.store.memory import Memory
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.reading import Reader
+from exactmerge.server.store.witness.ledger_checkpoint import Memory
+from exactmerge.server.store.witness.rollback_detection import Hearing
 from exactmerge.server.store.writing import Writer
 
 

@@ -23,10 +23,10 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.view import Model
+from exactmerge.server.asyncio_tools import Signal, spawn
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.waiting import Signal, spawn
 
 T = TypeVar("T")
 

@@ -15,16 +15,16 @@ from exactmerge.flow.hangs import Read
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.room import Request, Reserve
+from exactmerge.rounds.cluster.disk_room import Request, Reserve
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
 from exactmerge.server.store.crew import Crew
 from exactmerge.server.store.fresh import Fresh
 from exactmerge.server.store.hanging import Reads, WatchedFile
 from exactmerge.server.store.meter import Meter
-from exactmerge.server.store.waiting import spawn
 from exactmerge.server.workers import Workers
 
 T = TypeVar("T")

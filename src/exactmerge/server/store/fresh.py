@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from exactmerge.flow.recent import Recent
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
 
 KEPT_BYTES = 24 * MIB  # some seconds of the smallest, at a node's best rate
 

@@ -11,9 +11,9 @@ from exactmerge.arithmetic.types import Head
 from exactmerge.flow.memory import head_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
+from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.store.catalog import Catalog
-from exactmerge.server.store.waiting import spawn
 
 READ_AHEAD = 8  # shards that have heads
 

@@ -14,15 +14,16 @@ from exactmerge.flow.probes import Probes
 from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
 from exactmerge.flow.troubles import Troubles
-from exactmerge.rounds import key_of, placement
-from exactmerge.rounds.facts import BlobId, Presence
-from exactmerge.rounds.status import round_key, trouble_key
-from exactmerge.rounds.view import View
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.reports.status import round_key, trouble_key
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import BlobId, Presence
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import stopwatch
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 
 log = logging.getLogger(__name__)

@@ -11,14 +11,14 @@ from typing import Literal
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.flow.constants import RECHECK_S, RECHECK_SHARE, UNREADABLE_S
 from exactmerge.formats.pack import Checker
-from exactmerge.rounds import retention
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.ledger import Transaction
-from exactmerge.rounds.view import View
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.disk import SHORTAGES, STEP_BYTES, Disk, header_of, read_exactly
-from exactmerge.server.store.mirror import Mirror
-from exactmerge.server.store.waiting import spawn
 
 # Of one copy. "damaged": its bytes are wrong, or it is gone though the ledger lists it. "absent": the node has none,
 # and need not. "unknown": it could not be read just now, which says nothing about its bytes.

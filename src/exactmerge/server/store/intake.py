@@ -11,7 +11,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.admission import Stream
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Checker, Digests, Header
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server import host
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.gathering import Body

@@ -35,10 +35,10 @@ from exactmerge.flow.retrying import Allowance
 from exactmerge.formats.api import Problem
 from exactmerge.formats.documents import decode
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.lanes import Lane, Unreachable
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.transfers import StepKind, Steps, Transfer
-from exactmerge.server.store.waiting import spawn
 
 T = TypeVar("T")
 

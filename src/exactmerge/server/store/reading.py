@@ -11,16 +11,16 @@ from aiohttp import ClientResponse
 from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.pack import Header
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server.asyncio_tools import Blocked, spawn
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.holdings import Finding, Holdings
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Attempt, Peers
 from exactmerge.server.store.transfers import Transfer
-from exactmerge.server.store.waiting import Blocked, spawn
 
 T = TypeVar("T")
 

@@ -10,14 +10,14 @@ from itertools import accumulate, pairwise
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
 from exactmerge.formats.pack import SMALL_BYTES, Buffer, Header
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server.asyncio_tools import all_of, persist
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.intake import Cut
 from exactmerge.server.store.lanes import Unreachable
 from exactmerge.server.store.peers import NoneLeft
 from exactmerge.server.store.transfers import Transfer
-from exactmerge.server.store.waiting import all_of, persist
 
 BATCH_BLOBS = 64  # Their names take 5.6 kB of the request's line.
 

@@ -5,7 +5,7 @@ from typing import Literal
 
 from exactmerge.flow import hedging
 from exactmerge.flow.constants import BRIEF_BYTES, HEDGE_S, STEP_BYTES
-from exactmerge.rounds.view import View
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
 
 StepKind = Literal["read", "send", "sync"]

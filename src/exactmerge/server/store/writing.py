@@ -12,20 +12,20 @@ from exactmerge.flow.constants import LARGE_BYTES
 from exactmerge.flow.staged import FIRST
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Buffer, Header
-from exactmerge.rounds import placement, retention, room
-from exactmerge.rounds.facts import BlobId, BlobKind, Placed
-from exactmerge.rounds.lineage import Position
-from exactmerge.rounds.room import Need, Request, Reserve
+from exactmerge.rounds.cluster import disk_room, placement, retention
+from exactmerge.rounds.cluster.disk_room import Need, Request, Reserve
+from exactmerge.rounds.state.facts import BlobId, BlobKind, Placed
+from exactmerge.rounds.state.lineage import Position
+from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.meter import Meters
-from exactmerge.server.store.mirror import Mirror
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.transfers import Transfer
-from exactmerge.server.store.waiting import spawn
 
 SEND_BYTES = limits.MIB // 2
 COLD_BYTES = 32 * limits.MIB  # A version's blob above this is not worth the page cache.
@@ -61,7 +61,7 @@ class Writer:
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
-        reserve = await self._check_can_hold(blob, size, need or room.need_of(self._mirror.view, blob, kind))
+        reserve = await self._check_can_hold(blob, size, need or disk_room.need_of(self._mirror.view, blob, kind))
         return self._disk.begin(blob, size, reserve, is_cold=kind == "version" and size > COLD_BYTES)
 
     async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> Reserve:
@@ -75,20 +75,20 @@ class Writer:
 
     async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> Reserve:
         """Returns what the write must leave free."""
-        reserve = room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
+        reserve = disk_room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
         if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
             await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))
         try:
             await self._disk.check_room(size, reserve, is_extra=need is Need.EXTRA, name=name)
         except Unavailable:
-            if room.is_for_a_round(self._mirror.view, need, model_id):
+            if disk_room.is_for_a_round(self._mirror.view, need, model_id):
                 self.refused[need] = Request(size, reserve)
             raise
         return reserve
 
     def room_for_uploads(self, model_id: str | None = None) -> int:
         """To this model, or to whichever has least."""
-        return self._disk.room_beside(room.reserve(self._mirror.view, self._node, Need.NEW, model_id))
+        return self._disk.room_beside(disk_room.reserve(self._mirror.view, self._node, Need.NEW, model_id))
 
     def check_quorum(self) -> None:
         view = self._mirror.view

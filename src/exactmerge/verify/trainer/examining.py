@@ -11,7 +11,7 @@ from torch import Tensor
 from exactmerge.arithmetic.types import FLOATS, Factors
 from exactmerge.checkpoints import passed_over
 from exactmerge.checkpoints.experts.factors import by_expert, pack
-from exactmerge.checkpoints.saved_config import check_held_config
+from exactmerge.checkpoints.peft.saved_config import check_held_config
 from exactmerge.errors import Refused
 from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Casts, Extra, Proof, Trained, Verdict, worst

@@ -12,12 +12,12 @@ from typing import Any
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook, register_optimizer_step_pre_hook
 
-from exactmerge.checkpoints.starting import ADAPTER_WEIGHTS
+from exactmerge.checkpoints.peft.starting import ADAPTER_WEIGHTS
 from exactmerge.verify import proofs, switch
 from exactmerge.verify.trainer import passing_hooks
 from exactmerge.verify.trainer.bypasses import noting_reads
 from exactmerge.verify.trainer.instances import instances_of
-from exactmerge.verify.trainer.sealing import seal
+from exactmerge.verify.trainer.proof_file import write_proof
 from exactmerge.verify.trainer.verifier import Verifier, dequantized, verifiers
 
 NOT_STEPPED = "no torch optimizer steps the adapter's own parameters"
@@ -42,7 +42,7 @@ def install() -> None:
     _after(BaseTuner, "__setstate__", lambda tuner, _: _models.add(tuner.model))
     _after(HfQuantizer, "remove_quantization_config", lambda _, model: dequantized.add(model))
     for kind in (PeftModel, PreTrainedModel):
-        _after(kind, "save_pretrained", _seal)
+        _after(kind, "save_pretrained", _save_proof)
         _after(kind, "load_adapter", lambda _, folder: proofs.note_loaded(Path(folder)))
     LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
     passing_hooks.install()
@@ -121,7 +121,7 @@ def _prove_all() -> None:
         verifier.prove()
 
 
-def _seal(model: Any, saved: str | Path) -> None:
+def _save_proof(model: Any, saved: str | Path) -> None:
     # PEFT puts each adapter but the default one into a folder of its name.
     folders = [Path(saved, name) for name in ("", *model.peft_config) if Path(saved, name, ADAPTER_WEIGHTS).exists()]
     own = [Verifier.of(part) for part in model.modules() if part in _models]
@@ -131,5 +131,5 @@ def _seal(model: Any, saved: str | Path) -> None:
     for folder in folders:
         for verifier in dict.fromkeys([*own, *verifiers]):  # A copy of a trained model has no run of its own.
             with contextlib.suppress(Exception):
-                if verifier.run and seal(folder, verifier.run):
+                if verifier.run and write_proof(folder, verifier.run):
                     break

@@ -13,7 +13,7 @@ from typing import Any
 import torch
 from msgspec.structs import replace
 
-from exactmerge.checkpoints.stamp import Stamp
+from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats import own_code
 from exactmerge.formats.proof import Extra, Proof, Verdict, new_training, proof_of, verdict_of

@@ -32,14 +32,14 @@ from msgspec.structs import replace
 from exactmerge.client import files
 from exactmerge.client.admin.backup.encrypted import STORED_NAME, read_key, unlocked
 from exactmerge.client.admin.backup.lanes import each_blob
-from exactmerge.client.admin.backup.store import MARK, Folder, Store, Unfetched
+from exactmerge.client.admin.backup.store import MARKER_SUFFIX, Folder, Store, Unfetched
 from exactmerge.errors import Damaged, ExactMergeError, Refused, quote
 from exactmerge.formats import pack
 from exactmerge.formats.documents import Document, decode, encode
 from exactmerge.formats.pack import Buffer
-from exactmerge.rounds.backup import Backup, stamp, with_lives
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.archive.backup import Backup, stamp, with_lives
+from exactmerge.rounds.archive.snapshots import Snapshot
+from exactmerge.rounds.state.facts import BlobId
 
 LABEL, UNFINISHED = "backup.json", "unfinished"
 SNAPSHOTS, BLOBS, DAMAGED, CONDEMNED = "snapshots/", "blobs/", "damaged/", "condemned/"
@@ -56,7 +56,7 @@ class _Label(Document, frozen=True):
     backup: msgspec.Raw = msgspec.Raw(b"null")
 
 
-class _Sealed(Document, frozen=True):
+class _Checked(Document, frozen=True):
     digest: str
     backup: msgspec.Raw
 
@@ -98,10 +98,10 @@ def _blob_in(name: str) -> BlobId | None:
 
 
 def _opened(data: Buffer, what: str) -> Backup:
-    sealed = decode(data, _Sealed, what)
-    if pack.digest(bytes(sealed.backup)) != sealed.digest:
+    checked = decode(data, _Checked, what)
+    if pack.digest(bytes(checked.backup)) != checked.digest:
         raise Refused(f"{what} does not match its hash")
-    return with_lives(decode(bytes(sealed.backup), Backup, what), sealed.digest[:16])
+    return with_lives(decode(bytes(checked.backup), Backup, what), checked.digest[:16])
 
 
 def _lines(store: Store, name: str) -> list[str]:
@@ -117,7 +117,9 @@ def _lines(store: Store, name: str) -> list[str]:
 
 
 def _condemned_in(store: Store) -> set[str]:
-    alone = {name.partition(".")[2].removesuffix(MARK) for name in store.list("") if name.endswith(MARK)}
+    alone = {
+        name.partition(".")[2].removesuffix(MARKER_SUFFIX) for name in store.list("") if name.endswith(MARKER_SUFFIX)
+    }
     return alone.union(*(_lines(store, CONDEMNED + sweep) for sweep in store.list(CONDEMNED)))
 
 
@@ -321,7 +323,7 @@ class Archive:
     def add(self, backup: Backup, name: str | None = None) -> Snapshot:
         digest = pack.digest(text := encode(backup))
         name = name or f"{stamp(backup.time)}-{digest[:6]}"
-        self._store.put(f"{SNAPSHOTS}{name}.json", encode(_Sealed(digest, msgspec.Raw(text))))
+        self._store.put(f"{SNAPSHOTS}{name}.json", encode(_Checked(digest, msgspec.Raw(text))))
         return Snapshot(name, backup)
 
     def drop(self, snapshot: str) -> None:
@@ -411,7 +413,7 @@ class Archive:
         with _unless_full():  # Earlier releases read only lists, and a short one fits where a snapshot was dropped.
             return self._sweep(dict(unneeded.most_common(NAMES_A_BLOCK)))
         [(name, size)] = unneeded.most_common(1)
-        self._store.put(own := f"{secrets.token_hex(8)}.{name}{MARK}", b"")
+        self._store.put(own := f"{secrets.token_hex(8)}.{name}{MARKER_SUFFIX}", b"")
         is_doomed = name in self._unneeded()
         if is_doomed:
             self._store.delete(BLOBS + name)  # Only a folder is ever full, and its deletes are never in doubt.

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from exactmerge.client.admin.backup.store import MARK, Store
+from exactmerge.client.admin.backup.store import MARKER_SUFFIX, Store
 from exactmerge.client.files import DRAFT
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.pack import Buffer
@@ -76,29 +76,29 @@ class Encrypted:
 
     def _stored_name(self, name: str) -> str:
         folder, slash, last = name.rpartition("/")
-        sealed = self._names.encrypt(last.encode(), [f"/{folder}{slash}".encode()])
-        return f"{folder}{slash}{base64.b32encode(sealed).decode().rstrip('=').lower()}.encrypted"
+        ciphertext = self._names.encrypt(last.encode(), [f"/{folder}{slash}".encode()])
+        return f"{folder}{slash}{base64.b32encode(ciphertext).decode().rstrip('=').lower()}.encrypted"
 
     def plain_name(self, area: str, stored: str) -> str | None:
         """None unless this key has made it, for that area."""
         if not (match := STORED_NAME.fullmatch(stored)):
             return None
         try:
-            sealed = base64.b32decode(match[1] + "=" * (-len(match[1]) % 8), casefold=True)
-            name = self._names.decrypt(sealed, [f"/{area}".encode()]).decode()
+            ciphertext = base64.b32decode(match[1] + "=" * (-len(match[1]) % 8), casefold=True)
+            name = self._names.decrypt(ciphertext, [f"/{area}".encode()]).decode()
         except (InvalidTag, ValueError):
             return None
         return name if self._stored_name(area + name) == area + stored else None  # The last letter has spare bits.
 
     def put(self, name: str, data: Buffer) -> None:
-        sealed = _through(Cobblestone256Encryptor(self._content_key, name.encode()), data)
-        self._store.put(self._stored_name(name), b"" if name.endswith(MARK) else sealed)
+        ciphertext = _through(Cobblestone256Encryptor(self._content_key, name.encode()), data)
+        self._store.put(self._stored_name(name), b"" if name.endswith(MARKER_SUFFIX) else ciphertext)
 
     def get(self, name: str) -> Buffer | None:
-        if (sealed := self._store.get(stored := self._stored_name(name))) is None:
+        if (ciphertext := self._store.get(stored := self._stored_name(name))) is None:
             return None
         try:
-            return _through(Cobblestone256Decryptor(self._content_key, name.encode()), sealed)
+            return _through(Cobblestone256Decryptor(self._content_key, name.encode()), ciphertext)
         except InvalidTag:
             raise Damaged(f"{self}/{stored}, which holds {name}, has been changed or damaged") from None
 

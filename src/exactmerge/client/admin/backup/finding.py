@@ -11,8 +11,8 @@ from exactmerge.formats.api import Action
 from exactmerge.formats.chain import models_naming
 from exactmerge.formats.documents import decode
 from exactmerge.formats.pack import Header
-from exactmerge.rounds import books
-from exactmerge.rounds.facts import BlobId
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.facts import BlobId
 
 
 def lines_in(blobs: Blobs, blob: BlobId) -> Iterator[Action] | None:

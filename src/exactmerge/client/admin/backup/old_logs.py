@@ -6,9 +6,9 @@ from exactmerge.errors import quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
 from exactmerge.formats.mentions import models_with_site
-from exactmerge.rounds import tokens
-from exactmerge.rounds.backup import Backup, SavedModel, lacking_lines, marks_of
-from exactmerge.rounds.lasting import Lasting
+from exactmerge.rounds.archive.backup import Backup, SavedModel, lacking_lines, marks_of
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.state.lasting import Lasting
 
 Log = Sequence[Action]
 
@@ -66,6 +66,6 @@ def ended_in_logs(models: Iterable[SavedModel], log: Log, logs: Sequence[Log], c
         erased = set[str]().union(*(_erased(model, log, later) for later in logs))
         ended = erased.union(*(_revoked(model.name, _since(log, later)) for later in logs))
         hashes = {each.token_hash for site, each in model.sites.items() if quote(site) in ended} - working
-        marks = (tokens.next_erasure(site, model.ended) for site in model.sites if quote(site) in erased)
-        found.ended[model.id] = {each[: tokens.DIGITS] for each in (*hashes, *marks) if each}
+        tombstones = (tokens.next_erasure(site, model.ended) for site in model.sites if quote(site) in erased)
+        found.ended[model.id] = {each[: tokens.DIGITS] for each in (*hashes, *tombstones) if each}
     return found

@@ -11,9 +11,9 @@ from exactmerge.client.admin.backup.archive import Blobs, archive_in
 from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.units import whole_number
-from exactmerge.rounds import snapshots
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.archive import snapshots
+from exactmerge.rounds.archive.snapshots import Snapshot
+from exactmerge.rounds.state.facts import BlobId
 
 TIME = re.compile(r"\d{8}-\d{6}")  # with which an id begins
 

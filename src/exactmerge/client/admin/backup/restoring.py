@@ -22,8 +22,8 @@ from exactmerge.client.http.body import Body
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.errors import ExactMergeError, Refused, unless_landed
-from exactmerge.rounds import salvage, snapshots, tokens
-from exactmerge.rounds.backup import (
+from exactmerge.rounds.archive import salvage, snapshots
+from exactmerge.rounds.archive.backup import (
     FIRST_WITH_RECORDS,
     Backup,
     SavedBlob,
@@ -32,9 +32,10 @@ from exactmerge.rounds.backup import (
     sizes_of,
     with_all_that_lasts,
 )
-from exactmerge.rounds.obstacles import listed
-from exactmerge.rounds.safeguards import Limits
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.archive.safeguards import Limits
+from exactmerge.rounds.archive.snapshots import Snapshot
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.review.obstacles import listed
 
 log = logging.getLogger(__name__)
 

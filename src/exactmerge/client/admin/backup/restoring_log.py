@@ -14,10 +14,11 @@ from exactmerge.client.http.transport import route
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import chain
 from exactmerge.formats.api import Action
-from exactmerge.rounds import salvage, tokens
-from exactmerge.rounds.backup import Backup, batches_of_lines, in_gaps, lacking_lines, marks_of
-from exactmerge.rounds.facts import LOG_ID, BlobId
-from exactmerge.rounds.snapshots import Snapshot, includes
+from exactmerge.rounds.archive import salvage
+from exactmerge.rounds.archive.backup import Backup, batches_of_lines, in_gaps, lacking_lines, marks_of
+from exactmerge.rounds.archive.snapshots import Snapshot, includes
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.state.facts import LOG_ID, BlobId
 
 WORK_S = 600.0  # for which a node may be silent while it copies a blob or writes a model's facts
 

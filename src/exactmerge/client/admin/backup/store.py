@@ -13,7 +13,7 @@ from exactmerge.errors import Damaged, Refused, quote
 from exactmerge.formats.pack import Buffer
 
 PUTS = 3  # A prune may take the draft of a running put for a leftover.
-MARK = ".mark"  # ends the name of an object that is never read, and must take no block of a disk
+MARKER_SUFFIX = ".mark"  # ends the name of an object that is never read, and must take no block of a disk
 
 
 class Unfetched(Damaged):

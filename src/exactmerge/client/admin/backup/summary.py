@@ -5,8 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from exactmerge.rounds.backup import SavedModel, Withheld, sizes_of
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.archive.backup import SavedModel, Withheld, sizes_of
+from exactmerge.rounds.archive.snapshots import Snapshot
 
 
 class Summary(msgspec.Struct, frozen=True):

@@ -21,11 +21,12 @@ from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
-from exactmerge.rounds import salvage, snapshots, tokens
-from exactmerge.rounds.backup import Backup, SavedModel, lasting_of, place_key, sizes_of
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.obstacles import counted
-from exactmerge.rounds.snapshots import Snapshot
+from exactmerge.rounds.archive import salvage, snapshots
+from exactmerge.rounds.archive.backup import Backup, SavedModel, lasting_of, place_key, sizes_of
+from exactmerge.rounds.archive.snapshots import Snapshot
+from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.review.obstacles import counted
+from exactmerge.rounds.state.facts import BlobId
 
 LOOKS = 10  # at the cluster, while blobs expire there or are pruned here
 TRIES = 2  # at a blob that cannot be read, each with all of the patience, before the backup goes on without it

@@ -13,9 +13,9 @@ from exactmerge.client.admin.backup.store import place_of
 from exactmerge.client.admin.backup.summary import Summary
 from exactmerge.client.http.blocking import Client
 from exactmerge.errors import Refused
-from exactmerge.rounds.facts import BlobId
-from exactmerge.rounds.obstacles import counted, listed
-from exactmerge.rounds.snapshots import Snapshot, deleted, tips
+from exactmerge.rounds.archive.snapshots import Snapshot, deleted, tips
+from exactmerge.rounds.review.obstacles import counted, listed
+from exactmerge.rounds.state.facts import BlobId
 
 log = logging.getLogger(__name__)
 

@@ -9,14 +9,14 @@ from functools import partial
 
 import msgspec
 
-from exactmerge.rounds import books
-from exactmerge.rounds.books import Row
-from exactmerge.rounds.facts import Volume
 from exactmerge.rounds.scores.filing import BOOK, first_key
 from exactmerge.rounds.scores.sheets import Batch, Sheet, joined, names_of, sheets_in
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.books import Row
+from exactmerge.rounds.state.facts import Volume
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.gateway.scores.reading import Sources
-from exactmerge.server.store import binding
+from exactmerge.server.store.care import log_compaction
 
 Part = Volume | tuple[bytes, ...]  # or the rows of one version that are still in the ledger
 Joined = dict[tuple[int, str], tuple[list[Sheet], Sheet]]  # by version and manifest: the pieces, and their sheet
@@ -60,7 +60,7 @@ class ColumnCache:
         self._parts = {part: sheets for part, sheets in self._parts.items() if part in volumes or part in fresh}
         for volume, index in volumes.items():
             if volume not in self._parts:
-                await self._take({volume: await binding.read_volume(store, title, index, volume)}, names, metric)
+                await self._take({volume: await log_compaction.read_volume(store, title, index, volume)}, names, metric)
         await self._take({part: rows for part, rows in fresh.items() if part not in self._parts}, names, metric)
         self._joined = await reporter.compute(partial(_join, list(self._parts.values()), self._joined, set(versions)))
         return [sheet for _, sheet in self._joined.values() if sheet.columns]

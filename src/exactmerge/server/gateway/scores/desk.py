@@ -3,13 +3,13 @@
 import asyncio
 from contextlib import suppress
 
-from exactmerge.rounds.facts import Generation
-from exactmerge.rounds.ledger import Transaction
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Line, Subject
-from exactmerge.rounds.view import Model, View
-from exactmerge.server.store.mirror import Mirror
-from exactmerge.server.store.waiting import spawn
+from exactmerge.rounds.state.facts import Generation
+from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.view import Model, View
+from exactmerge.server.asyncio_tools import spawn
+from exactmerge.server.replica.mirror import Mirror
 
 GATHER_S = 2.0  # No site's training waits for a score, so this costs a round nothing.
 CROWD_SITES = 100  # A model with fewer has each score written at once.

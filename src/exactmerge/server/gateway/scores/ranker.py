@@ -5,14 +5,15 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from exactmerge.formats.scores import Goal
-from exactmerge.rounds import key_of, placement
-from exactmerge.rounds.ledger import Transaction
+from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.scores.sheets import Sheet
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
 from exactmerge.server.gateway.scores.reading import Sources, read_sheets
-from exactmerge.server.store.mirror import Mirror
+from exactmerge.server.replica.mirror import Mirror
 
 LOOK_S = 0.25
 STAND_IN = 10  # times as long for each place in turn. The first may be cut off from the scores, and not know it.

@@ -4,13 +4,13 @@ from collections.abc import Iterable
 from itertools import groupby
 from typing import Protocol
 
-from exactmerge.rounds import books
 from exactmerge.rounds.scores.filing import BOOK, first_key
 from exactmerge.rounds.scores.sheets import Batch, Sheet, sheets_of
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state import books
+from exactmerge.rounds.state.view import Model
 from exactmerge.server.gateway.reporter import Reporter
-from exactmerge.server.store import binding
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.care import log_compaction
 
 
 class Sources(Protocol):
@@ -31,6 +31,9 @@ async def read_sheets(
         numbers = [number for _, number in run]
         keys = first_key(numbers[0]), first_key(numbers[-1] + 1)
         batches += [
-            row async for row in binding.rows(services.store, books.Title(model.name, BOOK), Batch, *keys, skips_lost)
+            row
+            async for row in log_compaction.rows(
+                services.store, books.Title(model.name, BOOK), Batch, *keys, skips_lost
+            )
         ]
     return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site, metric))

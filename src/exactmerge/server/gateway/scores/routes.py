@@ -25,11 +25,11 @@ from exactmerge.rounds.admin import enrolment_of
 from exactmerge.rounds.scores import asking, filing
 from exactmerge.rounds.scores.report import report
 from exactmerge.rounds.scores.sheets import Line, Subject
-from exactmerge.rounds.view import Model
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway.access import check_site_token
+from exactmerge.server.gateway.admin_changes import ChangeQuery, change
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
-from exactmerge.server.gateway.changing import ChangeQuery, change
 from exactmerge.server.gateway.scores.ranker import rank_now
 from exactmerge.server.gateway.scores.reading import read_sheets
 

@@ -9,17 +9,17 @@ from msgspec.structs import replace
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.scores import Goal
-from exactmerge.rounds import trail
-from exactmerge.rounds.facts import Ranking
 from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.scores.sheets import Sheet
-from exactmerge.rounds.view import Model, View
+from exactmerge.rounds.state import audit_log
+from exactmerge.rounds.state.facts import Ranking
+from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
+from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.gateway.scores.columns import ColumnCache
 from exactmerge.server.gateway.scores.ranker import Evidence
 from exactmerge.server.gateway.scores.reading import Sources
-from exactmerge.server.store.mirror import ACTOR
-from exactmerge.server.store.waiting import spawn
+from exactmerge.server.replica.mirror import ACTOR
 
 REST = 3  # times as long as a pass. However many ask while a crowd scores, that takes a quarter of a core...
 LONGEST_REST_S = 1.0  # ...until it would use up their patience.
@@ -90,7 +90,7 @@ class Standings:
         return ranking.basis(view, view.model(name)), view.model(name).ranking
 
     async def _rank(self, name: str, standing: _Standing) -> Ranking:
-        ACTOR.set(lambda: trail.Actor(trail.NODE))  # The end of a programme is not the act of whoever asked.
+        ACTOR.set(lambda: audit_log.Actor(audit_log.NODE))  # The end of a programme is not the act of whoever asked.
         async with standing.turn:
             await asyncio.sleep(max(0.0, standing.rests_until - host.now()))
             standing.next = None

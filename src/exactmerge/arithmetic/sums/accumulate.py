@@ -1,0 +1,177 @@
+"""The weighted sum of the sites' updates to one matrix, for any of its tiles and for its next head.
+
+A tile is a range of rows. Each site is stacked once, whatever the tiles.
+"""
+
+import math
+import operator
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from functools import partial
+from itertools import groupby
+from typing import TypeVar
+
+import numpy as np
+
+from exactmerge.arithmetic import _integers
+from exactmerge.arithmetic._kernels import PROBES
+from exactmerge.arithmetic.blocks import Once, Spread
+from exactmerge.arithmetic.pulled import Pulls
+from exactmerge.arithmetic.sums.batches import FLOAT_COMPONENTS, INTEGER_COMPONENTS, Batch, FloatBatch, IntegerBatch
+from exactmerge.arithmetic.sums.closing import Closed, TileSum, lines_around, multiply
+from exactmerge.arithmetic.sums.counts import Counts
+from exactmerge.arithmetic.sums.means import Mean
+from exactmerge.arithmetic.sums.outline import KEPT_COMPONENTS, Outline
+from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
+
+THIN = 16  # rows or columns
+SMALL_STACK = 1 << 25  # counts. A larger stack has no more of them than its matrix has weights, if one site still fits.
+MOST_CEDED = 1024  # bytes for each row and column. See journal/bugs/float64-stack-outgrows-nodes.md.
+
+Site = tuple[Factors | Counts, int]  # with its weight
+Adapter = TypeVar("Adapter", bound=Head | Factors | Counts)
+
+
+def few(rows: int, columns: int) -> int:
+    """Up to so many components stay stacked, and the matrix's tiles then have no dense sums."""
+    return min(FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
+
+
+def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
+    if kind is IntegerBatch:
+        # Beside a small sum the stacks are most of the memory, and the integers give way to the floats.
+        ceded = min(max(8 * FLOAT_COMPONENTS - rows * columns // (4 * (rows + columns)) * 4, 0), MOST_CEDED)
+        most = min(INTEGER_COMPONENTS, max(SMALL_STACK, rows * columns) // (rows + columns))
+        return max(FLOAT_COMPONENTS, most - math.ceil(3 * ceded / 5))
+    return FLOAT_COMPONENTS
+
+
+def _stacks_integers(rows: int, columns: int) -> bool:
+    """A second stack is not worth its memory for a thin matrix, or for one so long that the stack would be shallow."""
+    return min(rows, columns) > THIN and _capacity(IntegerBatch, rows, columns) > FLOAT_COMPONENTS
+
+
+def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True, is_cut: bool = True) -> int:
+    """What an accumulator takes beside its tiles' dense sums, which it has once its components are more than `few`."""
+    floats = 8 * (FLOAT_COMPONENTS + head_rank + PROBES)
+    if not _stacks_integers(rows, columns):
+        return floats * (rows + columns)
+    counted = 5 * _capacity(IntegerBatch, rows, columns) // 3 if is_dense else FLOAT_COMPONENTS  # with what tasks pack
+    integers = counted + 8 * (head_rank + PROBES)
+    return (floats + integers + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
+
+
+class Accumulator:
+    """One round's sum. The same calls give the same bytes, however the work is spread.
+
+    Separate accumulators may run in separate threads, and so may one's tiles once it is closed. No memory is taken
+    until the first `add`.
+    """
+
+    def __init__(self, head: Head, seed: int, tiles: Iterable[range] | None = None, makes_head: bool = True) -> None:
+        """Without `tiles`, all rows are one tile."""
+        self.head, self.rows, self._seed = head, range(len(head.b)), seed
+        self._shape = (len(head.b), head.a.shape[1])
+        tiles = [self.rows] if tiles is None else list(tiles)
+        self._span = self.rows if makes_head else lines_around(tiles, self.rows)  # of B, that are stacked
+        self._tiles = {rows: TileSum(rows, self._span, self._shape[1]) for rows in tiles}
+        self._makes_head, self._is_cut = makes_head, self.rows not in self._tiles
+        self._outline: Outline | None = None
+        self._pulls = Pulls()
+        self._batches: dict[type[Batch], Batch] = {}
+        self._components = 0
+        self._closed: Closed | None = None  # until the head is made
+        self._next_head = Once[Head]()
+
+    def add(self, factors: Factors | Counts, weight: int, spread: Spread = map) -> None:
+        """Count `weight` times a site's update. The factors are not needed after the call."""
+        self.add_all([(factors, weight)], spread)
+
+    def add_all(self, sites: Iterable[Site], spread: Spread = map) -> None:
+        """Like `add` for each in turn, in far fewer native calls."""
+        for kind, run in groupby(map(self._in_a_form_to_stack, sites), self._kind_of_batch):
+            if kind not in self._batches:
+                self._batches[kind] = kind(self._cropped(self.head), self._probes(), _capacity(kind, *self._shape))
+            batch, fitting = self._batches[kind], list[Site]()
+            room = batch.capacity - batch.depth
+            for factors, weight in run:
+                if factors.rank > room:
+                    self._stack(batch, fitting)
+                    self._empty(batch, spread)
+                    fitting, room = [], batch.capacity - batch.depth
+                fitting.append((factors, weight))
+                room -= factors.rank
+            self._stack(batch, fitting)
+
+    def _in_a_form_to_stack(self, site: Site) -> Site:
+        factors, weight = site
+        if isinstance(factors, Factors) or (
+            _integers.IS_AVAILABLE and _stacks_integers(*self._shape) and factors.units.weight == weight
+        ):
+            return site
+        return factors.factors(self.head), weight
+
+    def _kind_of_batch(self, site: Site) -> type[Batch]:
+        return IntegerBatch if isinstance(site[0], Counts) else FloatBatch
+
+    def _stack(self, batch: Batch, sites: Sequence[Site]) -> None:
+        batch.stack([(self._cropped(factors), weight) for factors, weight in sites])
+        for factors, weight in sites:
+            self._components += factors.rank
+            if isinstance(factors, Factors):  # Counts start from the head itself.
+                self._pulls.add(factors, weight)
+            if self._makes_head and self._is_cut:
+                self._outline = self._outline or Outline(self.head)
+                self._outline.add(factors, weight)
+
+    def _cropped(self, factors: Adapter) -> Adapter:
+        if self._span == self.rows:
+            return factors
+        rows = slice(self._span.start, self._span.stop)
+        return replace(factors, b=factors.b[:, rows].copy() if isinstance(factors, Counts) else factors.b[rows])
+
+    def _empty(self, batch: Batch, spread: Spread) -> None:
+        add_products = partial(multiply, batch.products_for_room(), list(self._tiles.values()), spread)
+        list(spread(operator.call, [add_products, batch.finish]))
+        batch.clear()
+
+    def drop(self, tile: range) -> None:
+        self._tiles.pop(tile, None)
+
+    def drop_head(self) -> None:
+        self._makes_head, self._outline, self._closed = False, None, None
+
+    def close(self, total_weight: int) -> None:
+        """End the sum. `total_weight` includes the sites that left this matrix out."""
+        is_stacked = self._components <= few(*self._shape)
+        sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
+        closed, self._batches = Closed(*sums, is_stacked), {}
+        self._outline = None if is_stacked else self._outline
+        self._closed = closed if self._makes_head else None
+        for tile in self._tiles.values():
+            tile.closed = closed
+
+    def next_head(self, shared_step: float, spread: Spread = map) -> Head:
+        """The leading components of the head plus the mean. It uses the tiles whose means have not been taken."""
+
+        def make() -> Head:
+            closed, outline, tiles = self._closed, self._outline, list(self._tiles.values())
+            if closed is None or not (self._is_cut or tiles):
+                raise ValueError("this sum is open, or has given up what its head needs")
+            following = closed.next_head(outline, tiles, self._seed, shared_step, spread)
+            self.drop_head()
+            return following
+
+        return self._next_head.get(make)
+
+    def complete(self, tile: range, spread: Spread = map) -> None:
+        """Does the work of `mean` ahead of it. The next head can still use the tile."""
+        self._tiles[tile].mean(spread)
+
+    def mean(self, tile: range, spread: Spread = map) -> Mean:
+        """Once for each tile, whose memory then belongs to its mean."""
+        return self._tiles.pop(tile).mean(spread)
+
+    def _probes(self) -> Float64Matrix:
+        """For a standard normal x, the mean of |E x|^2 is the square of E's Frobenius norm."""
+        return np.random.default_rng([self._seed, PROBES]).standard_normal((PROBES, self._shape[1]))

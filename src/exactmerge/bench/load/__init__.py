@@ -1,0 +1,1 @@
+"""The synthetic sites, their links and their uploads."""

@@ -1,0 +1,1 @@
+"""A model's tokenizer, chat template and special tokens."""

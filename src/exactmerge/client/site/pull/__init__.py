@@ -1,0 +1,1 @@
+"""How a version gets from the cluster into a workspace."""

@@ -1,0 +1,83 @@
+"""Decides how each shard gets from what a workspace has to a version's heads and grids. No I/O."""
+
+from collections.abc import Container, Sequence, Set
+from typing import NamedTuple
+
+from exactmerge.client.http.download import Span
+from exactmerge.client.http.versions import Version
+from exactmerge.client.site.pull.pieces import cells_name, name_of, trace_of
+from exactmerge.formats.manifest import Kind
+
+
+class Way(NamedTuple):
+    source: Span | str  # a piece as it is served whole, or the name of one that the workspace has rebuilt
+    patches: tuple[Span, ...] = ()  # oldest first
+
+    @property
+    def spans(self) -> tuple[Span, ...]:
+        return self.patches if isinstance(self.source, str) else (self.source, *self.patches)
+
+    @property
+    def names(self) -> list[str]:
+        return [self.source if isinstance(self.source, str) else name_of(self.source), *map(name_of, self.patches)]
+
+
+class Ways(NamedTuple):
+    """Each is None if the shard has no such piece."""
+
+    base: Span | None
+    head: Way | None
+    grid: Way | None
+
+    @property
+    def spans(self) -> tuple[Span, ...]:
+        return *([self.base] if self.base else ()), *(
+            span for way in (self.head, self.grid) if way for span in way.spans
+        )
+
+
+class Plan(NamedTuple):
+    ways: list[Ways]
+    look_further: bool  # whether an older manifest might show a cheaper way
+
+
+def plan(chain: Sequence[Version], have: Set[str], served: Set[int]) -> Plan:
+    """`chain` is the wanted version, then its parent, and so on. Only versions in `served` can still be fetched."""
+    held = {_series(name) for name in have}
+    found = [ways_of(shard, chain, have, served) for shard in range(len(chain[0].manifest.shards))]
+    return Plan([ways for ways, _ in found], any(held & open_ended for _, open_ended in found))
+
+
+def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: Set[int]) -> tuple[Ways, set[str]]:
+    """And the series of pieces in which an older one than the chain shows would be a cheaper source."""
+    open_ended: set[str] = set()
+
+    def cheapest(kind: Kind, patch_kind: Kind, states: list[str]) -> Way:
+        """Each version's patch leads to its state from the state before it."""
+        whole, steps, cost = chain[0].spans(kind)[shard], list[Span](), 0
+        price = 0 if name_of(whole) in have else whole.size
+        for age, state in enumerate(states):
+            if state in have:
+                return Way(state, tuple(reversed(steps)))
+            if name_of(served_whole := chain[age].spans(kind)[shard]) in have:
+                return Way(served_whole, tuple(reversed(steps)))
+            if states[age + 1 : age + 2] != [state]:
+                patch = chain[age].spans(patch_kind)[shard]
+                steps.append(patch := trace_of(patch) if name_of(trace_of(patch)) in have else patch)
+                if name_of(patch) not in have:
+                    cost += patch.size if patch.size and chain[age].number in served else price + 1
+                if cost > price:
+                    return Way(whole)
+        open_ended.update(map(_series, (states[0], name_of(whole))))
+        return Way(whole)
+
+    results = [version.manifest.shards[shard] for version in chain]
+    heads, cells = [name_of(each.spans("head")[shard]) for each in chain], [cells_name(shard, each) for each in results]
+    base = chain[0].spans("base")[shard] if results[0].base.size else None
+    head = cheapest("head", "head_patch", heads) if results[0].head.size else None
+    grid = cheapest("grid", "patch", cells) if results[0].grid.size else None
+    return Ways(base, head, grid), open_ended
+
+
+def _series(name: str) -> str:
+    return name.rpartition(".")[0]

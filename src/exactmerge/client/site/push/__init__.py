@@ -1,0 +1,1 @@
+"""How a site's work gets to the cluster, and what the site remembers of it."""

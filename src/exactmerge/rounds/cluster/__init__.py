@@ -1,0 +1,1 @@
+"""Which node keeps, merges and deletes what."""

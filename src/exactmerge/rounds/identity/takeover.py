@@ -1,0 +1,115 @@
+"""A model takes over another's sites, whose tokens then work for it alone. See journal/taking-over-sites.md.
+
+A token still names the model that it was made for. The site's record keeps that name, so it is found
+after that model is deleted, and in a restored backup.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from exactmerge.errors import Refused
+from exactmerge.formats.documents import encode
+from exactmerge.formats.names import SiteName, token_matches
+from exactmerge.rounds import admin, charges, participation, refusals
+from exactmerge.rounds.identity import differences, expiry, identities, tokens
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Enrolment
+from exactmerge.rounds.state.ledger import Put, Transaction, joined
+from exactmerge.rounds.state.view import Model, View
+
+AT_ONCE = 16  # sites in one transaction, to stay within etcd's limit
+
+
+def holder(view: View, claimed: SiteName, token: str) -> SiteName:
+    """Whom the token stands for now, if it was taken over."""
+    for name, model in view.models.items():
+        enrolment = model.sites.get(claimed.site)
+        if not (enrolment and (moved := enrolment.moved) and moved.made_for == claimed.model):
+            continue
+        if token_matches(token, enrolment.token_hash or ""):
+            return SiteName(name, claimed.site)
+    return claimed
+
+
+def moved_to(name: str) -> Refused:
+    return Refused(
+        f"model {name} has taken this site over; start again with a pull, by exactmerge 0.7.0 or later", "moved"
+    )
+
+
+def check(old: Model, new: Model) -> None:
+    if old is new:
+        raise Refused(f"model {new.name} cannot take over its own sites")
+    for model in (old, new):
+        if model.round.model_id in model.locks:
+            raise Refused(f"the sites of {model.name} are locked; {tokens.how_to_unlock(model.name)}", "conflict")
+    if old.policy.token_lifetime_s and not new.policy.token_lifetime_s:
+        raise Refused(
+            f"the tokens of {old.name} expire, and at {new.name} they would work for ever; first run "
+            f"`exactmerge model policy {new.name} --token-lifetime TIME`",
+            "conflict",
+        )
+    if old.policy.seal_uploads and not new.policy.seal_uploads:
+        raise Refused(
+            f"the uploads to {old.name} are sealed, and at {new.name} an auditor could read them; first run "
+            f"`exactmerge model policy {new.name} --seal-uploads`, or lift the seal of {old.name}",
+            "conflict",
+        )
+
+
+def can_move(view: View, old: Model, new: Model, site: str) -> bool:
+    """A site that the new model has enrolled, revoked or erased itself stays as it is."""
+    if site not in old.sites or not old.sites[site].token_hash or new.id in identities.of(view, old, site)[1].barred:
+        return False
+    return site not in new.sites or new.sites[site].moved_to is not None
+
+
+def move(
+    view: View,
+    source: str,
+    name: str,
+    sites: Sequence[str],
+    now: float,
+    accepts_differences: bool = False,
+    of_layouts: Sequence[str] = (),  # the differences that the ledger does not show
+) -> Transaction | None:
+    old, new = view.model(source), view.model(name)
+    check(old, new)
+    if not (moving := [site for site in sites if can_move(view, old, new, site)]):
+        return None
+    if not accepts_differences:
+        differences.check_none(source, old.policy, name, new.policy, of_layouts)
+    writes, changes = expiry.first_terms(view, new), list[Transaction]()
+    # Its line in the log fails the write if another has given out a number meanwhile.
+    for number, site in enumerate(moving, participation.next_number(new.sites)):
+        site_id, record = identities.of(view, old, site)
+        record, dates = expiry.moved(view, record, new.id, new.policy.token_lifetime_s, now)
+        record = identities.after(record, "moved", new.id, now, models=record.models | {new.id: name})
+        enrolments = {source: replace(old.sites[site], id=site_id), name: _arrived(old, new, site, site_id, number)}
+        changes += [identities.recorded(view, site, {site_id: record}, enrolments), Transaction((), tuple(dates))]
+        known = charges.taken_over(old, new, site)
+        if site in new.sites:
+            known = refusals.of_all_so_far(new, known)
+        if known != refusals.of(new, site):
+            writes.append(Put(refusals.key(new, site), encode(known)))
+    policies = (key_of.policy(name), key_of.policy(source))
+    relied_on = (*policies, *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
+    transaction = joined([Transaction(tuple(map(view.unchanged, relied_on)), tuple(writes)), *changes])
+    return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
+
+
+def _arrived(old: Model, new: Model, site: str, site_id: str, number: int) -> Enrolment:
+    there = new.sites.get(site) or Enrolment(
+        None, unused=True, first_round=new.round.number + (not new.round.open), number=number
+    )
+    return replace(
+        old.sites[site],
+        id=site_id,
+        unused=there.unused,
+        number=there.number,
+        numbered_in=there.numbered_in,
+        first_round=there.first_round,
+        paid_before=charges.paid_on_last_records(old, site),
+    )

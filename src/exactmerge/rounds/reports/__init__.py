@@ -1,0 +1,1 @@
+"""The state of models and sites, as an admin sees it."""

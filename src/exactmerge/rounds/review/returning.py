@@ -1,0 +1,82 @@
+"""Which rounds have come back, what an admin is told of them, and how they are let go. See `lineage.forked`."""
+
+from msgspec.structs import replace
+
+from exactmerge.formats.documents import decode, encode
+from exactmerge.rounds import sampling
+from exactmerge.rounds.review import obstacles
+from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state.facts import Round
+from exactmerge.rounds.state.lasting import Roster
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.view import Model, View
+
+UNLISTED = "Sites that are erased, or were enrolled in the history that was given up, cannot be listed."
+ACCEPTED = "; the exposure is accepted"  # ends a line of the log
+
+
+def seen(model: Roster) -> int:
+    """The highest version of this history that a site may have, published or held."""
+    return max(model.version, model.asked.shown)
+
+
+def reached(view: View, model_id: str) -> int:
+    """The same for all histories that the ledger knows to have been given up."""
+    fact = view.raw.get(key_of.reached(model_id))
+    return decode(fact.value or b"", int, "a version's number") if fact else 0
+
+
+def note_reached(view: View, model_id: str, version: int) -> Transaction | None:
+    if version <= reached(view, model_id):
+        return None
+    key = key_of.reached(model_id)
+    return Transaction((view.unchanged(key),), (Put(key, encode(version)),))
+
+
+def hold_further(view: View, left: View) -> Transaction | None:
+    """Up to the last round of a history that a recovery missed, for one model, unless that accepted the exposure."""
+    lost = {model.id: seen(model) for model in left.models.values()}
+    for model in view.models.values():
+        last = max(lost.get(model.id, 0), reached(left, model.id))
+        if model.round.returned != 0 and 0 <= model.version < last and model.round.last_returned < last:
+            return _change(view, model, replace(model.round, returned=last))
+    return None
+
+
+def missing(model: Model) -> tuple[str, ...]:
+    """The enrolled sites that do not count in a round that has come back. Any may be in a version that was given up."""
+    if not model.round.has_returned:
+        return ()
+    enrolled = {site for site, enrolment in model.sites.items() if not enrolment.erased or model.has_upload_of(site)}
+    return tuple(sorted(enrolled - {receipt.site for receipt in model.counted}))
+
+
+def stays_open(model: Model) -> bool:
+    """Whether the round has come back, and a site that it asks can still upload. Then only an admin closes it."""
+    return model.round.has_returned and bool(model.awaited if model.drawn is None else sampling.awaited(model))
+
+
+def decision(model: Model) -> str:
+    """The danger, who is missing, and the ways out."""
+    number, absent = model.round.number, missing(model)
+    lacks = f"It lacks {obstacles.listed(absent)}" if absent else "It lacks no enrolled site"
+    wait = "Wait for the same sites to push again, discard the round," if model.awaited else "Discard the round,"
+    last = model.round.last_returned
+    later = f". Each round up to {last} is held so; add --round {last} to accept them all" if last > number else ""
+    return (
+        f"round {number} has come back with a restore or a recovery. If sites already have a version {number}, a new "
+        f"one with a site more or less gives that site's update away. {lacks}. {UNLISTED} {wait} or run "
+        f"`exactmerge round approve {model.name} --accept-exposure`{later}"
+    )
+
+
+def release(view: View, model: Model, number: int) -> Transaction | None:
+    """Ends the hold on each round up to this one."""
+    if not model.round.released < number <= model.round.last_returned:
+        return None
+    return _change(view, model, replace(model.round, released=number))
+
+
+def _change(view: View, model: Model, current: Round) -> Transaction:
+    key = key_of.model(model.name)
+    return Transaction((view.unchanged(key),), (Put(key, encode(current)),))

@@ -1,0 +1,1 @@
+"""The ledger's facts, how they are written, and the typed view of them."""

@@ -1,0 +1,1 @@
+"""Backpressure: what keeps a node answering when more sites call than it can serve."""

@@ -1,0 +1,136 @@
+"""Lets uploads in by the window of flow/admission.py. It paces them, and has no say in whether they are accepted."""
+
+import asyncio
+import socket
+from collections.abc import AsyncIterator, Callable, Hashable, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
+from typing import TypeVar
+
+from exactmerge import limits
+from exactmerge.errors import Unavailable
+from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced
+from exactmerge.flow.constants import LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
+from exactmerge.server import host
+from exactmerge.server.asyncio_tools import Budget, Signal
+from exactmerge.server.host import Threads
+from exactmerge.server.replica.mirror import Mirror
+from exactmerge.server.store.disk import STEP_BYTES
+from exactmerge.server.store.health import Health
+from exactmerge.server.store.meter import Meters
+
+T = TypeVar("T")
+
+
+class Admission:
+    def __init__(self, memory_bytes: int, mirror: Mirror, meters: Meters, health: Health, checkers: Threads) -> None:
+        self._checkers, self._intake = checkers, IntakeMeter(checkers.count)
+        self._checking = Budget(2 * checkers.count, "checks")  # Each thread has its next one at hand.
+        self._mirror, self._meters, self._health = mirror, meters, health
+        self._window = Window(memory_bytes)
+        self._budget = Budget(self._window.size, "uploads", MOST_QUEUED)
+        self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
+        self._began, self._expected = Signal(), dict[Hashable, float]()
+        self.moved = Signal()  # when an upload ends
+        self._streams: dict[Stream, int] = {}  # with their buffers' bytes
+        health.evict, health.hang_up = self._evict, self._hang_up
+
+    def has_enough_waiting(self, further_on: int = 0) -> bool:
+        """To keep the node busy. The rest of the queue is for those that pass no load shedder."""
+        while self._expected and self._expected[oldest := next(iter(self._expected))] < host.now():
+            del self._expected[oldest]  # Its request has ended on the way.
+        return 2 * (self._budget.waiting + len(self._expected) + further_on) >= MOST_QUEUED
+
+    def expect(self, site: Hashable) -> None:
+        """Counts an upload that is on its way to `slot`. Thousands can pass the shedder in one turn of the loop."""
+        self._expected.setdefault(site, host.now() + LONGEST_TURN_WAIT_S)
+
+    @asynccontextmanager
+    async def slot(
+        self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None, site: Hashable = None
+    ) -> AsyncIterator[None]:
+        """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
+        self._expected.pop(site, None)
+        self._health.check_not_degraded()
+        buffer_bytes = max(buffer_bytes, LEAST_SLOT_BYTES)
+        try:
+            async with asyncio.timeout(None) as eviction, AsyncExitStack() as stack:
+                self._under_way[eviction] = sender.get_extra_info("socket") if sender else None
+                stack.callback(self._under_way.pop, eviction)
+                stack.callback(self.moved.fire)
+                self._began.fire()
+                await self._wait(stack, size, buffer_bytes)
+                self._intake.hold(host.now(), buffer_bytes)
+                stack.callback(lambda: self._intake.hold(host.now(), -buffer_bytes))
+                yield
+        except TimeoutError:
+            if eviction.expired():
+                raise self._health.degraded() from None
+            raise
+
+    @contextmanager
+    def streaming(self, stream: Stream, buffer_bytes: int) -> Iterator[None]:
+        """Within a `slot`, for an upload that is long enough to show its link's speed."""
+        self._streams[stream] = max(buffer_bytes, LEAST_SLOT_BYTES)
+        try:
+            yield
+        finally:
+            del self._streams[stream]
+
+    async def compute(self, left_s: float, work: Callable[[], T]) -> T:
+        """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
+
+        The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
+        """
+        self._intake.count_checks(1)
+        try:
+            async with self._checking.claim(1, None, priority=int(1e6 * left_s)):
+                return await self._checkers.run(work)
+        finally:
+            self._intake.count_checks(-1)
+
+    async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
+        """The largest go first. One that began last would keep the round open after the links had fallen idle."""
+        until = host.now() + limits.QUEUE_S
+        wait_s = redirect_after_s(self._budget.waiting, len(self._mirror.view.fit))
+        while True:
+            try:
+                await stack.enter_async_context(self._budget.claim(buffer_bytes, wait_s, priority=size))
+                return
+            except Unavailable:
+                wait_s = TICK_S
+                if not self._window.is_growing or host.now() > until or self._budget.waiting >= MOST_QUEUED:
+                    raise
+
+    def _evict(self) -> None:
+        if self._health.is_degraded():
+            for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
+                eviction.reschedule(0)
+
+    def _hang_up(self) -> None:
+        """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
+        for connection in filter(None, list(self._under_way.values())):
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
+    def _reading(self) -> Reading:
+        return Reading(host.now(), self._meters.uploads.bytes, self._meters.received.bytes)
+
+    async def pace_a_burst(self) -> None:
+        """From the next upload until none is left."""
+        await self._began.until(lambda: self._under_way, None)
+        health = self._health
+        self._intake.begin_tick(self._reading())
+        while self._under_way:
+            await asyncio.sleep(TICK_S)
+            health.has_queue = self._budget.waiting > 0
+            sample = self._intake.end_tick(self._reading(), health.has_queue, health.queueing_s)
+            if health.is_degraded():
+                self._evict()
+                continue
+            self._window.observe(sample, health.weight)
+            slow = self_paced(self._streams, self._meters.received.rate)
+            self._budget.resize(self._window.size_beside(slow, STEP_BYTES))
+            if sample.has_queue or not self._window.capacity:
+                health.learn_intake(self._window.capacity)
+        self._window.settle(health.weight)
+        self._budget.resize(self._window.size)

@@ -1,0 +1,150 @@
+"""The routes for uploads in the cluster's own format, which can be resumed through any node."""
+
+from collections.abc import AsyncGenerator, Collection
+from contextlib import aclosing
+from itertools import chain
+from typing import Annotated
+
+from aiohttp import ClientTimeout, web
+from msgspec import Meta, Struct
+
+from exactmerge import limits
+from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.flow.constants import SLOW_S
+from exactmerge.formats import upload
+from exactmerge.formats.api import UploadState
+from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.pack import BadPrefix, Buffer
+from exactmerge.rounds import refusals
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server.asyncio_tools import all_of
+from exactmerge.server.gateway import access_log
+from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
+from exactmerge.server.gateway.routes.internal import PartsQuery, parts_asked
+from exactmerge.server.gateway.upload.accepting import Incoming, metrics_in
+from exactmerge.server.gateway.upload.receiving import buffer_bytes
+from exactmerge.server.store import intake
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.intake import Source
+
+UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
+PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
+PARTS_A_READ, READS_AT_ONCE = 8, 4
+START_IDLE_S = 5.0
+START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
+
+routes = Routes()
+
+
+class AdapterQuery(Struct):
+    adapter: str = ""  # FACTORS.EXAMPLES as in the cover. With it, a repeat that is coded otherwise gets its receipt
+
+
+class OffsetQuery(AdapterQuery):
+    offset: Number = 0  # of the body within the pack
+    waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
+    again: Number = 0  # the number of the site's last refusal, to send an upload that was refused before
+
+
+def _incoming(call: Call, again: int = 0) -> Incoming:
+    if len(call.path("name")) != 64:
+        raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
+    adapter = call.query(AdapterQuery).adapter
+    return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call), adapter)
+
+
+async def _starts(store: Store, blob: BlobId, wanted: int = 1, grace_s: float = 0.0) -> dict[str, int]:
+    """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node.
+
+    The site has often just left one before the ledger knows, so a start of the `wanted` size ends the wait.
+    """
+    view, own = store.mirror.view, store.disk.longest_start(blob)[0]
+    asked = [node for node in view.live - {store.node} if not view.is_degraded(node)]
+
+    def is_found(sizes: Collection[int]) -> bool:
+        return max(own, *sizes, 0) >= wanted
+
+    found = await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked, is_found, grace_s)
+    return {**found, store.node: store.disk.longest_start(blob)[0]}
+
+
+async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[bytes, None]:
+    """The start that the cluster already has, and then the body. All of it is checked and copied afresh."""
+    store = call.services.store
+    size, path = store.disk.longest_start(blob)
+    if offset and path and size >= offset:
+        async for chunk in store.disk.read_start(path, offset):
+            yield chunk
+    elif offset:
+        starts = await _starts(store, blob, offset)
+        node = store.peers.best([node for node, size in starts.items() if size >= offset])
+        if node is None:
+            raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
+        call.invite()  # The site's link need not idle while the start is fetched, which takes seconds under load.
+        async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
+            async for chunk in intake.body_chunks(response, START_IDLE_S, store.meters.received):
+                yield chunk
+    async for chunk in call.body(limits.IDLE_S, store.meters.for_sites, store.meters.uploads):
+        yield chunk
+
+
+@routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False, final=True)
+async def put_upload(call: Call) -> Receipt:
+    """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
+    services, asked = call.services, call.query(OffsetQuery)
+    incoming = _incoming(call, asked.again)
+    offset, call.began = asked.offset, call.began - asked.waited
+    if receipt := await incoming.receipt():
+        return receipt
+    layout = await services.catalog.layout(call.model)
+    size = offset + call.length(upload.largest_upload(layout))
+    blob = call.model.blob(incoming.name, incoming.round)
+    services.store.writer.check_quorum()
+    async with (
+        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller),
+        aclosing(_resumed(call, blob, offset)) as chunks,
+    ):
+        try:
+            return await incoming.accept(Source(chunks), size)
+        except (Damaged, BadPrefix) as error:
+            if not offset:
+                raise
+            # A start that was never synced can come back wrong after a power cut.
+            await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
+            raise Unavailable(f"the upload must start over: {error}", "resume") from error
+
+
+@routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)
+async def upload_state(call: Call) -> UploadState:
+    """After a cut: the receipt if the upload was accepted, or else the offset from which to go on."""
+    incoming = _incoming(call)
+    if receipt := await incoming.receipt():
+        return UploadState(receipt, 0)
+    starts = await _starts(call.services.store, call.model.blob(incoming.name, incoming.round), grace_s=SLOW_S)
+    return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
+
+
+@routes.add("GET", PACKS, Access.AUDITOR, query=PartsQuery, answer=BYTES, current=False)
+async def read_uploads(call: Call) -> web.StreamResponse:
+    """For audits: a kept upload's header, followed by all its parts or by those listed.
+
+    Several uploads, named with commas between, come end to end.
+    """
+    services = call.services
+
+    async def read(blob: BlobId, first: int) -> list[Buffer]:
+        header, found = await services.store.reader.read_with_header(blob, parts[first : first + PARTS_A_READ])
+        return [*found] if first else [header.raw, *found]
+
+    services.check_serving()
+    await services.mirror.check(lambda _: call.model)
+    blobs = [call.model.blob(name, call.number("round")) for name in call.path("name").split(",")]
+    parts = parts_asked(call, 1 + len((await services.catalog.layout(call.model)).parts))
+    await access_log.release_uploads(call, call.model, blobs, "read_uploads")
+    reads = [(blob, first) for blob in blobs for first in range(0, len(parts) or 1, PARTS_A_READ)]
+    for start in range(0, len(reads), READS_AT_ONCE):
+        found = await all_of(*(read(*item) for item in reads[start : start + READS_AT_ONCE]))
+        response = call.response or await call.start(None)
+        for data in chain.from_iterable(found):
+            await call.write(data)
+    return response

@@ -1,0 +1,1 @@
+"""An upload's way from its first byte to its receipt."""

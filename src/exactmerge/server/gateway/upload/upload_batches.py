@@ -1,0 +1,94 @@
+"""Small uploads that come in a crowd are checked, stored and copied in batches. See journal/upload-batches.md.
+
+Each trip to a thread or a peer costs more than all of such an upload's bytes. A batch's uploads become durable in the
+same turn of the loop, so they share their write to the ledger too.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import NamedTuple
+
+from exactmerge.errors import Unavailable
+from exactmerge.flow.constants import BATCH_STEPS, BATCH_UPLOADS, BATCH_WAIT_S, CROWD_PER_S
+from exactmerge.rounds.state.facts import BlobId, Placed
+from exactmerge.server import host
+from exactmerge.server.asyncio_tools import Signal, spawn
+from exactmerge.server.batching import fail, resolve
+from exactmerge.server.gateway.overload.admission import Admission
+from exactmerge.server.store.writing import Writer
+
+
+class _Upload(NamedTuple):
+    blob: BlobId
+    pack: bytes
+    check: Callable[[], None]
+    placed: "asyncio.Future[Placed]"
+
+
+def _faults(uploads: Sequence[_Upload]) -> dict[int, Exception]:
+    faults = {}
+    for number, upload in enumerate(uploads):
+        try:
+            upload.check()
+        except Exception as error:  # It is raised in that upload's own request.
+            faults[number] = error
+    return faults
+
+
+class UploadBatches:
+    def __init__(self, writer: Writer, admission: Admission) -> None:
+        self._writer, self._admission = writer, admission
+        self._arrivals = deque[float](maxlen=CROWD_PER_S)
+        self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
+        self._filled = Signal()
+        self._size = 0
+
+    @property
+    def has_a_crowd(self) -> bool:
+        return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < 1
+
+    def backlog(self, being_accepted: int) -> int:
+        """Uploads that have come whole, beyond those that keep each step busy."""
+        return max(0, self._size + being_accepted - BATCH_STEPS * BATCH_UPLOADS)
+
+    def note_arrival(self) -> bool:
+        """Of a small upload. Returns whether it is one of a crowd."""
+        self._arrivals.append(host.now())
+        return self.has_a_crowd
+
+    async def place(self, blob: BlobId, pack: bytes, check: Callable[[], None]) -> Placed:
+        """Makes the upload durable, unless `check` raises. That runs on a thread."""
+        key, upload = blob[:2], _Upload(blob, pack, check, asyncio.get_running_loop().create_future())
+        if key not in self._gathering:
+            spawn(self._run(key, self._gathering.setdefault(key, [])))
+        self._gathering[key].append(upload)
+        if len(self._gathering[key]) == BATCH_UPLOADS:
+            del self._gathering[key]
+            self._filled.fire()
+        self._size += 1
+        try:
+            return await upload.placed
+        finally:
+            self._size -= 1
+
+    async def _run(self, key: tuple[str, int], batch: list[_Upload]) -> None:
+        error: Exception = Unavailable("the node is stopping")
+        try:
+            if not await self._filled.until(lambda: len(batch) == BATCH_UPLOADS, BATCH_WAIT_S):
+                del self._gathering[key]
+            await self._place_all(batch)
+        except Exception as failure:
+            error = failure
+        finally:
+            fail((upload.placed for upload in batch), error)
+
+    async def _place_all(self, batch: list[_Upload]) -> None:
+        size = sum(len(upload.pack) for upload in batch)
+        for number, fault in (await self._admission.compute(size, partial(_faults, batch))).items():
+            resolve(batch[number].placed, fault)
+        if sound := [upload for upload in batch if not upload.placed.done()]:
+            holders = await self._writer.put_uploads({upload.blob: upload.pack for upload in sound})
+            for upload in sound:
+                resolve(upload.placed, Placed(upload.blob, len(upload.pack), holders))

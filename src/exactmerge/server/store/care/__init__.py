@@ -1,0 +1,1 @@
+"""Background care of the blobs: copying, scrubbing, compacting and deleting."""

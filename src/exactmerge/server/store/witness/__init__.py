@@ -1,0 +1,1 @@
+"""What a node remembers of the ledger on its own disk, by which it notices a rollback."""

@@ -1,0 +1,1 @@
+"""What `exactmerge train` adds to a Learner."""

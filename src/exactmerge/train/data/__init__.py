@@ -1,0 +1,1 @@
+"""A site's records, from its file to tokens."""

@@ -1,0 +1,1 @@
+"""A model in memory whose versions change under it."""

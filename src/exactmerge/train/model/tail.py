@@ -1,0 +1,171 @@
+"""The tail: the components of a matrix's head that are past the site's rank, kept beside the layer as frozen factors.
+
+It is not a second PEFT adapter: that would be saved with the first, and `set_adapter` would thaw or drop it.
+"""
+
+from typing import Any
+
+import torch
+from peft import LoraModel
+from peft.tuners.tuners_utils import BaseTunerLayer
+
+from exactmerge.errors import Refused
+from exactmerge.train.model import experts, extras
+from exactmerge.train.model.weights import Kept, as_array, as_tensor, quantized_bits
+
+ADAPTER_NAME = "default"
+UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
+LEADS = "_leads"  # on the model: by matrix, its layer (None for packed experts) and its adapter's part of the version
+BIASES = "_biases"  # on the model: by matrix, a parameter that PEFT trains in place, and its values in the version
+COPIED_BIASES = "_copied_biases"  # on the model: by a further adapter's name, the same with the values that it copied
+NO_VERSION = (
+    "with the adapter off, packed experts would lack a part of the version, so this is no reference model. "
+    "Make a new trainer in each round, or give the Learner fresh=True"
+)
+
+
+def install(layer: Any, kind: str) -> None:
+    layer.register_buffer("tail_b", None, persistent=False)
+    layer.register_buffer("tail_a", None, persistent=False)
+    layer.tail_transposed = kind != "linear"
+    layer.shown_lead = None  # while the adapter is off
+    layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
+
+
+def put(layer: Any, b: torch.Tensor, a: torch.Tensor) -> None:
+    device = layer.weight.device
+    b, a = b.to(device, copy=True), a.to(device, copy=True)
+    layer.tail_b, layer.tail_a = (b, a) if b.any() else (None, None)
+
+
+def drop(layer: Any) -> None:
+    layer.tail_b = layer.tail_a = None
+
+
+class TailedLoraModel(LoraModel):
+    """A model that leaves PEFT takes its tails along in its weights, so that it is whole when it is saved."""
+
+    def disable_adapter_layers(self) -> None:
+        """Trainers take the model with its adapter off for their reference, so that must be the whole version."""
+        leads = vars(self)[LEADS].values()
+        if any(layer is None for layer, _ in leads):
+            raise Refused(NO_VERSION)
+        super().disable_adapter_layers()
+        for layer, lead in leads:
+            layer.shown_lead = tuple(as_tensor(each).to(layer.weight.device) for each in (lead.scale * lead.b, lead.a))
+        _choose_biases(self)
+
+    def enable_adapter_layers(self) -> None:
+        super().enable_adapter_layers()
+        for layer in _layers(self):
+            layer.shown_lead = None
+        _choose_biases(self)
+
+    def set_adapter(self, *arguments: Any, **options: Any) -> None:
+        super().set_adapter(*arguments, **options)
+        _choose_biases(self)
+
+    def inject_adapter(self, model: Any, adapter_name: str, *arguments: Any, **options: Any) -> None:
+        """A trainer fills a further adapter with the factors as they are now, and the biases belong with those."""
+        super().inject_adapter(model, adapter_name, *arguments, **options)
+        copy_biases(self, adapter_name)
+
+    def _check_new_adapter_config(self, config: Any) -> None:
+        """PEFT refuses a second adapter with biases, since the two would share them. Here it has a copy."""
+        bias, config.bias = config.bias, "none"
+        try:
+            super()._check_new_adapter_config(config)
+        finally:
+            config.bias = bias
+
+    def merge_adapter(self, *arguments: Any, **options: Any) -> None:
+        """Subtracting the adapter again would not give the weights back, so they are kept aside."""
+        adapted = {each.get_base_layer() for each in self.model.modules() if isinstance(each, BaseTunerLayer)}
+        for layer in _layers(self):
+            if UNMERGED not in vars(layer) and (layer in adapted or layer.tail_b is not None):
+                vars(layer)[UNMERGED] = Kept(layer), layer.tail_b, layer.tail_a
+                if not quantized_bits(layer.weight):
+                    _fold_layer(layer)
+        experts.keep_unmerged(self.model)
+        super().merge_adapter(*arguments, **options)
+
+    def unmerge_adapter(self) -> None:
+        super().unmerge_adapter()  # type: ignore[no-untyped-call]
+        experts.put_back(self.model)
+        for layer in _layers(self):
+            if UNMERGED in vars(layer):
+                weight, layer.tail_b, layer.tail_a = vars(layer).pop(UNMERGED)
+                weight.put_back(layer)
+
+    def merge_and_unload(self, *arguments: Any, **options: Any) -> torch.nn.Module:
+        _fold(self)
+        return super().merge_and_unload(*arguments, **options)
+
+    def unload(self) -> torch.nn.Module:
+        _fold(self)
+        return super().unload()
+
+
+def copy_biases(model: Any, adapter: str) -> None:
+    """Give a further adapter the trained biases as they are now."""
+    copies = [(bias, as_array(bias)) for bias, _ in vars(model)[BIASES].values()]
+    vars(model).setdefault(COPIED_BIASES, {})[adapter] = copies
+
+
+def _choose_biases(model: Any) -> None:
+    """Trained biases belong to the site's adapter. A further one has its copy, and with none the version's act."""
+    if not (biases := vars(model)[BIASES].values()):
+        return
+    layers = (each for each in model.modules() if isinstance(each, BaseTunerLayer) and not each.disable_adapters)
+    active = {name for layer in layers for name in layer.active_adapters}
+    if ADAPTER_NAME in active:
+        extras.uncover(model)
+    else:
+        copies = vars(model).get(COPIED_BIASES, {}).get(min(active, default=None), biases)
+        extras.cover(model, {id(bias): as_tensor(values) for bias, values in copies})
+
+
+def _fold(model: Any) -> None:
+    if any(map(quantized_bits, model.parameters())):
+        raise Refused("quantized weights would round most of the training away; `exactmerge export` gives the model")
+    extras.uncover(model)
+    extras.narrow(model)
+    for layer in _layers(model):
+        vars(layer).pop(UNMERGED, None)
+        _fold_layer(layer)
+
+
+def _layers(model: Any) -> list[Any]:
+    return [module for module in model.modules() if "tail_transposed" in vars(module)]
+
+
+def _fold_layer(layer: Any) -> None:
+    if layer.tail_b is not None:
+        change = layer.tail_b.float() @ layer.tail_a.float()
+        layer.weight.data.copy_(layer.weight.data + (change.T if layer.tail_transposed else change))
+        drop(layer)
+
+
+def _working_dtype(output: torch.Tensor) -> torch.dtype:
+    # The head is bfloat16, and its small values would vanish in float16.
+    return torch.float32 if output.dtype == torch.float16 else output.dtype
+
+
+def _beside(layer: Any) -> list[tuple[torch.Tensor, torch.Tensor]]:
+    """Each B and A that acts beside the layer."""
+    found = [] if layer.tail_b is None else [(layer.tail_b, layer.tail_a)]
+    return found if layer.shown_lead is None else [*found, layer.shown_lead]
+
+
+def _add(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
+    for factors in _beside(layer):
+        x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], *factors))
+        output = (output + x @ a.T @ b.T).to(output.dtype)
+    return output
+
+
+def _add_to_embedding(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
+    for b, a in _beside(layer):
+        rows, b = (tensor.to(_working_dtype(output)) for tensor in (a.T[inputs[0]], b))
+        output = (output + rows @ b.T * getattr(layer, "embed_scale", 1)).to(output.dtype)  # Gemma scales its rows.
+    return output
