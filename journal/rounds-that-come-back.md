@@ -70,3 +70,15 @@ Six restore on a new cluster and then wait for a version, so they now stop at th
 - `train_waits_for_ever_after_restore` (reports its bug)
 
 No recorded fact could spare any of them, since a new cluster knows nothing of the history that was given up.
+
+## All the scripts, after the last fixes to the hold
+
+On `6c48ceee`, 323 of 339 scripts of earlier bugs were right as they stood. The other sixteen:
+
+| Why | Scripts | What was done |
+|---|---|---|
+| They stop at the hold | The six above, and `wrong_copy_erases_uploads`, which reports its bug | A copy of each with `--accept-exposure` was right |
+| They correct a score without `turn` | `backup_during_scoring_cannot_be_restored`, `late_score_replaces_later_one`, `idle_models_with_best_take_the_whole_loop` | A copy of each that sends a turn was right |
+| It has a hook of its own, and does not allow it | `trl_wrappers_pile_up` | A copy that allows it was right |
+| They need the programs of `b617721` or `41410cf`, which were not installed | `counted_upload_denied_after_upgrade`, `lost_upload_gets_receipt_after_upgrade`, `restore_resumed_after_upgrade_counts_twice` | Not run |
+| They gave no verdict on `54fc1d94` either | `one_old_disk_revives_a_retired_ledger`, `random_head_passes_with_task_type` | Nothing |
