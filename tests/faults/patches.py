@@ -88,13 +88,13 @@ def publish_early() -> None:
 def publish_past_a_stuck_matrix() -> None:
     """`publish_early`, with its moment held open: no node ever merges the last matrix."""
     publish_early()
-    hand = Assigner.hand
+    shards_in = Assigner.shards_in
 
     def all_but_the_last(self, view):
-        dealt = hand(self, view)
-        return dealt._replace(own=dealt.own - {len(dealt.owners) - 1})
+        assigned = shards_in(self, view)
+        return assigned._replace(own=assigned.own - {len(assigned.owners) - 1})
 
-    Assigner.hand, Pace.to_repeat = all_but_the_last, lambda *_: []
+    Assigner.shards_in, Pace.to_repeat = all_but_the_last, lambda *_: []
 
 
 def record_a_short_set() -> None:
@@ -195,17 +195,19 @@ def back_up_no_uploads() -> None:
 
 def one_merger() -> None:
     """The first live node merges everything, one matrix at a time, so that a test can stop it at an exact count."""
-    hand, create = Assigner.hand, Tools.__init__
+    shards_in, create = Assigner.shards_in, Tools.__init__
 
     def all_or_none(self, view):
-        dealt = hand(self, view)
-        return dealt._replace(own=frozenset(range(len(dealt.owners) * (self._node == min(view.live, default=None)))))
+        assigned = shards_in(self, view)
+        return assigned._replace(
+            own=frozenset(range(len(assigned.owners) * (self._node == min(view.live, default=None))))
+        )
 
     def with_one_result_in_flight(self, *args):
         create(self, *args)
         self.results = Budget(1, "results")
 
-    Assigner.hand, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
+    Assigner.shards_in, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
 
 
 def every_upload_in_a_batch() -> None:

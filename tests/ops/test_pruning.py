@@ -259,7 +259,7 @@ def test_it_takes_nothing_from_a_backup_that_gets_room_meanwhile(start_cluster, 
     real = getattr(store := WhollyFull(objects), call)
 
     def pause(name, *data):
-        if not taken and (name.endswith(archive.MARK) or name.startswith(archive.BLOBS)):
+        if not taken and (name.endswith(archive.MARKER_SUFFIX) or name.startswith(archive.BLOBS)):
             taken.append(back_up(admin, tmp_path))
         return real(name, *data)
 
