@@ -13,7 +13,7 @@ SOURCE = Path(__file__).parents[2] / "src/exactmerge/arithmetic"
 
 
 def sets_of(header):
-    return set(re.search(r'target\("(.+?)"', (SOURCE / header).read_text())[1].split(","))
+    return set(re.search(r'target\("(.+?)"', (SOURCE / "native" / header).read_text())[1].split(","))
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the kernel is built for x86-64 alone")
