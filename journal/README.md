@@ -273,6 +273,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 
 ## Testing
 
+- [The first run on CUDA](first-run-on-cuda.md)
 - [Testing the promises under faults](faults.md)
 - [Fault runs](fault-runs.md)
 - [One failed node and one lost zone, on nine machines](faults-on-nine-machines.md)
