@@ -8,6 +8,7 @@ import pytest
 
 from exactmerge import Admin
 from exactmerge.deploy.local import down, up
+from tests.ops.tools import until
 from tests.recovery.scenes import recover, running
 
 
@@ -42,6 +43,7 @@ def held_rounds(scene, last):
 def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, is_back, held):
     scene = one_machine(nodes=3)
     scene.site("site")
+    until(lambda: not scene.admin.status().blobs_short_of_copies, "the third copies, as two disks will be missing")
     down(scene.cluster.dir)
     copy = scene.copy_ledger()
     for number in range(2):
