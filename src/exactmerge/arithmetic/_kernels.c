@@ -93,7 +93,7 @@ typedef struct {
     Py_buffer buffers[4];
     Movement movement;
     Squares found;
-    int lacks_memory;
+    int is_only_decayed, lacks_memory;
 } Measuring;
 
 static int take_measuring(PyObject *args, void *into) {
@@ -101,8 +101,8 @@ static int take_measuring(PyObject *args, void *into) {
     Py_buffer *b = measuring->buffers, *a = b + 1, *head_b = b + 2, *head_a = b + 3;
     Movement *job = &measuring->movement;
     int kind;
-    if (!PyArg_ParseTuple(args, "y*y*y*y*innnnnnd", b, a, head_b, head_a, &kind, &job->rows, &job->columns, &job->rank,
-                          &job->start_rank, &job->head_rank, &job->first_rows, &job->scale))
+    if (!PyArg_ParseTuple(args, "y*y*y*y*innnnnndd", b, a, head_b, head_a, &kind, &job->rows, &job->columns, &job->rank,
+                          &job->start_rank, &job->head_rank, &job->first_rows, &job->scale, &job->tolerance))
         return 0;
     const int fits = within(job->rows, 1, LONGEST_SIDE) && within(job->columns, 1, LONGEST_SIDE) &&
                      within(job->rank, 1, LARGEST_RANK) && within(job->head_rank, 0, LARGEST_RANK) &&
@@ -122,10 +122,14 @@ static void measure_one(void *given) {
     Measuring *measuring = given;
     const Movement *job = &measuring->movement;
     const Size width = padded(job->rank + job->start_rank, PANEL_COLUMNS);
-    float *scratch = aligned_alloc(64, (2 * width + GRAM_COLUMNS + 16) * width * sizeof(float));
+    const Size floats = (2 * width + GRAM_COLUMNS + 16) * width;
+    const Size length = padded(job->rows > job->columns ? job->rows : job->columns, 8);
+    float *scratch = aligned_alloc(64, floats * sizeof(float) + (2 * length + width) * sizeof(double));
     measuring->lacks_memory = !scratch;
     if (!scratch) return;
     kernels->measure(job, scratch, &measuring->found);
+    double *lines = (double *)(scratch + floats);
+    measuring->is_only_decayed = kernels->is_only_decayed(&(Decay){job, lines, lines + length, lines + 2 * length});
     free(scratch);
 }
 
@@ -134,7 +138,8 @@ static void release_measuring(void *job) { release(((Measuring *)job)->buffers, 
 static PyObject *measured(const void *given) {
     const Measuring *job = given;
     if (job->lacks_memory) return PyErr_NoMemory();
-    return Py_BuildValue("ddddd", job->found.b, job->found.a, job->found.first_rows, job->found.update, job->found.terms);
+    return Py_BuildValue("dddddO", job->found.b, job->found.a, job->found.first_rows, job->found.update,
+                         job->found.terms, job->is_only_decayed ? Py_True : Py_False);
 }
 
 static PyObject *measure(PyObject *self, PyObject *jobs) {

@@ -15,7 +15,7 @@ Stacking = tuple[
     Panels, int, tuple[Array, Array, int, float], Array, Array, Array, Array, Array, int, int, int, float, float
 ]
 # b, a, head's b, head's a, kind, rows, columns, rank, start rank, head's rank, first rows, scale
-Measuring = tuple[Array, Array, Array, Array, int, int, int, int, int, int, int, float]
+Measuring = tuple[Array, Array, Array, Array, int, int, int, int, int, int, int, float, float]
 
 # `narrow`, `fold` and `fold_at` raise OverflowError if they had to clip a value. `out` is complete even so.
 
@@ -71,5 +71,5 @@ def instruction_sets() -> list[str]:
 def use(name: str, /) -> None:
     """Switch instruction sets, to compare them."""
 
-def measure(jobs: list[Measuring], /) -> list[tuple[float, float, float, float, float]]:
+def measure(jobs: list[Measuring], /) -> list[tuple[float, float, float, float, float, bool]]:
     """The fields of `movement.Movement`, for each."""

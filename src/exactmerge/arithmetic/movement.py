@@ -1,7 +1,7 @@
 """How far a site has moved one matrix, from the factors alone: the update itself is never formed."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +18,7 @@ FIRST_ROWS = 4
 
 
 class Movement(NamedTuple):
-    """The squared norms that settle the checks of nearly every record. Each is NaN or infinite if a value is.
+    """What settles the checks of nearly every record. The norms are squared, and NaN or infinite if a value is.
 
     With H the head,  s B A - HB HA = [s B - HB | HB] [A ; A - HA],  whose norm follows from two small Gram matrices.
     """
@@ -28,19 +28,21 @@ class Movement(NamedTuple):
     first_rows: float  # of A - HA
     update: float  # in float32
     terms: float  # of that product, each by itself
+    is_only_decayed: bool  # A and B are their starts, each times a number up to 1
 
 
-def measure(records: Sequence[tuple[Factors, Head]]) -> list[Movement]:
+def measure(records: Iterable[tuple[Factors, Head, float]]) -> list[Movement]:
+    """Each record comes with its head, and with the tolerance of its rounding or 0."""
     jobs = []
-    for factors, head in records:
+    for factors, head, tolerance in records:
         shapes = (len(factors.b), factors.a.shape[1], factors.rank, factors.start_rank, head.rank)
         b, a = np.ascontiguousarray(factors.b), np.ascontiguousarray(factors.a)
-        jobs.append((b, a, head.b, head.a, KINDS[factors.a.dtype], *shapes, FIRST_ROWS, factors.scale))
+        jobs.append((b, a, head.b, head.a, KINDS[factors.a.dtype], *shapes, FIRST_ROWS, factors.scale, tolerance))
     return [Movement(*squares) for squares in _kernels.measure(jobs)]
 
 
 def movement_of(factors: Factors, head: Head) -> Movement:
-    return measure([(factors, head)])[0]
+    return measure([(factors, head, 0.0)])[0]
 
 
 def precise_norm(factors: Factors, head: Head) -> float:

@@ -46,6 +46,12 @@ static const double BEYOND[KINDS] = {0x1p128, 0x1p16, 0x1p128, INFINITY};
 
 static const double ZEROS[RUN];
 
+/* What may lie between a factor that has only decayed and a multiple of its start. */
+static const double STEPS_ERROR = 0x1p-14; /* of each entry, from the roundings of many steps in float32 */
+static const double CAST_ERROR = 0x1p-6;   /* the same, if it has passed through 16 bits */
+static const double CAST_STEP = 0x1p-23;   /* twice float16's least step */
+static const double MOST_NOISE = 0.7;      /* of a rounded change. With more, its direction says nothing. */
+
 /* Two factors, cut into zero-padded panels in the order in which the product reads them. */
 typedef struct {
     void *left;  /* (row panels, capacity, PANEL_ROWS) */
@@ -76,9 +82,17 @@ typedef struct {
     Size rows, columns, rank, start_rank, head_rank;
     Size first_rows; /* of A, whose distance from their start is wanted */
     double scale;
+    double tolerance; /* of the record's rounding, or 0 */
 } Movement;
 
-/* The fields of `Movement` in movement.py. */
+/* Such factors, with room to compare them with their start one component at a time. */
+typedef struct {
+    const Movement *job;
+    double *sent, *start; /* each as long as the longer side, padded to the widest vector */
+    double *signs;        /* of each component of the start */
+} Decay;
+
+/* The first fields of `Movement` in movement.py. */
 typedef struct {
     double b, a, first_rows, update, terms;
 } Squares;
@@ -161,6 +175,7 @@ typedef struct {
     const char *name;
     double (*squares)(const char *values, Kind kind, Size count);
     void (*measure)(const Movement *job, float *scratch, Squares *found);
+    int (*is_only_decayed)(const Decay *decay);
     int (*narrow)(const Narrowing *job, const char *change, Size first, Size count);
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
@@ -209,6 +224,19 @@ INLINE float from_float16(uint16_t code) {
     uint32_t bias = size < 0x400u ? 113u << 23 : size >= 0x7c00u ? 224u << 23 : 112u << 23;
     float magnitude = float_of((size << 13) + bias) - float_of(subnormal);
     return float_of(bits_of_float(magnitude) | (uint32_t)(code & 0x8000u) << 16);
+}
+
+/* For a value that float32 holds. */
+INLINE int is_bfloat16(double value) { return !(bits_of_float((float)value) & 0xffff); }
+INLINE int is_float16(double value) {
+    if (!(fabs(value) < BEYOND[F16]) || bits_of_float((float)value) & 0x1fff) return 0;
+    return value * 0x1p24 == (double)(int64_t)(value * 0x1p24);
+}
+
+INLINE int has_any(const double *values, Size count) {
+    for (Size i = 0; i < count; i++)
+        if (values[i]) return 1;
+    return 0;
 }
 
 /* The code of value + change in a format with these widths. Noise is added below the last place and the rest cut

@@ -116,6 +116,7 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 
 #include "products.h"
 
+#include "decay.h"
 #include "grams.h"
 #include "stacking.h"
 
@@ -123,9 +124,9 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 #include "sampling.h"
 
 static const Kernels OWN(kernels) = {
-    QUOTE(SET),       OWN(squares), OWN(measure), OWN(narrow), OWN(stack),  OWN(multiply),
-    OWN(add_product), OWN(fold),    OWN(fold_at), OWN(judge),  OWN(survey), OWN(place),
-    OWN(bound_lots),  OWN(pick),    OWN(sample),
+    QUOTE(SET),    OWN(squares),     OWN(measure), OWN(is_only_decayed), OWN(narrow), OWN(stack),
+    OWN(multiply), OWN(add_product), OWN(fold),    OWN(fold_at),         OWN(judge),  OWN(survey),
+    OWN(place),    OWN(bound_lots),  OWN(pick),    OWN(sample),
 };
 
 #undef SET

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.ancestry import Ancestry, has_moved
 from exactmerge.arithmetic.bounds import check_factors, check_rounding, check_update
-from exactmerge.arithmetic.decay import is_only_decayed
 from exactmerge.arithmetic.movement import Movement, measure
 from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec.upload import Parsed, decode_to_judge, in_runs
@@ -20,6 +19,10 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.review import Measures
 from exactmerge.rounds.rules import Offer
 from exactmerge.server.gateway.call import Call
+
+
+def _is_rounded(record: Factors | upload.Coded) -> bool:
+    return isinstance(record, upload.Coded) and record.rounded
 
 
 class Inspection:
@@ -40,8 +43,12 @@ class Inspection:
         """Each is a matrix, its record and its head."""
         layout = self._origin.layout
         for run in in_runs(self._parsed(records), layout):
-            pairs = list(zip(decode_to_judge(run, layout), (parsed.head for parsed in run), strict=True))
-            for parsed, (factors, _), movement in zip(run, pairs, measure(pairs), strict=True):
+            decoded = decode_to_judge(run, layout)
+            movements = measure(
+                (factors, head, self._tolerance if _is_rounded(record) else 0.0)
+                for (record, _, head), factors in zip(run, decoded, strict=True)
+            )
+            for parsed, factors, movement in zip(run, decoded, movements, strict=True):
                 self._judge(parsed, factors, movement)
 
     def _parsed(self, records: Iterable[tuple[int, Buffer, Head]]) -> Iterator[Parsed]:
@@ -51,7 +58,7 @@ class Inspection:
 
     def _judge(self, parsed: Parsed, factors: Factors, movement: Movement) -> None:
         record, matrix, head = parsed
-        spec, rounded = self._origin.layout.matrices[matrix], isinstance(record, upload.Coded) and record.rounded
+        spec, rounded = self._origin.layout.matrices[matrix], _is_rounded(record)
         module = spec.module
         if rounded and not self._offer.cover.rounding_error:
             raise Refused(f"{module}: the record is rounded, but the cover states no error")
@@ -67,8 +74,7 @@ class Inspection:
             self._rank = max(self._rank, factors.rank)
             self._start_rank = max(self._start_rank, min(factors.rank, factors.start_rank))
         if has_moved(factors, head):
-            tolerance = self._tolerance if rounded else 0.0
-            self._changes[matrix] = spec.whole or not is_only_decayed(factors, head, tolerance)
+            self._changes[matrix] = spec.whole or not movement.is_only_decayed
             self._square += norm**2
 
     def finish(self) -> None:
