@@ -24,6 +24,12 @@ __all__ = ["command"]
 PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 3, "--steps", 1]
 
 
+@pytest.fixture(autouse=True)
+def fresh_machine(tmp_path_factory, monkeypatch):
+    """A budget without an id goes by its noisy count, which that of an earlier test may share by chance."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 def after_first_steps(monkeypatch, module, action):
     real, waiting = module.train, [action]
     monkeypatch.setattr(module, "train", lambda *arguments: (real(*arguments), waiting and waiting.pop()())[0])
