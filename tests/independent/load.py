@@ -40,12 +40,14 @@ class Load:
 
     name, sites, modules, max_rank, pulls, files = "plain", 12, tensors.SMALL, 32, PULLS, VERSION_FILES
 
-    def __init__(self, folder, urls, token, ca, sites=None, seed=0):
+    def __init__(self, folder, urls, token, ca, sites=None, seed=0, given=None):
+        """The sites and the admin get the `given` URLs, by default all. The observers ask each of `urls` by itself."""
+        self.given = given or urls
         self.folder, self.urls, self.token, self.ca, self.seed = folder, urls, token, ca, seed
         self.sites = sites or self.sites
         self.model = f"{self.name}-{secrets.token_hex(4)}"
         self.path = f"/v1/models/{self.model}"
-        self.admin = Admin(urls, token, ca=ca, patience_s=PATIENCE_S, progress=False)
+        self.admin = Admin(self.given, token, ca=ca, patience_s=PATIENCE_S, progress=False)
         self.auditor_token = self.admin.add_admin(f"auditor-{self.model}", "auditor")
         self.events, self.threads, self.held = [], [], {}
         self.spill = Spill(folder / "arrays")
@@ -157,7 +159,7 @@ class Load:
         self.note("stuck", why=why)
 
     def connect(self, who, token):
-        return Site(self.urls, token, folder=self.folder / who, ca=self.ca, patience_s=PATIENCE_S, progress=False)
+        return Site(self.given, token, folder=self.folder / who, ca=self.ca, patience_s=PATIENCE_S, progress=False)
 
     def pull(self, who, site, settings):
         with self.call("pull", who, settings=str(settings)) as event:

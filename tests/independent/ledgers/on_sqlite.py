@@ -28,8 +28,8 @@ class OnSqlite(Trial):
         self.disk.attach()
         self.cluster, self.old = self.disk.mount / "demo", self.disk.mount / "old"
         told = json.loads(self.up())
-        urls = [node["url"] for node in told["nodes"]]  # With one URL, a pause of its node would stop the load itself.
-        load = args.load(args.dir / "load", urls, told["admin_token"], None, seed=args.seed)
+        urls, given = [node["url"] for node in told["nodes"]], told["url"].split(",")
+        load = args.load(args.dir / "load", urls, told["admin_token"], None, seed=args.seed, given=given)
         super().__init__(load, self.cluster)
 
     def up(self):
