@@ -24,10 +24,14 @@ OLD_RETENTION = "--keep-uploads 0 --keep-versions 2"
 SLICE = "--preset national --layers 2"
 LAYER_70B = f"{shapes_option(LLAMA_70B[0])} --sites 3 --pulls 0 --full-checks 0 --node-cores 6"
 TINY = "--matrices 4 --width 128 --upload-tolerance 0.1 --ledger etcd --rounds 1 --pulls 0 --code-ahead"
+PILOT = "--preset pilot --matrices 56 --width 4096 --links none --no-tls --node-cores 6 --site-cores 3"
 GOALS = {
     "national": f"{SLICE} --lose-node never --rounds 2",
     "national-loss": SLICE,
-    "pilot": "--preset pilot --matrices 56 --width 4096 --rank 16 --links none --no-tls --node-cores 6 --site-cores 3",
+    "pilot": PILOT,
+    "no-pause": f"{PILOT} --no-pause --rounds 5",
+    "pilot-8b": "--preset pilot --node-cores 8 --node-gib 32 --site-cores 3 --keep-versions 2",
+    "large-node": "--sites 1000 --matrices 28 --width 1024 --nodes 1 --node-cores 8 --pulls 0 --code-ahead",
     "wide": f"--sites 2000 --matrices 4 --width 10752 --nodes 3 --rounds 2 --upload-tolerance 0.1 {OLD_RETENTION}",
     "70b": f"{LAYER_70B} --nodes 1 --node-gib 40",
     "70b-on-three": f"{LAYER_70B} --nodes 3 --node-gib 32",
@@ -61,17 +65,26 @@ def report_of(process):
         return None
 
 
-def figures(one):
+def figures(report, one):
     if one.ready:
         yield f"ready p99 {one.ready.p99_s:.1f} s, GPU idle {one.ready.gpu_idle_share:.1%}"
     yield f"turnaround p99 {one.turnaround_p99_s:.1f} s, floor {one.floor_s or 0:.1f} s"
     yield ", ".join(f"{phase} {seconds:.1f} s" for phase, seconds in one.phases_s.items())
     yield f"nodes {sum(node.cpu_s for node in one.nodes):.0f} CPU s, {one.upload_cpu_ms:.1f} ms an upload"
+    records = report.plan.sites * report.plan.matrices / one.phases_s["uploads"]
+    yield f"{records:.0f} records a second, a site downloads {one.download_bytes / report.plan.sites / 1e6:.1f} MB"
     if one.pulls:
         last = max(one.pulls, key=lambda pull: pull.publish_to_ready_s)
         yield f"last real site {last.cpu_s:.1f} CPU s, ready {last.after_last_byte_s:.1f} s after its last byte"
     yield f"load behind for {one.load_behind_s:.1f} s{', A LIMIT' * one.load_was_a_limit}"
     yield f"error {one.checks.probed_error:.0e}"
+
+
+def summary(report):
+    """Without pauses, work that a round leaves for later shows in the time from one round's start to the next."""
+    rounds = report.rounds[1:]
+    if report.plan.no_pause and len(rounds) > 1:
+        yield f"a round every {(rounds[-1].started_at - rounds[0].started_at) / (len(rounds) - 1):.1f} s"
 
 
 def main():
@@ -87,7 +100,9 @@ def main():
     for goal in args.goals:
         report = report_of(start(*GOALS[goal].split(), *(("--out", args.out / goal) if args.out else ()), *others))
         for one in report.rounds[1:] or report.rounds if report else ():
-            print(f"{goal}, round {one.round}: {'; '.join(figures(one))}", flush=True)
+            print(f"{goal}, round {one.round}: {'; '.join(figures(report, one))}", flush=True)
+        for line in summary(report) if report else ():
+            print(f"{goal}: {line}", flush=True)
         for failure in report.failures if report else ["it gave no report"]:
             print(f"{goal} FAILED: {failure}", flush=True)
             passed = False

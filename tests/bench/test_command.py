@@ -40,6 +40,15 @@ def test_an_ordered_run_gives_the_same_bytes_on_other_numbers_of_nodes_and_proce
     assert len({*on_three, *digests(cluster, "--rounds", 1)}) == 3
 
 
+def test_rounds_without_a_pause_are_all_checked_at_the_end(cluster, tmp_path):
+    rounds = report("--no-pause", "--rounds", 3, "--pulls", 1, "--out", tmp_path, cluster=cluster)["rounds"]
+    assert [(one["round"], one["checks"]["probed_matrices"]) for one in rounds] == [(1, 3), (2, 3), (3, 3)]
+    assert (tmp_path / "round-1.json").stat().st_mtime > rounds[-1]["published_at"]
+    assert not any(
+        one["unverified"] for one in json.loads((tmp_path / "round-3.json").read_text())["receipts"]["counted"]
+    )
+
+
 def test_each_synthetic_site_can_score_each_version(cluster):
     report("--scores", "--pulls", 0, "--model", "scored", cluster=cluster)
     scores = Admin(cluster.url, cluster.admin_token).scores("scored")

@@ -46,6 +46,14 @@ def test_the_national_sites_are_those_of_the_target():
     assert [plan.loss_in(round) for round in (1, 2, 3)] == [None, "uploads", "close"]
 
 
+@pytest.mark.parametrize(
+    ("options", "move"),
+    [("pilot", 3e-5), ("pilot --long-rounds", 1.5e-4), ("national", 1e-5), ("national --long-rounds", 6e-5)],
+)
+def test_rounds_move_the_residual_as_far_as_training_does(options, move):
+    assert parsed(f"--preset {options}")[0].residual == move
+
+
 def test_a_model_keeps_what_a_users_does_unless_told_otherwise():
     def kept(options):
         plan, _ = parsed(options)
@@ -118,9 +126,12 @@ def test_a_national_round_has_its_faults_and_a_lost_node_is_replaced():
 
 
 @pytest.mark.parametrize("tolerance", [0, 0.1])
-def test_a_pilots_sites_are_real(tolerance):
+def test_a_pilots_sites_are_real(tolerance, tmp_path):
     options = f"--preset pilot --shapes 256x512,512x128 --sites 3 --upload-tolerance {tolerance} --json"
-    last = json.loads(finish(start(*options.split())))["rounds"][-1]
+    last = json.loads(finish(start(*options.split(), "--out", tmp_path)))["rounds"][-1]
+    assert not any(
+        one["unverified"] for one in json.loads((tmp_path / "round-2.json").read_text())["receipts"]["counted"]
+    )
     assert (len(last["pulls"]), last["calls"], last["checks"]["full_matrices"]) == (3, {"done": 9}, 2)
     assert last["download_bytes"] == 3 * last["update_bytes"]
     assert last["ready"]["p99_s"] == max(pull["turnaround_s"] for pull in last["pulls"])

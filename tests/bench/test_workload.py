@@ -7,6 +7,7 @@ from exactmerge.bench import oracle
 from exactmerge.bench.load.shapes import squares
 from exactmerge.bench.load.workload import Training, Workload, blank_uploads, share_out
 from exactmerge.bench.plan import Plan
+from exactmerge.bench.presets import PRESETS
 
 ALL = slice(None)
 
@@ -51,6 +52,17 @@ def test_an_aged_model_starts_with_the_residual_of_so_many_rounds():
         head, residual = advance(head, None, oracle.mean_update(training, 0, head, ALL), round)
         left.append(residual.std())
     assert left == pytest.approx([1e-4, 1e-5], rel=0.1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_pilots_move_has_a_spectrum_as_flat_as_that_of_real_training(seed):
+    pilot = {name: PRESETS["pilot"][name] for name in ("sites", "rank", "weight_sigma")}
+    work = Workload(shapes=((512, 512),), residual=3e-5, seed=seed, **pilot)
+    (head,) = heads_of(work)
+    for round in (1, 2, 3):
+        head, move = advance(head, None, oracle.mean_update(Training(work, round), 0, head, ALL), round)
+    held = np.cumsum(np.linalg.svd(move, compute_uv=False) ** 2) / np.vdot(move, move)
+    assert 24 <= np.searchsorted(held, 0.5) <= 45  # Real rounds of 1,000 and 200 steps need 24 and 40 components.
 
 
 def test_factors_differ_by_site_matrix_round_and_seed():

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from exactmerge.bench.checks import TOLERANCE, judge
 from exactmerge.bench.cluster import OwnCluster
@@ -58,24 +59,29 @@ class Conductor:
             conduct.out.mkdir(parents=True, exist_ok=True)
         version = await self._set_up()
         self._everyone.announce(version)
+        unchecked = []
         for index in range(plan.rounds):
             not_before = conduct.start_times[index] if index < len(conduct.start_times) else 0.0
             round = version.number + 1 + index
             if index and conduct.cluster and plan.loss_in(round - 1):
                 log.info("replacing the lost node by an empty one")
                 await asyncio.to_thread(conduct.cluster.replace_node)
-            record, played = await self._round(round, not_before), plan.of_round(round)
-            work = played.workload(work.seed)
-            figures = round_figures(
-                record, judge(record, played, work, conduct.tolerance), played, work, conduct.floors
-            )
-            report.rounds.append(figures)
-            log.info("round %d is checked; turnaround p99 %.2f s", figures.round, figures.turnaround_p99_s)
-            if conduct.out:  # after every round, so that a later failure loses nothing
-                (conduct.out / f"round-{figures.round}.json").write_bytes(encode(record))
-                (conduct.out / "report.json").write_bytes(encode(report))
-                (conduct.out / "report.txt").write_text(report_text(report) + "\n")
+            unchecked.append(await self._round(round, not_before))
+            while unchecked and plan.checks_after(index):
+                await self._check(unchecked.pop(0), report)
         return report
+
+    async def _check(self, record: RoundRecord, report: Report) -> None:
+        conduct, played = self._conduct, self._plan.of_round(record.version.version)
+        log.info("checking round %d", record.version.version)
+        record, work = replace(record, findings=await self._loaders.collect(Findings)), played.workload(report.seed)
+        figures = round_figures(record, judge(record, played, work, conduct.tolerance), played, work, conduct.floors)
+        report.rounds.append(figures)
+        log.info("round %d is checked; turnaround p99 %.2f s", figures.round, figures.turnaround_p99_s)
+        if conduct.out:  # after every round, so that a later failure loses nothing
+            (conduct.out / f"round-{figures.round}.json").write_bytes(encode(record))
+            (conduct.out / "report.json").write_bytes(encode(report))
+            (conduct.out / "report.txt").write_text(report_text(report) + "\n")
 
     async def _set_up(self) -> VersionId:
         model = self._model
@@ -95,7 +101,7 @@ class Conductor:
         log.info("making the uploads of round %d", round)
         expected = sum(np.frombuffer(share) for share in await self._loaders.collect(bytes))
         await self._real.collect(type(None))
-        settled = await model.settle()
+        settled = not self._plan.no_pause and await model.settle()
         before = await model.cluster()
         started_at = max(time.time() + NOTICE_S, not_before)
         if not_before and started_at > not_before:
@@ -113,7 +119,7 @@ class Conductor:
             losing.cancel()
             telling.cancel()
 
-        log.info("round %d is over; checking it", round)
+        log.info("round %d is over", round)
         status = await model.version(round)
         version = VersionId(round, status.manifest)
         self._everyone.announce(None)
@@ -130,7 +136,7 @@ class Conductor:
             loads=loads,
             pulls=pulls,
             expected=np.reshape(expected, (self._plan.matrices, -1)).tolist(),
-            findings=await self._loaders.collect(Findings),
+            findings=[],
         )
 
     async def _news(self) -> str:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.bench.load.links import Links, SiteLink, sample_link, with_rare
 from exactmerge.bench.load.shapes import SHORTEST_SIDE, Shapes
-from exactmerge.bench.load.workload import HEAD_RANK, Workload, site_name
+from exactmerge.bench.load.workload import HEAD_RANK, WEIGHT_SIGMA, Workload, site_name
 from exactmerge.client.http.download import LANES
 from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Refused
@@ -47,9 +47,11 @@ class Plan(Struct, frozen=True, kw_only=True):
     absent: int = 0  # further sites, which are only enrolled
     rank: int = 0
     heavy_sites: int = 0
+    weight_sigma: float = WEIGHT_SIGMA
     age: int = 1
     tile_weights: int = TILE_WEIGHTS  # or 0 for one whole matrix in each shard
     rounds: int = 2
+    no_pause: bool = False  # whether each round follows the last at once, and all are checked at the end
     residual: float = 1e-5
     upload_tolerance: float = 0.0
     seed: int | None = None
@@ -106,6 +108,10 @@ class Plan(Struct, frozen=True, kw_only=True):
             "--absent must be from 0 to 100000": 0 <= self.absent <= 100_000,
             f"--rank must be from 1 to {HEAD_RANK}, or 0 for the mix": 0 <= self.rank <= HEAD_RANK,
             "--heavy-sites must be 0 or more, and fewer than --sites": 0 <= self.heavy_sites < self.sites,
+            "--weight-sigma must be from 0 to 3": 0 <= self.weight_sigma <= 3,
+            "--no-pause checks all rounds at the end, so --keep-versions must be more than --rounds": (
+                not self.no_pause or self.keep_versions > self.rounds
+            ),
             "--age must be from 1 to 10000": 1 <= self.age <= 10_000,
             "--cut and --repeated must be from 0 to 1": 0 <= self.cut <= 1 and 0 <= self.repeated <= 1,
             "--keep-versions must be 2 or more, since the checks read two": self.keep_versions >= 2,
@@ -145,6 +151,10 @@ class Plan(Struct, frozen=True, kw_only=True):
             return self
         sites = min(self.sites, max(AGEING_SITES, self.pulls))
         return replace(self, sites=sites, heavy_sites=0, links="none", arrivals="rush", site_cores=0.0)
+
+    def checks_after(self, index: int) -> bool:
+        """Whether the rounds that are still unchecked are checked after this one, counted from 0."""
+        return not self.no_pause or index == self.rounds - 1
 
     def loss_in(self, round: int) -> Moment | None:
         """When this round loses a node. A warm-up never does."""
@@ -197,9 +207,8 @@ class Plan(Struct, frozen=True, kw_only=True):
         return Transport(access.url, token or access.token, access.ca, self.patience_s, first)
 
     def workload(self, seed: int) -> Workload:
-        return Workload(
-            self.sites, self.shapes, self.residual, seed, self.rank, self.heavy_sites, self.age, self.tile_weights
-        )
+        sites = (self.rank, self.heavy_sites, self.age, self.tile_weights, self.weight_sigma)
+        return Workload(self.sites, self.shapes, self.residual, seed, *sites)
 
     def policy(self, workload: Workload) -> Policy:
         first = self.of_round(1).workload(workload.seed)

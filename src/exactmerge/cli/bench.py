@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from exactmerge.bench.load.shapes import Layers, Shapes, read_layers, squares
-from exactmerge.bench.presets import MODELS, PRESETS
+from exactmerge.bench.presets import CROWD_MOVES, MODELS, MOVES, PRESETS
 from exactmerge.cli.common import EXIT_ERROR, Commands, add_command, connection, duration, show
 from exactmerge.errors import Refused
 from exactmerge.limits import MATRICES
@@ -38,7 +38,8 @@ def register(commands: Commands) -> None:
     add("--tile-weights", type=int, metavar="N", help="in a shard (default 2**24), or 0 for one whole matrix in each")
     add("--layers", type=int, metavar="N", help="a slice: only the first N layers")
     add("--scale", type=float, metavar="X", help="of links, sites' cores and a preset's nodes (default: the slice's)")
-    add("--residual", type=float, metavar="RMS", help="that a round leaves (default 1e-5)")
+    add("--residual", type=float, metavar="RMS", help="that a round leaves (default 1e-5, and 3e-5 in a pilot)")
+    add("--long-rounds", action="store_true", help="of 1,000 steps, not 200: it is 6e-5, and 1.5e-4 in a pilot")
     add("--age", type=int, metavar="ROUNDS", help="the warm-up leaves the residual of so many rounds")
     add("--keep-uploads", type=int, metavar="ROUNDS", help="the model's policy (default: any model's)")
     add("--keep-versions", type=int, metavar="N", help="likewise")
@@ -48,6 +49,7 @@ def register(commands: Commands) -> None:
     add("--absent", type=int, metavar="N", help="further sites that are only enrolled")
     add("--rank", type=int, help="of every site (default: 4 to 64, with a mean of 16)")
     add("--heavy-sites", type=int, metavar="N", help="that hold a third of the weight together")
+    add("--weight-sigma", type=float, metavar="X", help="of the sites' log-normal weights (default 1.2)")
     add("--links", choices=("none", "clinic", "mixed", "national"), help="give each site a paced link of its own")
     add("--upload-tolerance", type=float, metavar="X", help="by which sites round (default 0)")
     add("--code-ahead", action=switch, help="code uploads off the clock, and charge each site its own time")
@@ -61,6 +63,7 @@ def register(commands: Commands) -> None:
 
     add = parser.add_argument_group("the rounds").add_argument
     add("--rounds", type=int, help="round 1 of a new model is a warm-up (default 2)")
+    add("--no-pause", action="store_true", help="begin each round once the sites are ready, and check all at the end")
     add("--arrivals", choices=("rush", "spread"))
     add("--spread", type=duration, default=60.0, metavar="TIME", help="how long a spread lasts (default 60s)")
     add("--seed", type=int, help="by default new on each run")
@@ -149,6 +152,8 @@ def _check_options(args: argparse.Namespace) -> None:
         )
     if sum(map(bool, (args.config, args.shapes, _given(args, "matrices", "width")))) > 1:
         raise Refused("give only one of --config, --shapes, and --matrices with --width")
+    if args.long_rounds and args.residual is not None:
+        raise Refused("give --residual or --long-rounds, not both")
     if args.matrices is not None and not 1 <= args.matrices <= MATRICES:
         raise Refused(f"--matrices must be from 1 to {MATRICES}")
     if args.scale is not None and not 1e-4 <= args.scale <= 1:
@@ -186,6 +191,7 @@ def _plan(args: argparse.Namespace) -> "Plan":
         raise Refused(f"--layers must be from 1 to the model's {len(layers)}")
     options["shapes"] = tuple(shape for layer in layers[:count] for shape in layer)
     options["site_cores"] = options.get("site_cores", 0) * options.setdefault("scale", count / len(layers))
+    options.setdefault("residual", MOVES.get(args.preset, CROWD_MOVES)[args.long_rounds])
     options.setdefault("lanes", max(2, math.ceil(LANES * options["scale"])))  # One could not leave a slow node.
     options |= {"spread_s": args.spread, "patience_s": args.patience, "timeout_s": args.timeout, "parts": args.part[1]}
     if args.url:

@@ -17,7 +17,7 @@ from exactmerge.bench.cores import Cores, held_to
 from exactmerge.bench.load.pacing import pacing
 from exactmerge.bench.load.sites import LoadSite, Mishaps
 from exactmerge.bench.load.uploads import Upload, code, code_ahead
-from exactmerge.bench.load.workload import CONFIG, Training, blank_uploads, share_out, site_name
+from exactmerge.bench.load.workload import CONFIG, Training, blank_uploads, share_out
 from exactmerge.bench.meeting import Link, sleep_until
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.readback import Residuals, read_heads
@@ -39,7 +39,7 @@ Uploads = Mapping[int, Upload | Callable[[], Upload]]
 class Published:
     version: Version
     heads: list[Head]
-    probed: dict[int, Float64Matrix]  # the merged weights less the original ones, for this loader's matrices
+    probed: dict[int, Float64Matrix] | None = None  # the merged weights less the original ones, once they are read
 
 
 def _own_address(transport: Transport, site: int) -> str | None:
@@ -64,12 +64,17 @@ class Loader:
             await self._send_chunks()
         link.send(None)
         start = await self._read(await link.receive(VersionId))
-        for _ in range(self._plan.rounds):
+        unchecked = []
+        for index in range(self._plan.rounds):
             plan = self._plan.of_round(start.version.number + 1)
             training = Training(plan.workload(self._setup.seed), start.version.number + 1, plan.upload_tolerance)
+            if not plan.no_pause:
+                await self._probed(start)  # while the cluster still keeps it
             await self._round(link, plan, training, start)
             end = await self._read(await link.receive(VersionId))
-            link.send(await self._inspect(training, start, end))
+            unchecked.append((training, start, end))
+            while unchecked and plan.checks_after(index):
+                link.send(await self._inspect(*unchecked.pop(0)))
             start = end
 
     async def _send_chunks(self) -> None:
@@ -87,12 +92,16 @@ class Loader:
 
     async def _read(self, wanted: VersionId) -> Published:
         version = await get_version(self._admin, self._setup.model, wanted.number, wanted.manifest)
-        heads, probes = await read_heads(self._admin, version, self._layout), oracle.Probes(self._work)
-        residuals = Residuals(self._admin, version, self._layout)
-        probed = {matrix: probes.of_product(heads[matrix].b, heads[matrix].a) for matrix in self._matrices}
-        for tile in (tile for shard in self._shards for tile in shard.tiles):
-            probed[tile.matrix] += probes.of_rows(await residuals.of_tile(tile), tile.slice)
-        return Published(version, heads, probed)
+        return Published(version, await read_heads(self._admin, version, self._layout))
+
+    async def _probed(self, one: Published) -> dict[int, Float64Matrix]:
+        """For this loader's matrices."""
+        if one.probed is None:
+            probes, residuals = oracle.Probes(self._work), Residuals(self._admin, one.version, self._layout)
+            one.probed = {at: probes.of_product(one.heads[at].b, one.heads[at].a) for at in self._matrices}
+            for tile in (tile for shard in self._shards for tile in shard.tiles):
+                one.probed[tile.matrix] += probes.of_rows(await residuals.of_tile(tile), tile.slice)
+        return one.probed
 
     async def _residual(self, version: Version, matrix: int, rows: slice) -> Float64Matrix:
         return await Residuals(self._admin, version, self._layout).of_rows(matrix, rows)
@@ -100,8 +109,7 @@ class Loader:
     async def _round(self, link: Link, plan: Plan, training: Training, start: Published) -> None:
         version, work, seed = start.version, training.workload, self._setup.seed
         covers = {
-            site: Cover(site_name(site), version.number, version.digest, int(work.examples[site]), stamped=True)
-            for site in share_out(plan.sites, self._member, plan.loaders)
+            site: training.cover(site, version.digest) for site in share_out(plan.sites, self._member, plan.loaders)
         }
         uploads, expected = self._train(training, covers, start.heads)
         links, cuts, repeats = (
@@ -195,7 +203,8 @@ class Loader:
             merged = added + oracle.head_rows(end.heads[matrix], rows) - oracle.head_rows(start.heads[matrix], rows)
             squares = (float(np.vdot(values, values)) for values in (merged - exact, exact, added))
             blocks.append(Rows(matrix, added.size, *squares))
-        changes = {matrix: (end.probed[matrix] - start.probed[matrix]).ravel().tolist() for matrix in self._matrices}
+        before, after = await self._probed(start), await self._probed(end)
+        changes = {matrix: (after[matrix] - before[matrix]).ravel().tolist() for matrix in self._matrices}
         return Findings(changes, blocks)
 
 

@@ -27,6 +27,8 @@ from exactmerge.client.site.pull.changes import Change
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.site import Site
 from exactmerge.errors import Unavailable
+from exactmerge.formats.proof import Verdict
+from exactmerge.verify.judging import declare
 
 MEMORY_SAMPLE_S = 0.05
 RESEND_S = 1.0
@@ -87,7 +89,9 @@ class RealSite:
             version = await get_version(admin, self._setup.model, start.number, start.manifest)
             heads = await read_heads(admin, version, work.layout)
         training = Training(work, start.number + 1)
-        return training.records(self._number, [training.start(*each) for each in enumerate(heads)])
+        records = training.records(self._number, [training.start(*each) for each in enumerate(heads)])
+        declare(records, self._stamp, Verdict("verified", training=training.id_of(self._number)))
+        return records
 
     async def _push(self, run: SiteRun, records: Sequence[Factors], examples: int) -> None:
         await sleep_until(run.trained_at)

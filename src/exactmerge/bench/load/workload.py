@@ -17,6 +17,7 @@ from exactmerge.arithmetic.types import BFLOAT16, Array, Factors, Head
 from exactmerge.bench.load.shapes import Shape, Shapes
 from exactmerge.codec.upload import code_record, decoded
 from exactmerge.formats.layout import File, Layout, Matrix, Tensor
+from exactmerge.formats.pack import digest
 from exactmerge.formats.upload import Cover, record_digest
 
 HEAD_RANK = 64
@@ -30,6 +31,7 @@ ROW_MOVE = 0.25  # How far training moves each unit row of A.
 HEAD_RMS = 50.0
 RAREST_SHARE = 1 / 16  # Keeps a site that is nearly alone at its rank within the model's max_update.
 HEAVY_SHARE = 1 / 3  # of the weight, which the heavy sites hold together
+WEIGHT_SIGMA = 1.2  # of the logarithm of a site's examples. The largest tenth of a crowd has nearly half of them.
 POOL_ENTRIES = 1 << 20
 CONFIG = b'{"model_type": "bench", "dtype": "bfloat16"}\n'
 
@@ -48,6 +50,7 @@ class Workload:
     heavy_sites: int = 0
     age: int = 1  # Round 1 leaves as large a residual as so many rounds would.
     tile_weights: int = 0  # or 0 for one whole matrix in each shard
+    weight_sigma: float = WEIGHT_SIGMA
 
     @property
     def matrices(self) -> int:
@@ -85,8 +88,8 @@ class Workload:
 
     @cached_property
     def examples(self) -> NDArray[np.int64]:
-        """Log-normal: the largest tenth of the sites has nearly half of the weight. Heavy sites come on top."""
-        examples = self._random(_WEIGHTS).lognormal(math.log(2000), 1.2, self.sites)
+        """Log-normal. Heavy sites come on top."""
+        examples = self._random(_WEIGHTS).lognormal(math.log(2000), self.weight_sigma, self.sites)
         if heavy := self.heavy_sites:
             examples[:heavy] = examples[heavy:].sum() * HEAVY_SHARE / (1 - HEAVY_SHARE) / heavy
         return np.ceil(examples).astype(np.int64)
@@ -173,12 +176,20 @@ class Training:
         rank, shapes = int(self.workload.ranks[site]), self.workload.shapes
         return [self.train(at, site, start, blank_factors(shapes[at], rank)) for at, start in enumerate(starts)]
 
+    def id_of(self, site: int) -> str:
+        """The id that the verifier would have given this site's training."""
+        return digest(f"{self.workload.seed} {self.round} {site}".encode())[:16]
+
+    def cover(self, site: int, manifest: str) -> Cover:
+        """As that of a site that has trained under the verifier."""
+        claims = (site_name(site), self.round - 1, manifest, int(self.workload.examples[site]))
+        return Cover(*claims, stamped=True, verified=True, training=self.id_of(site))
+
     def as_sent(self, matrix: int, site: int, factors: Factors, head: Head) -> Factors:
         """The factors after the rounding that the site's upload will give them."""
         if not self.tolerance:
             return factors
-        cover = Cover(site_name(site), self.round - 1, "", int(self.workload.examples[site]), stamped=True)
-        record, _ = code_record(factors, head, self.tolerance, cover, record_digest(factors))
+        record, _ = code_record(factors, head, self.tolerance, self.cover(site, ""), record_digest(factors))
         return decoded(record, self.workload.layout, matrix, head)
 
 
