@@ -177,25 +177,26 @@ static int take_grid(Grid *grid, const Py_buffer *buffers, Size rows, Size colum
 static int needs_precise_tail(Kind out_kind) { return out_kind >= F32; }
 
 static PyObject *fold(PyObject *self, PyObject *args) {
-    Py_buffer buffers[7], *base = buffers + 5, *out = buffers + 6;
-    Panels tail;
+    Py_buffer buffers[9], *base = buffers + 5, *out = buffers + 6, *spilled = buffers + 7;
+    Panels tail, spill;
     Grid grid;
     int kind, out_kind, clipped = 0;
     unsigned int matrix;
-    if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers), GRID_INTO(grid, buffers + 2), base,
-                          &kind, out, &out_kind, &matrix))
+    if (!PyArg_ParseTuple(args, PANELS PANELS "(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers), PANELS_INTO(spill, spilled),
+                          GRID_INTO(grid, buffers + 2), base, &kind, out, &out_kind, &matrix))
         return NULL;
     const int precise = needs_precise_tail(out_kind);
     int fits = take_panels(&tail, buffers, buffers + 1, precise ? F64 : F32) &&
+               take_panels(&spill, spilled, spilled + 1, F32) && spill.rows == tail.rows && spill.columns == tail.columns &&
                take_grid(&grid, buffers + 2, tail.rows, tail.columns, matrix) &&
                holds(base, tail.rows * tail.columns, kind) && holds(out, tail.rows * tail.columns, out_kind);
     if (fits) {
         Narrowing job = {base->buf, kind, out->buf, out_kind, dither_key(matrix, DITHER_TAIL), 0};
         Py_BEGIN_ALLOW_THREADS
-        clipped = kernels->fold(&tail, precise, &grid, &job);
+        clipped = kernels->fold(&tail, &spill, precise, &grid, &job);
         Py_END_ALLOW_THREADS
     }
-    return finish_narrowing(buffers, 7, fits, clipped);
+    return finish_narrowing(buffers, 9, fits, clipped);
 }
 
 static int are_all_below(const Py_buffer *numbers, Size end) {

@@ -8,7 +8,7 @@ from numpy.typing import DTypeLike
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PANEL_COLUMNS, PANEL_ROWS
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, Spill
 
 KINDS = {dtype: kind for kind, dtype in enumerate(FLOATS.values())}
 _CACHE_LINE = 64
@@ -65,6 +65,12 @@ def head_panels(head: Head, first: int, dtype: DTypeLike) -> Panels:
     for panels in (left, right):
         panels *= np.abs(panels) >= LEAST_FACTOR
     return Panels(left, right, len(head.b), head.a.shape[1], head.rank - first)
+
+
+def spill_panels(spill: Spill) -> Panels:
+    left, right = in_panels(spill.b, PANEL_ROWS), in_panels(spill.a.T, PANEL_COLUMNS)
+    left *= spill.step
+    return Panels(left, right, len(spill.b), spill.a.shape[1], len(spill.a))
 
 
 def add_product(

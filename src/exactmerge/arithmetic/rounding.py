@@ -15,9 +15,9 @@ from ml_dtypes import finfo
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels
+from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels, spill_panels
 from exactmerge.arithmetic.strips import Residual, strips
-from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head, Spill
 from exactmerge.errors import Refused, quote
 
 _NO_GRID = (None, None, None, False)
@@ -53,16 +53,23 @@ def _tail_panels(head: Head, start_rank: int, dtype: np.dtype[Any]) -> Panels:
 
 
 def fold_tail(
-    shared: Shared, head: Head | None, start_rank: int, dtype: np.dtype[Any], matrix: int, empty: Empty = np.empty
+    shared: Shared,
+    head: Head | None,
+    start_rank: int,
+    dtype: np.dtype[Any],
+    matrix: int,
+    empty: Empty = np.empty,
+    spill: Spill | None = None,
 ) -> Array:
-    """The shared base plus the head's components from `start_rank` on, rounded once, alike on every processor."""
+    """The shared base, the spill and the head from `start_rank` on, rounded once, alike on every processor."""
     (rows, columns), base, grid = shared.base.shape, np.ascontiguousarray(shared.base), shared.grid
     tail = empty_panels(rows, columns, 0)
     if head is not None and head.b[:, start_rank:].view(np.uint16).any():
         tail = _tail_panels(head, start_rank, dtype)
     out = empty(base.shape, dtype)
     steps = grid.for_kernels() if grid else _NO_GRID
-    _kernels.fold(tail, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
+    spilled = spill_panels(spill) if spill else empty_panels(rows, columns, 0)
+    _kernels.fold(tail, spilled, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
 
 
@@ -95,12 +102,13 @@ def start(
     matrix: int,
     module: str,
     empty: Empty = np.empty,
+    spill: Spill | None = None,
 ) -> Array:
     """The frozen weights that a site of this rank trains from. With no head, the shared base alone."""
     with in_range(module, dtype, _START_ADVICE):
         if shared.grid is None and np.isinf(shared.base).any():
             raise OverflowError
-        return fold_tail(shared, head, start_rank, dtype, matrix, empty)
+        return fold_tail(shared, head, start_rank, dtype, matrix, empty, spill)
 
 
 def start_at(shared: Shared, positions: Array, dtype: np.dtype[Any], matrix: int, module: str) -> Array:

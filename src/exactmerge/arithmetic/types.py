@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, ClassVar
 
 import ml_dtypes
 import numpy as np
@@ -33,6 +33,24 @@ class Head:
     @property
     def rank(self) -> int:
         return int(self.a.shape[0])
+
+
+@dataclass(frozen=True, slots=True)
+class Spill:
+    """Most of what a round added to a tile's residual, as `step * b @ a`. Float32 sums that exactly, in any order."""
+
+    MOST_COMPONENTS: ClassVar[int] = 512
+    LARGEST_B: ClassVar[int] = 85  # Three times as much is still exact in bfloat16.
+    LARGEST_A: ClassVar[int] = 127
+
+    b: Array  # int8 (the tile's rows, components)
+    a: Array  # int8 (components, in): the basis, which all tiles of a matrix share
+    step: float  # 2 or 3 times a power of two
+
+    @property
+    def head(self) -> Head:
+        """The same product, exactly."""
+        return Head((self.b * np.float32(self.step)).astype(BFLOAT16), self.a.astype(np.float32).astype(BFLOAT16))
 
 
 @dataclass(frozen=True, slots=True)

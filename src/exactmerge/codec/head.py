@@ -17,7 +17,7 @@ _HEADER = struct.Struct("<BIIII")  # The version, rows, columns, rank, the bytes
 def encode_head(head: Head) -> bytes:
     if head.b.dtype != BFLOAT16 or head.a.dtype != BFLOAT16 or head.b.shape[1] != head.rank:
         raise ValueError("A head is two bfloat16 factors of the same rank.")
-    b, a = _encode_components(head.b.T), _encode_components(head.a)
+    b, a = encode_components(head.b.T), encode_components(head.a)
     return b"".join([_HEADER.pack(VERSION, len(head.b), head.a.shape[1], head.rank, len(b)), b, a])
 
 
@@ -26,17 +26,17 @@ def decode_head(data: Buffer, rows: int, columns: int, rank: int, first: int | N
     (*shape, b_bytes), streams = split_header(data, _HEADER, VERSION, "head")
     if shape != [rows, columns, rank] or b_bytes > len(streams):
         raise Damaged(f"The head is cut short, or not of rank {rank} for {rows} x {columns}. Fetch it again.")
-    b = _decode_components(streams[:b_bytes], rank, rows, first)
-    a = _decode_components(streams[b_bytes:], rank, columns, first)
+    b = decode_components(streams[:b_bytes], rank, rows, "head", first)
+    a = decode_components(streams[b_bytes:], rank, columns, "head", first)
     return Head(as_columns(b).view(BFLOAT16), a.view(BFLOAT16))
 
 
-def _encode_components(components: Array) -> bytes:
+def encode_components(components: Array) -> bytes:
     return _entropy.encode_factor(bits_of(components), *components.shape) if components.size else b""
 
 
-def _decode_components(stream: memoryview, rank: int, length: int, first: int | None) -> Array:
+def decode_components(stream: memoryview, rank: int, length: int, what: str, first: int | None = None) -> Array:
     bits, enough = np.empty((rank, length), np.uint16), (first or 0) * length
     if not (_entropy.decode_factor(stream, bits, rank, length, enough) if bits.size else not stream):
-        raise Damaged("The head is damaged. Fetch it again.")
+        raise Damaged(f"The {what} is damaged. Fetch it again.")
     return bits[:first]

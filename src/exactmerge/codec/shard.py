@@ -5,11 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, Spill
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import decode_grid
 from exactmerge.codec.residual import decode_residual
+from exactmerge.codec.spill import decode_basis, decode_spill, encode_basis
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
 from exactmerge.formats.pack import Buffer, cut
@@ -40,6 +41,30 @@ def patched_heads(heads: Sequence[Head], data: Buffer, shard: Shard) -> list[Hea
         apply_head_patch(head, step.patch) if len(step.patch) else _head(step.whole, shape)
         for head, step, shape in zip(heads, bundle.split_steps(data, len(heads)), shard.shapes, strict=True)
     ]
+
+
+def spill_piece(bases: Sequence[Array], spills: Sequence[Buffer]) -> Buffer:
+    """From the basis for each of a shard's heads, and the coded spill of each of its tiles."""
+    return bundle.join([*map(encode_basis, bases), *spills])
+
+
+def _spill_items(data: Buffer, shard: Shard) -> list[memoryview]:
+    return bundle.split(data, len(shard.heads) + len(shard.tiles))
+
+
+def spill_bases_in(data: Buffer, shard: Shard) -> list[Array]:
+    """One for each of the shard's heads."""
+    items = _spill_items(data, shard)[: len(shard.heads)]
+    return [decode_basis(item, shape.columns) for item, shape in zip(items, shard.shapes, strict=False)]
+
+
+def spills_in(data: Buffer, shard: Shard, basis: Array | None = None) -> list[Spill | None]:
+    """One for each of the shard's tiles. If it has only a tile, `basis` is from the shard that has its head."""
+    if not len(data) or not shard.tiles:
+        return [None] * len(shard.tiles)
+    bases = spill_bases_in(data, shard) if shard.heads else [basis] if basis is not None else []
+    items = zip(_spill_items(data, shard)[len(shard.heads) :], shard.tiles, bases, strict=True)
+    return [decode_spill(item, len(tile.rows), own) for item, tile, own in items]
 
 
 def bases_in(data: Buffer, shard: Shard) -> list[Array]:

@@ -180,7 +180,7 @@ typedef struct {
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    int (*fold)(const Panels *tail, int precise, const Grid *grid, const Narrowing *job);
+    int (*fold)(const Panels *tail, const Panels *spill, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);
