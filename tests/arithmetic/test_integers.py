@@ -100,6 +100,23 @@ def test_components_of_many_powers_are_summed_exactly(mean):
         assert (product(b, a, [group]) == np.ldexp(b[taken].T.astype(np.float64), exponents[taken]) @ a[taken]).all()
 
 
+@pytest.mark.parametrize("spread", [1, 30])
+def test_every_kernel_rounds_a_sum_alike(spread):
+    """Beside a third, float64 must round each group's product. The tiles end within the rows and the columns."""
+    rng = np.random.default_rng(spread)
+    b, a = (counts(rng.normal(0, 40, (1201, length))) for length in (150, 333))
+    b[0] = a[0] = 0
+    groups, totals = all_groups(np.rint(rng.normal(-60, spread, 1200)).astype(np.int32), False), set()
+    for kernel in KERNELS:
+        _integers.use(kernel)
+        total = np.full((70, 333), 1 / 3)
+        for group in groups:
+            _integers.multiply((b, 150, 64, 70), (a, 333, 5, 300), group, total, True)
+        assert (total[:, :5] == 1 / 3).all() and (total[:, 305:] == 1 / 3).all() and (total != 1 / 3).any()
+        totals.add(total.tobytes())
+    assert len(totals) == 1
+
+
 def test_only_small_counts_of_large_matrices_take_strassens_method():
     def halves(spread, length):
         return is_worth_halving(*counts(np.random.default_rng(0).normal(0, spread, (2, 256, length))))

@@ -5,10 +5,11 @@
 
 #include "native/arguments.h"
 
-static int kernel_in_use; /* 1 with AVX2, and 2 with VNNI */
+static int kernel_in_use; /* 1 with AVX2, 2 with VNNI, and 3 with AMX */
 
 #ifdef __x86_64__
 #include "native/integers.h"
+#include "native/integers_amx.h"
 #include "native/integers_avx2.h"
 #include "native/integers_linear.h"
 #include "native/integers_vnni.h"
@@ -19,7 +20,7 @@ static int kernel_in_use; /* 1 with AVX2, and 2 with VNNI */
 static int best_kernel(void) {
     if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return 0;
     if (!__builtin_cpu_supports("avx512f") || !__builtin_cpu_supports("avx512vnni")) return 1;
-    return 2;
+    return has_amx() ? 3 : 2;
 }
 
 static PyObject *use(PyObject *self, PyObject *args) {
@@ -75,7 +76,8 @@ static PyObject *multiply(PyObject *self, PyObject *args) {
     job.stride = right.rows.length;
     bool had_memory;
     Py_BEGIN_ALLOW_THREADS
-    had_memory = multiply_integers(&job, left, right);
+    const bool has_tiles = kernel_in_use == 3 && may_use_amx();
+    had_memory = has_tiles ? multiply_with_amx(&job, left, right) : multiply_integers(&job, left, right);
     Py_END_ALLOW_THREADS
     if (!had_memory) PyErr_NoMemory();
     return finish(buffers, 5, 1);

@@ -1,6 +1,6 @@
 from exactmerge.arithmetic.types import Array
 
-IS_AVAILABLE: int  # The best kernel: 1 with AVX2, and 2 with AVX-512 VNNI. At 0 nothing else may be called.
+IS_AVAILABLE: int  # The best kernel: 1 with AVX2, 2 with AVX-512 VNNI, 3 with AMX. At 0 nothing else may be called.
 Side = tuple[Array, int, int, int]  # the stack, a component's length, and the first and the count of its positions
 
 def use(kernel: int, /) -> None:
