@@ -55,6 +55,7 @@ def live_on(toy, n):
     assert toy.commit(admin.set_cap(toy.view(), "m", "z", 10 // n, 0))
     for key, value in {
         "refusal/m/x": Refusals(forgotten=n),
+        f"fold/m/{n}": model.results[0],
         "held/m": model.versions[n],
         f"pin/m/{n}": 1,
         f"means/m/{n}": RoundMetrics(n, 1, 1, {"loss": 1.0}),

@@ -213,6 +213,8 @@ class Latest(Struct, frozen=True):
     sealed: bool = False  # nobody may read the uploads to this round
     replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
     withdrawn: int | None = None  # The calling site has withdrawn records, so only work on later versions counts.
+    fold: str | None = None  # the digest of this version's exact manifest; None while its fold is under way
+    fold_lacks: str = ""  # in words, what that fold cannot reach
 
 
 class UploadState(Struct, frozen=True):
@@ -288,6 +290,7 @@ class VersionStatus(Struct, frozen=True):
     uploads_kept: bool
     restores: int | None
     rounding_error: float = 0.0  # of the uploads together, relative to the mean update
+    unfolded: int = 0  # shards whose fold is under way. Exports and the next merge wait for them.
 
 
 class ModelStatus(Struct, frozen=True):

@@ -2,9 +2,13 @@
 
 A version is served as a few immutable files. Each is the pieces of one kind, end to end in shard order,
 so a client works out any piece's byte range from the manifest alone.
+
+A version may be published before its residual is made. Its *fold* then makes that, and a second manifest, the *exact*
+one, which describes the same weights with no spill. See journal/fold.md.
 """
 
 import math
+from collections.abc import Iterable
 from functools import cached_property
 from typing import ClassVar, Literal
 
@@ -15,9 +19,12 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import Measures
 
-Kind = Literal["head", "patch", "base", "residual", "grid", "head_patch"]
-# Also the order of the parts in a result's pack. A pack from a manifest of format 1 has only the first four.
-KINDS: tuple[Kind, ...] = ("head", "patch", "base", "residual", "grid", "head_patch")
+Kind = Literal["head", "patch", "base", "residual", "grid", "head_patch", "spill"]
+# Also the order of the parts in a result's pack. A pack of an earlier release may have only the first four or six.
+KINDS: tuple[Kind, ...] = ("head", "patch", "base", "residual", "grid", "head_patch", "spill")
+FOLDED: tuple[Kind, ...] = ("patch", "residual", "grid")  # that a fold makes
+# A deferred result takes these from its parent. Its fold's pack ends with copies, so that the parent may expire.
+BORROWED: tuple[Kind, ...] = ("grid", "patch")
 
 
 class Piece(Struct, frozen=True, array_like=True):
@@ -32,13 +39,13 @@ class Against(Struct, frozen=True, array_like=True):
     """The head that a tile's residual is taken against."""
 
     shard: int
-    head: str  # the hash of that shard's head piece
+    head: str  # that shard's `head_id`
 
 
 class Result(Struct, frozen=True):
     """One shard in one version. Each piece but the base is a bundle, with an item for each head or tile.
 
-    A tile's shared base is its `base` plus its grid, if it has one.
+    A tile's shared base is its `base` plus its grid, if it has one. A site adds the head's tail and the spill to that.
     """
 
     blob: str  # the pack that holds the pieces
@@ -59,10 +66,21 @@ class Result(Struct, frozen=True):
     measured_from: Literal["pull"] | None = None
     head_norms: tuple[float, ...] = ()  # `head_norm` for each head, if it has several
     against: Against | None = None  # if its head is in another shard
+    spill: Piece = EMPTY  # stands in for the residual's move: a basis for each head, and then each tile's factor
+    deferred: bool = False  # Its residual is left to the fold, and its grid is that of its parent's residual.
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)
         return piece
+
+    @property
+    def head_id(self) -> str:
+        """Names its heads together with the bases of their spills."""
+        return digest(f"{self.head.hash} {self.spill.hash}".encode()) if self.spill.size else self.head.hash
+
+    @property
+    def counts_on_a_fold(self) -> bool:
+        return self.deferred or bool(self.spill.size)
 
     @property
     def update_bytes(self) -> int:
@@ -99,7 +117,8 @@ class Manifest(Document, frozen=True, dict=True):
 
     # In format 1 every base is dense, and its patch is of a kind that is no longer read. A model whose layout is of
     # format 1 stays at format 2, in which each shard is one matrix and residuals are served raw.
-    NEWEST: ClassVar[int] = 3
+    # Only a manifest that defers a shard has format 4. So a client that would leave out a spill refuses just those.
+    NEWEST: ClassVar[int] = 4
     model: str
     version: int
     origin: str  # digest of the Origin's bytes
@@ -109,6 +128,16 @@ class Manifest(Document, frozen=True, dict=True):
     examples: int = 0
     restores: int | None = None  # the earlier version whose weights a rollback repeats
     rounding_error: float = 0.0  # of the uploads together, relative to the mean update
+    fold_of: str | None = None  # if this is the exact manifest that a fold has made, the digest of the published one
+
+    @classmethod
+    def format_for(cls, layout: Layout, shards: Iterable[Result]) -> int:
+        return 4 if any(result.counts_on_a_fold for result in shards) else 3 if layout.is_sharded else 2
+
+    @cached_property
+    def deferred(self) -> bool:
+        """Whether only its fold has all the residuals."""
+        return any(result.deferred for result in self.shards)
 
     @property
     def matrices(self) -> tuple[Result, ...]:

@@ -4,6 +4,7 @@ Each rule looks at a view and returns the transaction to try, or None if its eff
 transaction is guarded by every fact that the rule relied on, so a stale view can only make it fail.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
@@ -278,22 +279,34 @@ def close(view: View, name: str, number: int, now: float) -> Transaction | None:
 def against(model: Model, shard: int) -> Against | None:
     """The head that is recorded for this shard now."""
     recorded = model.results.get(shard)
-    return Against(shard, recorded.result.head.hash) if recorded and recorded.result else None
+    return Against(shard, recorded.result.head_id) if recorded and recorded.result else None
 
 
 def _head_named_by(recorded: Recorded) -> Against | None:
     return recorded.result.against if recorded.result else None
 
 
-def _fits_its_head(model: Model, recorded: Recorded) -> bool:
+def _counts_on_a_fold(recorded: Recorded) -> bool:
+    return bool(recorded.result and recorded.result.counts_on_a_fold)
+
+
+def _fits(model: Model, recorded: Recorded) -> bool:
+    """Its head, and the policy: the admin judges a held version by its exact weights, so nothing of it is deferred."""
+    if _counts_on_a_fold(recorded) and _is_to_hold(model):
+        return False
     named = _head_named_by(recorded)
     return named is None or named == against(model, named.shard)
 
 
+def may_defer(view: View, model: Model) -> bool:
+    """Whether a result of the round under way may leave its residual to a fold."""
+    return model.round.restores is None and not _is_to_hold(model) and not placement.unreachable_inputs(view, model)
+
+
 def has_result(view: View, model: Model, number: int) -> bool:
-    """A result counts as missing, and so is computed again, if no live node holds it or its head has been replaced."""
+    """A result counts as missing, and so is computed again, if no live node holds it or it no longer fits."""
     recorded = model.results.get(number)
-    return bool(recorded and _fits_its_head(model, recorded) and view.live_holders(model.blob(recorded.blob)))
+    return bool(recorded and _fits(model, recorded) and view.live_holders(model.blob(recorded.blob)))
 
 
 def _gives_up(view: View, model: Model, head: Against) -> bool:
@@ -312,8 +325,10 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
         return None
     if model.round.open or recorded.inputs != model.inputs:
         raise Refused("the result was not made from exactly the uploads of the closed round", "conflict")
-    if not _fits_its_head(model, recorded):
+    if not _fits(model, recorded):
         return None
+    if model.is_folding:
+        raise Unavailable(f"the fold of version {model.version} has yet to end", "folding")
     guards, copies = register(view, placed, "version")
     key = key_of.result(name, number)
     relied_on = tuple(map(view.unchanged, (key_of.model(name), key_of.held(name), key)))
@@ -343,12 +358,22 @@ def is_durable(view: View, blob: BlobId) -> bool:
 
 
 def complete_results(view: View, model: Model, count: int) -> list[Recorded] | None:
-    """All the round's results in order, once each is there, fits its head and is durable."""
+    """All the round's results in order, once each is there, fits and is durable."""
     if model.round.open or len(model.results) < count:
         return None
     results = [model.results[number] for number in range(count)]
-    is_complete = all(_fits_its_head(model, one) and is_durable(view, model.blob(one.blob)) for one in results)
-    return results if is_complete else None
+    is_complete = all(_fits(model, one) and is_durable(view, model.blob(one.blob)) for one in results)
+    return results if is_complete and not short_for_a_fold(view, model) else None
+
+
+def short_for_a_fold(view: View, model: Model) -> list[BlobId]:
+    """If a result is deferred, the uploads and the parent fix the version's weights. These of them are not durable."""
+    if not any(map(_counts_on_a_fold, model.results.values())):
+        return []
+    of_parent = (model.id, model.version, "version")
+    parent = (blob for blob, copies in view.blobs.items() if (blob.model_id, blob.round, copies.kind) == of_parent)
+    uploads = (model.blob(receipt.upload) for receipt in model.counted)
+    return [blob for blob in (*uploads, *parent) if not is_durable(view, blob)]
 
 
 def _is_to_hold(model: Model) -> bool:
@@ -407,6 +432,14 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     return Transaction((*_same_results(view, model), view.unchanged(key_of.asked(name))), tuple(writes))
 
 
+def _unfolded(results: Sequence[Recorded]) -> dict[str, tuple[int, ...]]:
+    by_node = defaultdict(list)
+    for shard, recorded in enumerate(results):
+        if recorded.result and recorded.result.deferred:
+            by_node[recorded.by].append(shard)
+    return {node: tuple(shards) for node, shards in by_node.items()}
+
+
 def publish(
     view: View, results: Sequence[Recorded], manifest: Manifest, digest: str, placed: Placed, now: float
 ) -> Transaction | None:
@@ -436,6 +469,7 @@ def publish(
         download_bytes=sum(result.update_bytes for result in manifest.shards),
         restores=manifest.restores,
         rounding_error=manifest.rounding_error,
+        unfolded=_unfolded(results),
     )
     if _is_to_hold(model):
         return Transaction((*_same_results(view, model), *guards), (Put(key_of.held(name), encode(version)), copies))

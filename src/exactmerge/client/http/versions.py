@@ -14,7 +14,7 @@ from exactmerge.client.http.caches import CachedPath
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.units import whole_number
-from exactmerge.errors import Damaged, ExactMergeError, Refused
+from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
@@ -43,6 +43,8 @@ class Version:
 
     def spans(self, kind: Kind) -> list[Span]:
         """One for each shard."""
+        if kind == "residual" and self.manifest.deferred:
+            raise ValueError("only the version's exact manifest has its residuals; see get_exact")
         if kind not in self._spans:
             path = route("models", self.manifest.model, "versions", self.number, kind, id=self.digest)
             self._spans[kind] = _spans(kind, path, [result.piece(kind) for result in self.manifest.shards])
@@ -158,6 +160,25 @@ def manifest_path(model: str, version: int, manifest_digest: str | None) -> str:
 
 async def get_version(transport: Transport, model: str, version: int, manifest_digest: str | None = None) -> Version:
     return Version.of(await get_document(transport, manifest_path(model, version, manifest_digest), manifest_digest))
+
+
+async def get_exact(transport: Transport, version: Version) -> Version:
+    """The same version, with every residual and no spill. It waits for the fold for as long as that can go on."""
+    if not version.manifest.deferred:
+        return version
+    model, clock = version.manifest.model, asyncio.get_running_loop().time
+    path, went_on_at = route("models", model, "latest", after=version.number, folded="true", wait=POLL_S), clock()
+    while True:
+        latest = _heeded(transport, await transport.get(path, Latest, hold_s=POLL_S, probes=False))
+        if latest.fold or latest.version != version.number:
+            break
+        if not latest.fold_lacks:
+            went_on_at = clock()
+        elif clock() - went_on_at > transport.patience_s:
+            raise Unavailable(f"the fold of version {version.number} cannot go on. {latest.fold_lacks}", "folding")
+        log.info("waiting for the fold of version %d, which makes its exact weights", version.number)
+    path = route("models", model, "versions", version.number, "fold", id=version.digest)
+    return Version.of(await get_document(transport, path, None))
 
 
 async def get_origin(transport: Transport, manifest: Manifest) -> Origin:

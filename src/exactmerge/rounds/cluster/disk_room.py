@@ -64,7 +64,7 @@ def _uploads_to_come(view: View, model: Model) -> int:
 
 
 def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> Reserve:
-    """Room for the versions of the rounds that have begun, and for one more: that of this model, or else of any.
+    """Room for the rounds and folds that have begun, and for one more version: of this model, or else of any.
 
     So an idle model, or one whose creation was given up, keeps no other's uploads out.
     """
@@ -73,6 +73,7 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
     begun, idle = 0, [0]
     for model in view.models.values():
         size = model.round.version_bytes + (_uploads_to_come(view, model) if need is Need.EXTRA else 0)
+        begun += model.round.version_bytes * model.is_folding
         if model.version >= 0 and (model.accepted or not model.round.open):
             begun += size
         elif model.version >= 0 and model_id in (None, model.round.model_id):

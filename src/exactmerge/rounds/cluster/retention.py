@@ -26,12 +26,17 @@ def rounds_with_uploads(view: View, model: Model) -> set[int]:
 
 
 def uploads_expired(model: Model, number: int) -> bool:
-    return number <= model.version - model.policy.keep_uploads
+    """Those that a fold needs stay, whatever the policy."""
+    return number <= model.version - max(model.policy.keep_uploads, model.is_folding)
+
+
+def _needed_versions(model: Model) -> set[int | None]:
+    """Version 0 holds the weights that every later one is built on, and a fold goes on from its version's parent."""
+    return {0, model.version - model.is_folding, model.round.restores, *model.pins}
 
 
 def _expired_versions(model: Model, lag: int) -> list[int]:
-    needed = {0, model.round.restores, *model.pins}  # Version 0 holds the weights that every later one is built on.
-    newest = model.version
+    needed, newest = _needed_versions(model), model.version
     if model.policy.best:  # A version that has not been ranked may be the best.
         needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten}
         needed |= model.ranking.first_scored.keys() - model.ranking.beaten
@@ -42,7 +47,7 @@ def _expired_versions(model: Model, lag: int) -> list[int]:
 
 def dispensable_versions(model: Model) -> list[int]:
     """Those that are kept only by `keep_versions`, or in case they become the best."""
-    return sorted(model.versions.keys() - {0, model.version, model.round.restores, model.best, *model.pins})
+    return sorted(model.versions.keys() - {model.version, model.best, *_needed_versions(model)})
 
 
 def forget_version(model: Model, number: int) -> list[Delete]:
@@ -161,16 +166,21 @@ def forget_closes(view: View) -> Transaction | None:
 
 
 def is_settled(view: View, blob: BlobId) -> bool:
-    """Whether the blob's round is over, so that no new write can name it. An unknown model may be about to begin."""
+    """Whether the blob's round and fold are over, so that no new write can name it. An unknown model may yet begin."""
     if blob.model_id == LOG_ID:
         return blob.round < view.log_round
     own = (model for model in view.models.values() if model.round.model_id == blob.model_id)
-    return any(blob.round <= model.version + (blob.hash in model.round.erased) for model in own)
+    return any(
+        blob.round <= model.version - model.is_folding
+        or (blob.round == model.round.number and blob.hash in model.round.erased)
+        for model in own
+    )
 
 
 def is_under_way(view: View, blob: BlobId) -> bool:
-    """Whether the blob is of the round that its model is in, once the model has a version."""
-    return blob.round > 0 and any(model.blob(blob.hash) == blob for model in view.models.values())
+    """Whether the blob is of the round that its model is in or is folding, once the model has a version."""
+    own = (model for model in view.models.values() if model.round.model_id == blob.model_id)
+    return blob.round > 0 and any(0 <= model.round.number - blob.round <= model.is_folding for model in own)
 
 
 def is_orphan(view: View, blob: BlobId) -> bool:

@@ -8,7 +8,7 @@ from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, Usage
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
-from exactmerge.rounds import rules, sampling
+from exactmerge.rounds import folding, rules, sampling
 from exactmerge.rounds.cluster import placement, retention, shard_assignment
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.review import obstacles, precedents, returning
@@ -33,6 +33,13 @@ def hindrances(view: View, model: Model) -> list[str]:
         )
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
+    if lacks := fold_lacks(view, model):
+        causes.append(
+            f"The fold of version {model.version} is stuck. {lacks}. If their disks are lost, delete the model and "
+            f"run `exactmerge restore --model {model.name}`"
+        )
+    elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
+        causes.append(f"The fold of version {model.version} {troubles}")
     if full := sorted(node for node in view.live if view.presence[node].full):
         causes.append(
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
@@ -46,7 +53,7 @@ def hindrances(view: View, model: Model) -> list[str]:
         causes.append(f"The disks of {obstacles.listed(hung)} hang or are very slow: if it lasts, mend or replace them")
     if apart := sorted(node for node in view.live if view.presence[node].cut_off):
         causes.append(f"Most other nodes do not answer {obstacles.listed(apart)}: mend the network")
-    if model.round.open and (troubles := _troubles(view, model)):
+    if model.round.open and (troubles := _troubles(view, trouble_key(model))):
         causes.append(f"Storing uploads {troubles}")
     if (remaining := model.valid_tokens) < min(least, len(model.sites)):
         causes.append(obstacles.too_few_remain(model.name, remaining, least, model.policy.close_at))
@@ -66,6 +73,11 @@ def hindrances(view: View, model: Model) -> list[str]:
             "Those sites can get it by training under `exactmerge run`"
         )
     return causes
+
+
+def fold_lacks(view: View, model: Model) -> str:
+    unreachable = folding.unreachable_inputs(view, model)
+    return _missing(view, unreachable) if unreachable else ""
 
 
 def _refused_for_want_of_proof(model: Model) -> list[str]:
@@ -168,7 +180,7 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
     if model.held:
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
-        troubles = _troubles(view, model)
+        troubles = _troubles(view, trouble_key(model))
         return _merge_step(view, model, layout) + (f". It {troubles}" if troubles else "")
     if model.deadline is not None and now > model.deadline + OVERDUE_S:
         return (
@@ -193,6 +205,8 @@ def unmerged(view: View, model: Model, layout: Layout) -> set[int]:
 def _merge_step(view: View, model: Model, layout: Layout | None) -> str:
     if not layout:
         return "the merge. This node cannot read the model's layout just now"
+    if model.is_folding:
+        return f"the fold of version {model.version}, with {counted(folding.left(view, model), 'shard')} left"
     if missing := unmerged(view, model, layout):
         others = sorted(other.name for other in view.models.values() if other.name != model.name and _is_merging(other))
         rivals = f", for which the nodes may first need the memory that they use for {obstacles.listed(others)}"
@@ -200,6 +214,8 @@ def _merge_step(view: View, model: Model, layout: Layout | None) -> str:
     if short := sum(not rules.is_durable(view, model.blob(recorded.blob)) for recorded in model.results.values()):
         count = len(layout.shards)
         return f"a second copy of {short} of its {count} results, which takes another node with room and a link"
+    if short := len(rules.short_for_a_fold(view, model)):
+        return f"a second copy of {counted(short, 'input')} of its fold, which takes another node with room and a link"
     return "the manifest to be stored"
 
 
@@ -213,8 +229,13 @@ def trouble_key(model: Model) -> str:
     return f"{key}/{len(model.accepted)}" if model.round.open else key
 
 
-def _troubles(view: View, model: Model) -> str:
-    key = trouble_key(model)
+def trouble_keys(view: View) -> set[str]:
+    """Of all rounds and folds under way."""
+    folds = (round_key(model.id, model.version) for model in view.models.values() if model.is_folding)
+    return {*map(trouble_key, view.models.values()), *folds}
+
+
+def _troubles(view: View, key: str) -> str:
     nodes = sorted(node for node in view.live if key in view.presence[node].troubles)
     if not nodes:
         return ""
@@ -281,6 +302,7 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
             uploads_kept=number in with_uploads,
             restores=version.restores,
             rounding_error=version.rounding_error,
+            unfolded=folding.left(view, model) if version.unfolded else 0,
         )
 
     return ModelStatus(

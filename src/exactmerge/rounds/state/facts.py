@@ -33,7 +33,7 @@ def tag(site: str) -> str:
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 8  # Raise it with each new field: a node rewrites only those that it knows.
+    NEWEST: ClassVar[int] = 9  # Raise it with each new field: a node rewrites only those that it knows.
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
@@ -262,9 +262,9 @@ class Refusals(Struct, frozen=True):
 
 
 class Recorded(Struct, frozen=True):
-    """One shard's result or, in round 0, one chunk of the base."""
+    """One shard's result or its fold or, in round 0, one chunk of the base."""
 
-    inputs: str  # names the parent version and the exact uploads that went in
+    inputs: str  # names the parent version and the exact uploads that went in. A fold names its version's manifest.
     by: str
     result: Result | None = None
     fixed: Fixed | None = None
@@ -284,6 +284,14 @@ class Recorded(Struct, frozen=True):
         return [Fixed(self.blob, piece, part) for part, piece in enumerate(pieces)]
 
 
+class Fold(Struct, frozen=True):
+    """A version's exact manifest, once its fold has ended."""
+
+    manifest: str
+    blob: str
+    ended_at: float
+
+
 class Version(Struct, frozen=True):
     manifest: str
     blob: str  # manifest, receipts and, in version 0, the origin
@@ -298,6 +306,13 @@ class Version(Struct, frozen=True):
     private: str = ""  # likewise, of those among them that trained privately, from 0.6.0
     start: int | None = None  # the first version with the weights that it was trained from or restores, from 0.6.0
     moved_to: int | None = None  # the round that `blob` is of, as records, if a site was erased from its receipts
+    unfolded: dict[str, tuple[int, ...]] = {}  # until its fold ends: the deferred shards, by the node that summed them
+    fold: Fold | None = None
+
+    @property
+    def exact_manifest(self) -> str | None:
+        """The digest of the one that has every residual. None while the fold is under way."""
+        return None if self.unfolded else self.fold.manifest if self.fold else self.manifest
 
 
 class Ask(Struct, frozen=True):

@@ -86,6 +86,7 @@ _DECLARED = (
     Table("entry/MODEL/SITE", facts.Entry, MODEL, ROLL_BACK, "entries"),
     Table("refusal/MODEL/SITE", facts.Refusals, MODEL, ROLL_BACK, "refusals", is_saved=False),
     Table("result/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "results", is_saved=False),  # until it is published
+    Table("fold/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "folds", is_saved=False),  # of the newest version
     Table("held/MODEL", facts.Version, MODEL, ROLL_BACK, "held", is_saved=False),  # merged, and waiting for approval
     Table("version/MODEL/NUMBER", facts.Version, MODEL, ROLL_BACK, "versions"),
     Table("pin/MODEL/NUMBER", Marker, MODEL, ROLL_BACK, "pins"),

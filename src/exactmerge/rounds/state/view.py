@@ -84,6 +84,7 @@ class Model:
     sites: dict[str, Enrolment] = field(default_factory=dict)
     entries: dict[str, Entry] = field(default_factory=dict)
     results: dict[int, Recorded] = field(default_factory=dict)
+    folds: dict[int, Recorded] = field(default_factory=dict)
     versions: dict[int, Version] = field(default_factory=dict)
     pins: set[int] = field(default_factory=set)
     held: Version | None = None
@@ -100,6 +101,7 @@ class Model:
     # As of so many of the view's `losses`: the results that do not count, and the inputs that no live node holds.
     spoilt: tuple[int, set[int]] | None = field(default=None, compare=False)  # kept by gaps.py
     unreachable: tuple[int, list[BlobId]] | None = field(default=None, compare=False)  # kept by placement.py
+    unreachable_for_fold: tuple[int, list[BlobId]] | None = field(default=None, compare=False)  # kept by folding.py
     # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
@@ -117,6 +119,11 @@ class Model:
     def version(self) -> int:
         """The newest published version, or -1 while the base is being uploaded."""
         return self.round.number - 1
+
+    @property
+    def is_folding(self) -> bool:
+        """Whether the newest version's fold is under way. No other version's can be."""
+        return self.version in self.versions and bool(self.versions[self.version].unfolded)
 
     @property
     def accepted(self) -> list[Receipt]:
@@ -442,7 +449,7 @@ class View:
                     self._apply(table, rest, change.value)
             except ValueError as error:
                 raise DamagedFact(change.key) from error
-            self.losses += table == "model" or (table == "result" and change.key in self.raw)
+            self.losses += table in ("model", "policy") or (table == "result" and change.key in self.raw)
             if change.value is None:
                 self.raw.pop(change.key, None)
             else:

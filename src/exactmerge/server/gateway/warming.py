@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from exactmerge.errors import ExactMergeError
-from exactmerge.formats.manifest import Result
+from exactmerge.formats.manifest import BORROWED, Result
 from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
@@ -19,8 +19,13 @@ LOOK_S = 0.25  # between looks for new results. A round that is published sooner
 
 
 def _updates(model: Model, version: int, results: Iterable[Result]) -> list[Address]:
-    pieces = ((result, kind) for result in results for kind in result.update if kind != "base")
-    return [address_in(model, version, result, kind) for result, kind in pieces]
+    """Sites have fetched ahead what a deferred result borrows."""
+    return [
+        address_in(model, version, result, kind)
+        for result in results
+        for kind in result.update
+        if kind != "base" and not (result.deferred and kind in BORROWED)
+    ]
 
 
 async def _fetch(cache: PieceCache, wanted: list[Address], lanes: int, goes_on: Callable[[], bool]) -> None:

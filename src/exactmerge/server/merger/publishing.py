@@ -45,7 +45,7 @@ def _documents(
         fixed = tuple(each for recorded in results for each in recorded.all_fixed)
         parts.append(encode(Origin(model.name, model.round.model_id, layout, _norms(layout, results), fixed)))
     manifest = Manifest(
-        format=Manifest.NEWEST if layout.is_sharded else 2,
+        format=Manifest.format_for(layout, shards),
         model=model.name,
         version=number,
         origin=origin or digest(parts[-1]),

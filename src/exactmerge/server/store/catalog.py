@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
@@ -20,7 +20,7 @@ from exactmerge.flow.recent import Recent
 from exactmerge.formats import bundle
 from exactmerge.formats.documents import decode
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Receipts, Result
+from exactmerge.formats.manifest import BORROWED, FOLDED, KINDS, Kind, Manifest, Origin, Receipts, Result
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds.state.facts import BlobId
@@ -142,7 +142,7 @@ class Catalog:
         self.updates = PieceCache(store, cache_bytes, largest_bytes)
         self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
         self._documents = Recent[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]](document_bytes * 3 // 4)
-        self._files = Recent[tuple[BlobId, str], PieceFile](document_bytes // 4)
+        self._files = Recent[tuple[BlobId, str, bool, bool], PieceFile](document_bytes // 4)
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
         """Its bytes, and what they say."""
@@ -173,55 +173,100 @@ class Catalog:
     async def manifest(self, model: Model, version: int) -> Manifest:
         return (await self.document(model.version_blob(version), MANIFEST, Manifest))[1]
 
+    async def exact_document(self, model: Model, version: int) -> tuple[memoryview, Manifest]:
+        """The manifest that has every residual of the version, and no spill."""
+        check_folded(model, version)
+        fold = model.stored(version).fold
+        blob = model.blob(fold.blob, version) if fold else model.version_blob(version)
+        return await self.document(blob, MANIFEST, Manifest)
+
+    async def exact(self, model: Model, version: int) -> Manifest:
+        return (await self.exact_document(model, version))[1]
+
+    async def folded(self, name: str) -> None:
+        """Waits until the model has no fold under way."""
+        mirror = self._store.mirror
+        await mirror.signals(name).changed.until(lambda: not mirror.view.model(name).is_folding, None)
+
     async def receipts(self, model: Model, version: int) -> Receipts:
         return (await self.document(model.version_blob(version), RECEIPTS, Receipts))[1]
 
-    async def addresses(self, model: Model, version: int, kind: Kind) -> list[Address]:
-        """Where each shard's piece of this kind is stored."""
-        results, firsts = await self._results(model, version, kind)
-        return [_address(model, version, *pair, kind) for pair in zip(results, firsts, strict=True)]
+    async def _locator(self, model: Model, version: int, kind: Kind, is_exact: bool) -> Callable[[int], Address]:
+        """Tells where a shard's piece of this kind is stored: that of the published manifest, or of the exact one."""
+        manifest = await self.manifest(model, version)
+        described = await self.exact(model, version) if is_exact else manifest
+        first = await self.manifest(model, 0) if kind == "base" else manifest
+        lender, lent_part = version, KINDS.index(kind)  # of a deferred shard's piece
+        if not is_exact and kind in BORROWED:
+            if model.stored(version).unfolded:
+                lender -= 1
+            else:
+                lent_part = len(KINDS) + BORROWED.index(kind)
+        lent = await self.exact(model, lender) if manifest.deferred and (is_exact or kind in BORROWED) else manifest
 
-    async def file(self, model: Model, version: int, kind: Kind | None) -> PieceFile:
+        def locate(shard: int) -> Address:
+            result, size = manifest.shards[shard], described.shards[shard].piece(kind).size
+            if kind == "base" and result.base == first.shards[shard].base:
+                return address_in(model, 0, first.shards[shard], kind)
+            if result.deferred and kind in FOLDED:
+                return Address(model.blob(lent.shards[shard].blob, lender), lent_part, size)
+            return Address(model.blob(result.blob, version), KINDS.index(kind), size)
+
+        return locate
+
+    async def addresses(self, model: Model, version: int, kind: Kind, is_exact: bool = False) -> list[Address]:
+        """Of each shard's piece of this kind."""
+        count = len((await self.manifest(model, version)).shards)
+        return list(map(await self._locator(model, version, kind, is_exact), range(count)))
+
+    async def file(self, model: Model, version: int, kind: Kind | None, is_exact: bool = False) -> PieceFile:
         """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
-        key = (model.version_blob(version), kind or "")
+        key = (model.version_blob(version), kind or "", is_exact, bool(model.stored(version).unfolded))
         if (found := self._files.get(key)) is None:
             results = (await self.manifest(model, version)).shards
-            addresses = await (self.addresses(model, version, kind) if kind else self.fixed_addresses(model))
+            addresses = await (self.addresses(model, version, kind, is_exact) if kind else self.fixed_addresses(model))
             if key[0] != model.version_blob(version):
                 raise Unavailable(f"version {version} has just been merged again")
             # A whole grid is an update where it follows none, as in round 1. Otherwise only a newcomer wants it.
             updates = sum(kind in result.update for result in results)
-            hot = kind in ("head", "head_patch", "patch") or (kind == "grid" and 2 * updates > len(results))
+            hot = kind in ("head", "head_patch", "spill", "patch") or (kind == "grid" and 2 * updates > len(results))
             offsets = list(accumulate((address.size for address in addresses), initial=0))
             found = PieceFile(addresses, offsets, self.updates if hot else self.bases)
             self._files.put(key, found, ADDRESS_BYTES * len(addresses))
         return found
 
-    async def _results(self, model: Model, version: int, kind: Kind) -> tuple[Sequence[Result], Sequence[Result]]:
-        """The version's, and for a base also version 0's."""
-        results = (await self.manifest(model, version)).shards
-        return results, (await self.manifest(model, 0)).shards if kind == "base" else results
-
     async def fixed_addresses(self, model: Model) -> list[Address]:
         return [Address(model.blob(one.blob, 0), one.part, one.piece.size) for one in (await self.origin(model)).fixed]
 
     async def _address(self, model: Model, version: int, shard: int, kind: Kind) -> Address:
-        results, firsts = await self._results(model, version, kind)
-        return _address(model, version, results[shard], firsts[shard], kind)
+        return (await self._locator(model, version, kind, is_exact=False))(shard)
 
     async def piece(self, model: Model, version: int, shard: int, kind: Kind) -> memoryview:
         """As it is served, and past the caches."""
         return await _read(self._store, await self._address(model, version, shard, kind), self._largest_bytes)
 
     async def stored(
-        self, model: Model, version: int, shard: int, kinds: Sequence[Kind], at_hand: Mapping[str, Buffer]
+        self,
+        model: Model,
+        version: int,
+        shard: int,
+        kinds: Sequence[Kind],
+        at_hand: Mapping[str, Buffer],
+        is_exact: bool = True,
     ) -> list[Buffer]:
-        """Pieces of the version's own blob as they are stored, in one read. Some may be `at_hand`, by their hashes."""
-        result = (await self.manifest(model, version)).shards[shard]
-        known = [at_hand.get(piece.hash) if piece.size else b"" for piece in map(result.piece, kinds)]
-        parts = [KINDS.index(kind) for kind, data in zip(kinds, known, strict=True) if data is None]
-        found = iter(await self._store.reader.read(model.blob(result.blob, version), parts) if parts else ())
-        return [next(found) if data is None else data for data in known]
+        """Pieces as they are stored, with one read for each blob. Some may be `at_hand`, by their hashes."""
+        result = (await (self.exact if is_exact else self.manifest)(model, version)).shards[shard]
+        found: dict[Kind, Buffer] = {}
+        lacking = defaultdict[BlobId, dict[Kind, int]](dict)
+        for kind, piece in zip(kinds, map(result.piece, kinds), strict=True):
+            if (data := at_hand.get(piece.hash) if piece.size else b"") is not None:
+                found[kind] = data
+            else:
+                address = (await self._locator(model, version, kind, is_exact))(shard)
+                lacking[address.blob][kind] = address.part
+        for blob, parts in lacking.items():
+            found.update(zip(parts, await self._store.reader.read(blob, list(parts.values())), strict=True))
+        return [found[kind] for kind in kinds]
 
     async def head(self, model: Model, version: int, matrix: int) -> Head:
         shard = (await self.layout(model)).head_shard(matrix)
@@ -265,7 +310,7 @@ class Catalog:
 
     async def reach(self, model: Model, version: int, tile: Tile) -> float:
         """No less than the size of any weight in a start of any rank. It is quick, and may be far too large."""
-        results, firsts = await self._results(model, version, "base")
+        results, firsts = [(await self.manifest(model, number)).shards for number in (version, 0)]
         if results[tile.shard].base != firsts[tile.shard].base:
             return math.inf
         data = await self._grid(model, version, tile)
@@ -274,12 +319,11 @@ class Catalog:
         return (await self.origin(model)).norms[tile.matrix] + grid + 2 * head_norm
 
 
-def _address(model: Model, version: int, result: Result, first: Result, kind: Kind) -> Address:
-    if kind == "base" and result.base == first.base:
-        version, result = 0, first
-    return address_in(model, version, result, kind)
+def check_folded(model: Model, version: int) -> None:
+    if model.stored(version).unfolded:
+        raise Unavailable(f"the fold of version {version} is under way, and makes its exact weights", "folding")
 
 
 def address_in(model: Model, version: int, result: Result, kind: Kind) -> Address:
-    """The version's own blob has every piece but a base that equals version 0's."""
+    """The result's own blob has every piece but a base that equals version 0's, and those that it has deferred."""
     return Address(model.blob(result.blob, version), KINDS.index(kind), result.piece(kind).size)

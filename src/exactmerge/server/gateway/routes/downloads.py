@@ -31,7 +31,7 @@ from exactmerge.server.gateway.overload.fair_share import CROWD
 from exactmerge.server.gateway.overload.polling import Poll
 from exactmerge.server.gateway.renewing import renew
 from exactmerge.server.gateway.services import ANSWER_WAITS_S
-from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile
+from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, check_folded
 from exactmerge.wire.transport import PAUSE_BYTES
 
 CACHE_HEADER = "Exactmerge-Cache"  # of a request; see deploy-examples/nginx-cache.conf
@@ -51,6 +51,7 @@ class LatestQuery(Struct):
     wait: Wait = 0.0  # ...for at most so many seconds
     deadline: float | None = None  # that the caller knows of, or 0 for none. Any other ends the wait.
     ranked: bool = False  # `best` must go by every score so far. A poll for versions need not wait for that.
+    folded: bool = False  # the wait also ends once the newest version has no fold under way
 
 
 class FreshQuery(Struct):
@@ -58,7 +59,7 @@ class FreshQuery(Struct):
 
 
 class FileQuery(FreshQuery):
-    id: str | None = None  # the digest of the version's manifest
+    id: str | None = None  # the digest of the manifest that describes the file: the published one, or the exact one
     model: str | None = None  # the model's id. A cache keeps files by these two, and the node vouches for them.
     # FIRST-LAST: only these bytes, as a file of their own. It gets past a proxy that drops the Range header.
     range: Annotated[str, Meta(pattern=r"^[0-9]{1,18}-[0-9]{1,18}(?!\n)$")] | None = None
@@ -88,7 +89,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         model = call.model
         if model.has_ended != had_ended or (model.asked is not requests and asking.open_requests(model, call.site)):
             return True
-        if asked.deadline not in (None, model.deadline or 0):
+        if asked.deadline not in (None, model.deadline or 0) or (asked.folded and not model.is_folding):
             return True
         return asked.after is None or model.version > asked.after or resend() or services.stopping
 
@@ -151,6 +152,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,
         withdrawn=model.sites[call.site].withdrawn if call.site else None,
         replaced_ledgers=services.view.founding.replaces,
+        fold=model.versions[model.version].exact_manifest,
+        fold_lacks=status.fold_lacks(services.view, model),
     )
     published = services.view.revision_of(key_of.version(model.name, model.version))
     await services.store.memory.has_saved(published, ANSWER_WAITS_S)
@@ -214,8 +217,10 @@ def _is_too_long_for_cache(headers: Mapping[str, str], size: int) -> bool:
     return end - start > int(most)
 
 
-async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False) -> web.StreamResponse:
-    """A file that is either one document or pieces end to end."""
+async def _send(
+    call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False, is_timed: bool = True
+) -> web.StreamResponse:
+    """A file that is either one document or pieces end to end. What a site fetches ahead is no part of its wait."""
     headers, etag = call.request.headers, f'"{tag}"'
     size = len(file) if isinstance(file, memoryview) else file.offsets[-1]
     if _is_too_long_for_cache(headers, size):
@@ -244,7 +249,7 @@ async def _send(call: Call, tag: str, file: PieceFile | memoryview, may_change: 
         return response
     if call.request.method != "HEAD":
         await _send_pieces(call, file, start, end, begin)
-    if call.site and end == size and call.request.method != "HEAD":
+    if call.site and end == size and call.request.method != "HEAD" and is_timed:
         call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
     return await begin()
 
@@ -273,21 +278,27 @@ async def origin(call: Call) -> web.StreamResponse:
     current=False,
 )
 async def version_file(call: Call) -> web.StreamResponse:
-    """An immutable file of a version: manifest, head, head_patch, base, grid, patch or (version 0) fixed.
+    """An immutable file of a version: manifest, fold, head, head_patch, spill, base, grid, patch or fixed.
 
     The admin may also read residual and receipts. A held version is for the admin, and for the sites that were asked
-    by name to score it. One Range and the ETag are honoured.
+    by name to score it. One Range and the ETag are honoured. `fold` is the exact manifest, which describes the
+    residual, and with its digest as `id` any other file. Only version 0 has `fixed`.
     """
     number, file, catalog = call.number("version"), call.path("file"), call.services.catalog
     asked = call.query(FileQuery)
 
     def find_manifest(_: object = None) -> str:
-        found = (filing.shown_to(call.model, call.site, number) if call.site else call.model.stored(number)).manifest
+        found = filing.shown_to(call.model, call.site, number) if call.site else call.model.stored(number)
         if asked.model not in (None, call.model.round.model_id):
             raise Refused(f"this cluster's model {call.model.name} has another id", "not_found")
-        if asked.id not in (None, found):
+        if asked.id not in (None, found.manifest, found.exact_manifest):
             raise Refused(f"this cluster's version {number} has another manifest", "not_found")
-        return found
+        if file not in ("fold", "residual"):
+            return asked.id or found.manifest
+        check_folded(call.model, number)
+        if file == "residual" and asked.id not in (None, found.exact_manifest):
+            raise Refused(f"the residual of version {number} is described by its file `fold`", "not_found")
+        return found.exact_manifest or ""
 
     call.services.check_serving()
     if call.admin and file == "receipts":  # An erasure rewrites them, so an old view may name a site that has left.
@@ -304,7 +315,10 @@ async def version_file(call: Call) -> web.StreamResponse:
         raise Refused(f"only the admin may read a version's {file}", "forbidden")
     call.services.store.health.check_not_degraded()
     pieces: PieceFile | memoryview
-    if file == "manifest":
+    is_exact = manifest != model.stored(number).manifest
+    if file in ("manifest", "fold") and is_exact:
+        pieces, _ = await catalog.exact_document(model, number)
+    elif file in ("manifest", "fold"):
         pieces, _ = await catalog.document(model.version_blob(number), MANIFEST, Manifest)
     elif file == "receipts":
         pieces, _ = await catalog.document(model.version_blob(number), RECEIPTS, Receipts)
@@ -312,9 +326,9 @@ async def version_file(call: Call) -> web.StreamResponse:
     elif file == "fixed" and number == 0:
         pieces = await catalog.file(model, 0, None)
     elif file in KINDS:
-        pieces = await catalog.file(model, number, file)
+        pieces = await catalog.file(model, number, file, is_exact)
     else:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
-    if call.admin and file not in ("manifest", "receipts"):
+    if call.admin and file not in ("manifest", "fold", "receipts"):
         await access_log.release_version(call, model, number)
-    return await _send(call, f"{manifest}-{file}", pieces)
+    return await _send(call, f"{manifest}-{file}", pieces, is_timed=not is_exact)
