@@ -110,6 +110,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Whole copies, or erasure-coded stripes](upload-path.md)
 - [Judging copies, and giving them up](judging-copies.md)
 - [The room that must stay free](disk-room.md)
+- [Third copies after a zone is lost](lost-zones.md)
 - [A read that stalls on a node that answers probes](stalled-reads.md)
 - [Records that outlive the ledger's room for them](books.md)
 - [A checksum on each fact](sealed-facts.md)

@@ -59,6 +59,16 @@ def test_a_busy_source_holds_back_every_spare_copy_and_a_failure_only_its_own():
     ]
 
 
+def test_a_node_is_lost_after_one_long_absence_and_copies_that_waited_for_it_get_no_stand_in_at_once():
+    plan, shorts = CopyPlan(), {"spare": SPARE}
+    for now, absent in ((0, "ab"), (60, "a"), (119, "ab")):
+        plan.note_absent(now, absent)
+        plan.due(now, shorts, True, 3, anyone)
+    assert not plan.lost
+    plan.note_absent(120, "ab")
+    assert plan.lost == {"a"} and not plan.due(120, shorts, True, 3, lambda _, depth: depth > 1)
+
+
 @pytest.mark.parametrize("stuck", [SPARE, NEEDED._replace(can_be_copied=False)])
 def test_copies_that_matter_less_or_cannot_be_made_keep_no_other_from_its_stand_in(stuck):
     plan, shorts = CopyPlan(), {**dict.fromkeys(range(100), stuck), "needed": NEEDED}

@@ -18,6 +18,8 @@ def test_copies_go_to_different_zones_unless_the_zones_are_too_few():
     for node in "ef":
         toy.stop(node)
     assert placement.takers(toy.view(), "ac") == []
+    assert placement.takers(toy.view(), "ac", lost="e") == []
+    assert placement.takers(toy.view(), "ac", lost="ef") == [["b", "d"]]
     assert placement.takers(toy.view(), "ac", is_moving=True) == [["b", "d"]]
     assert placement.takers(toy.view(), "a") == [["c", "d"], ["b"]]  # for a quorum
     assert placement.takers(Toy("abcd", "1122").view(), "ac") == [["b", "d"]]

@@ -160,6 +160,36 @@ def test_a_drain_ends_while_a_zone_is_down():
     assert simulate(drain_beside_a_dead_zone) == ("drained", 3)
 
 
+def a_zone_is_lost_and_returns(cluster, is_emptied):
+    nodes = [cluster.add_nodes(1, zone=zone)[0] for zone in "xxyyzz"]
+    _, (site,) = create(cluster, layers=4, close_at=1)
+
+    def zones_after(seconds, among):
+        """For each blob, how many files and how many zones it has."""
+        time.sleep(seconds)
+        held = [[node.zone for node in among if name in files(node)] for name in on_record(cluster)]
+        return {(len(zones), len(set(zones))) for zones in held}
+
+    for node in nodes[4:]:
+        node.kill()
+    assert push(site) == "done"
+    seen = [zones_after(60, nodes[:4]), zones_after(120, nodes[:4])]
+    for node in nodes[4:]:
+        if is_emptied:
+            node.disk.replace({})
+        node.start()
+    return [*seen, zones_after(60, nodes)]
+
+
+def on_record(cluster):
+    return [str(blob) for blob in cluster.ledger.view().blobs]
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_third_copies_wait_a_while_for_a_lost_zone_and_move_back_when_it_returns(is_emptied):
+    assert simulate(a_zone_is_lost_and_returns, is_emptied) == [{(2, 2)}, {(3, 2)}, {(3, 3)}]
+
+
 def emptied_beside_a_full_node(cluster, zones):
     kept, emptied, full = (cluster.add_nodes(1, zone=zone)[0] for zone in zones)
     full.disk.is_full = True

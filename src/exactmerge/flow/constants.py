@@ -120,6 +120,7 @@ COPIES_AT_ONCE = 4  # on one node
 BUSY_COPIES = 1  # the same while it works for sites
 PLANNING_SHARE = 0.02  # of the loop's time may go into looking for blobs that lack a copy
 PLANNED_BLOBS_PER_S, LONGEST_REST_S = 2000, 5.0  # A large table is looked through less often, so copies gather too.
+LOST_S = 120.0  # A zone that serves no copy for this long is not just rebooting, so third copies stop waiting for it.
 BLIP_S = 2.0  # After a stall many nodes lose their leases, and are back within this.
 FEW_DUE = 8  # copies for each node. While more are due, one is late because its node is busy, and gets no stand-in.
 PLAN_S = 2.0  # for which a list of copies to make is followed before it is drawn up again

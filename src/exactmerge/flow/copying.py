@@ -1,6 +1,6 @@
 """Which of the copies that blobs lack a node should make now, and how many at once."""
 
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from enum import Enum, auto
 from typing import Generic, NamedTuple, TypeVar
 
@@ -10,6 +10,7 @@ from exactmerge.flow.constants import (
     COPY_RETRY_S,
     DEADLINE_S,
     FEW_DUE,
+    LOST_S,
     RETURN_S,
     YIELD_S,
 )
@@ -58,10 +59,20 @@ class CopyPlan(Generic[K]):
         self._due_since: dict[K, float] = {}
         self._retry_at: dict[K, float] = {}
         self._yield_until = 0.0
+        self._absent_since: dict[str, float] = {}
+        self.lost: set[str] = set()  # nodes that have been absent for so long that copies do not wait for their zones
 
     @property
     def is_empty(self) -> bool:
         return not self._short_since
+
+    def note_absent(self, now: float, nodes: Iterable[str]) -> None:
+        """These are all the members that take no copies just now."""
+        self._absent_since = {node: self._absent_since.get(node, now) for node in nodes}
+        lost = {node for node, since in self._absent_since.items() if now - since >= LOST_S}
+        if lost - self.lost:  # Copies that had no taker until now are not late, and need no stand-ins yet.
+            self._due_since.clear()
+        self.lost = lost
 
     def priority(self, now: float, blob: K, short: Shortfall, has_room: bool) -> Priority:
         """An admin waits for the copies of a node that is being drained, so they do not wait for room."""

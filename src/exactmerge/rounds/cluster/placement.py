@@ -55,14 +55,16 @@ def takers(
     is_moving: bool = False,
     tried: Collection[str] = (),
     avoided: Collection[str] = (),
+    lost: Collection[str] = (),
 ) -> list[list[str]]:
     """The nodes that may take a blob's next copy, in groups of equals, the best first.
 
     Copies share a zone only if the zones are fewer than the copies, if nothing else gives a quorum, or if one
-    `is_moving` off a node that is being drained. A node that has no room comes last, whatever its zone.
+    `is_moving` off a node that is being drained. A zone whose nodes are all `lost` does not count.
+    A node that has no room comes last, whatever its zone.
     """
     used = _zones(view, holders)
-    has_few_zones = len(_zones(view, view.members.keys() - view.draining)) < view.copies
+    has_few_zones = len(_zones(view, view.members.keys() - view.draining - {*lost})) < view.copies
     may_share = len(holders) < (view.copies if has_few_zones or is_moving else view.quorum)
     failures = Counter(view.members[node].zone for node in tried if node in view.members)
     groups = defaultdict(list)
@@ -139,34 +141,34 @@ def is_merging(view: View, model: Model) -> bool:
     return all(blob in view.blobs and view.blobs[blob].holders for blob in unreachable_inputs(view, model))
 
 
-def _next_takers(view: View, copies: Copies) -> list[list[str]]:
+def _next_takers(view: View, copies: Copies, lost: Collection[str]) -> list[list[str]]:
     is_moving = not view.draining.isdisjoint(copies.holders)
-    return takers(view, lasting_holders(view, copies), is_moving, tried=_passed_over(view, copies))
+    return takers(view, lasting_holders(view, copies), is_moving, tried=_passed_over(view, copies), lost=lost)
 
 
-def next_holders(view: View, blob: BlobId, in_batch: bool = False) -> list[str]:
+def next_holders(view: View, blob: BlobId, in_batch: bool = False, lost: Collection[str] = ()) -> list[str]:
     """Who should make the blob's next copy, best first. Among equals, each blob begins elsewhere, by their weights.
 
     Those that go `in_batch` begin at the same node, if they have the same round and holders.
     """
     subject = f"{blob.round} {view.blobs[blob].holders}" if in_batch else blob.hash
     ranked, point = [], zlib.crc32(subject.encode()) / 2**32
-    for equals in _next_takers(view, view.blobs[blob]):
+    for equals in _next_takers(view, view.blobs[blob], lost):
         edges = list(accumulate(view.weights.get(node, 1.0) for node in equals))
         start = bisect(edges, point * edges[-1])
         ranked += equals[start:] + equals[:start]
     return ranked
 
 
-def is_short(view: View, blob: BlobId) -> bool:
+def is_short(view: View, blob: BlobId, lost: Collection[str] = ()) -> bool:
     """Whether the blob lacks its quorum, or a copy that some live node may make."""
     holders = lasting_holders(view, copies := view.blobs[blob])
-    return len(holders) < view.quorum or (not is_spread(view, holders) and bool(_next_takers(view, copies)))
+    return len(holders) < view.quorum or (not is_spread(view, holders) and bool(_next_takers(view, copies, lost)))
 
 
-def can_be_copied(view: View, copies: Copies) -> bool:
+def can_be_copied(view: View, copies: Copies, lost: Collection[str] = ()) -> bool:
     """Whether there is a live copy, and a node that may take another and has room."""
-    best = next(chain.from_iterable(_next_takers(view, copies)), None)
+    best = next(chain.from_iterable(_next_takers(view, copies, lost)), None)
     has_room = best is not None and not _lacks_room(view, best, len(lasting_holders(view, copies)))
     return has_room and not view.live.isdisjoint(copies.holders)
 

@@ -63,7 +63,7 @@ class Repair:
             if is_expired or placement.is_spread(view, placement.lasting_holders(view, copies)):
                 return None
             if (holders := frozenset(copies.holders)) not in possible:
-                possible[holders] = placement.can_be_copied(view, copies)
+                possible[holders] = placement.can_be_copied(view, copies, self._plan.lost)
             return self._shortfall(view, blob, (blob.model_id, blob.round) in merging, possible[holders])
 
         shorts = {}
@@ -86,7 +86,8 @@ class Repair:
 
         def is_among(blob: BlobId, depth: int) -> bool:
             if (key := self._batch_key(view, blob)) not in takers:
-                takers[key] = placement.next_holders(view, blob, key is not blob) if view.live_holders(blob) else None
+                is_held = bool(view.live_holders(blob))
+                takers[key] = placement.next_holders(view, blob, key is not blob, self._plan.lost) if is_held else None
             if (nodes := takers[key]) is not None:
                 return self._node in nodes[:depth]
             # A copy that is already here, but that the ledger does not list, is the only one to be had.
@@ -103,6 +104,7 @@ class Repair:
         view, health, started = self._mirror.view, self._store.health, host.now()
         if self._mirror.problem or self._node not in view.live:
             return
+        self._plan.note_absent(started, view.members.keys() - placement.serving(view))
         if view.revision == self._looked_at and self._plan.is_empty:
             return
         self._looked_at, shorts = view.revision, self._shortfalls(view)
@@ -130,9 +132,9 @@ class Repair:
 
     async def _copy(self, blobs: Sequence[BlobId], short: Shortfall) -> None:
         """They were alike when they were planned. Any that no longer are wait for the next plan."""
-        view = self._mirror.view
+        view, lost = self._mirror.view, self._plan.lost
         try:
-            first = next((blob for blob in blobs if blob in view.blobs and placement.is_short(view, blob)), None)
+            first = next((blob for blob in blobs if blob in view.blobs and placement.is_short(view, blob, lost)), None)
             if first is None:
                 return
             copies, short = view.blobs[first], short._replace(reachable=len(view.live_holders(first)))
