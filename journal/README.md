@@ -119,6 +119,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 
 - [One ledger interface, on SQLite and on etcd](ledger-clients.md)
 - [Every node mirrors the whole ledger](ledger-mirror.md)
+- [A broken watch goes on at another member](resumed-watches.md)
 - [Declaring the ledger's tables](ledger-tables.md)
 - [Fixed seats](ledger-seats.md)
 - [A review of fixed seats](ledger-seats-review.md)

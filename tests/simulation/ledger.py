@@ -2,8 +2,9 @@
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
@@ -96,6 +97,12 @@ class Ledger:
         entries = {change.key: change for change in self.history if change.revision <= revision}
         return Snapshot(revision, [change for change in entries.values() if change.value is not None])
 
+    def excerpt(self, revision: int, prefixes: tuple[str, ...], guards: Sequence[Guard]) -> list[Change] | None:
+        if not (self.compacted <= revision <= self.revision and all(map(self._holds, guards))):
+            return None
+        past = {each.key: each for each in self.history if each.revision <= revision and each.key.startswith(prefixes)}
+        return [change for change in past.values() if change.value is not None]
+
     def grant(self, ttl_s: int) -> int:
         number = 1 + next(self.world.numbers)
         self._leases[number] = Lease(ttl_s, self.world.now + ttl_s)
@@ -186,6 +193,9 @@ class Connection:
 
     async def snapshot(self) -> Snapshot:
         return await self._call(self._ledger.snapshot, self._ledger.lag_s.get(self._process.machine, 0.0))
+
+    async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> list[Change] | None:
+        return await self._call(partial(self._ledger.excerpt, revision, tuple(prefixes)), guards)
 
     async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
         watch = Watch(self._ledger, self._process, after)

@@ -4,7 +4,7 @@ Every change has a revision, and revisions only grow. A call that fails or times
 a write may have landed all the same.
 """
 
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -88,6 +88,12 @@ class Ledger(Protocol):
 
     async def snapshot(self) -> Snapshot:
         """Every key as of one revision. It may be stale, so the caller compares it with what it has seen."""
+
+    async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> list[Change] | None:
+        """The keys under these prefixes as of a past revision, from the member that a watch after it will use.
+
+        None if that member does not have the revision, or if a guard fails there now.
+        """
 
     def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
         """Every later change, in order, in batches of whole revisions.

@@ -62,11 +62,15 @@ def changes_facts(transaction: Transaction) -> bool:
     return any(is_fact(write.key) for write in transaction.writes)
 
 
+def reached(*positions: Position) -> tuple[Reached, ...]:
+    """The guards that hold only in a ledger which includes these positions."""
+    return tuple(Reached(f"{STRETCH}/{each.stretch}", each.revision) for each in positions if each != NOWHERE)
+
+
 def following(seen: Position, stretch: str, transaction: Transaction, written: Position = NOWHERE) -> Transaction:
     """The transaction as a part of this stretch. It lands only in a ledger that includes both positions."""
-    guards = (Reached(f"{STRETCH}/{each.stretch}", each.revision) for each in (seen, written) if each != NOWHERE)
     markers = (Put(f"{STRETCH}/{stretch}", b"1"),) if changes_facts(transaction) else ()
-    return Transaction((*transaction.guards, *guards), (*transaction.writes, *markers))
+    return Transaction((*transaction.guards, *reached(seen, written)), (*transaction.writes, *markers))
 
 
 def forked(current: Round, now: float, accepts_exposure: bool = False, reached: int = 0) -> Round:

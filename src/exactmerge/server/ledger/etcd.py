@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.state.ledger import Change, Snapshot, Transaction
+from exactmerge.rounds.state.ledger import Change, Guard, Snapshot, Transaction
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
@@ -55,8 +55,8 @@ class EtcdLedger:
         self._term = 0
         self._doubts_term = False  # since a failure, which may have come with an election
         self._asking: asyncio.Task[list[LedgerMember]] | None = None
-        self._source: _Member | None = None  # of the last snapshot, and of the watch that follows it
-        self._read_at = 0  # that snapshot's revision
+        self._source: _Member | None = None  # of the last snapshot or excerpt, and of the watch that follows it
+        self._read_at = 0  # its revision
         self._last_failure = "no member answered"
 
     async def commit(self, transaction: Transaction) -> int | None:
@@ -86,10 +86,19 @@ class EtcdLedger:
                 return Snapshot(revision, entries)
             start = page.kvs[-1].key + b"\0"
 
-    async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
-        """Stays on one member: the one that gave the snapshot which it follows, if any.
+    async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> list[Change] | None:
+        request = wire.excerpt_request(revision, prefixes, guards)
+        try:
+            member, found = await self._call_any("kv/txn", request, wire.Excerpt, _may_have_revision)
+        except CallFailed:
+            return None
+        self._source, self._read_at = member, revision
+        return [entry.change() for read in found.responses for entry in read.page.kvs] if found.succeeded else None
 
-        After any break the caller reads afresh, and so notices a restored ledger.
+    async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
+        """Stays on one member: the one that gave the snapshot or the excerpt which it follows, if any.
+
+        After any break the caller reads one of those again, and so notices a restored ledger.
         """
         member = self._source = self._source if self._source and after == self._read_at else self._member()
         ahead: list[int] = []
@@ -309,6 +318,10 @@ def _never_proposed(failure: CallFailed) -> bool:
 
 def _not_compacted(failure: CallFailed) -> bool:
     return "has been compacted" not in failure.reason
+
+
+def _may_have_revision(failure: CallFailed) -> bool:
+    return _not_compacted(failure) and "is a future revision" not in failure.reason
 
 
 async def _cancel(*tasks: asyncio.Future[Any]) -> None:

@@ -1,5 +1,6 @@
 """etcd's JSON gateway, as messages: bytes are base64, 64-bit numbers are strings, and zero values are left out."""
 
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct, field
@@ -56,6 +57,14 @@ class Outcome(Reply):
     succeeded: bool = False
 
 
+class Read(Struct):
+    page: Page = field(name="response_range")
+
+
+class Excerpt(Outcome):
+    responses: list[Read] = field(default_factory=list)
+
+
 class Lease(Reply):
     id: int = field(default=0, name="ID")
     ttl_s: int = field(default=0, name="TTL")
@@ -93,6 +102,11 @@ def transaction_request(transaction: Transaction) -> Request:
 
 def page_request(start: bytes, revision: int, limit: int) -> Request:
     return {"key": start, "range_end": prefix_end(ROOT), "revision": str(revision), "limit": limit}
+
+
+def excerpt_request(revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> Request:
+    reads = [{"request_range": _keys(prefix, prefix=True) | {"revision": str(revision)}} for prefix in prefixes]
+    return {"compare": [_compare(guard) for guard in guards], "success": reads}
 
 
 def watch_request(start_revision: int) -> Request:

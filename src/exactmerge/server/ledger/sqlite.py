@@ -18,7 +18,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
-from exactmerge.rounds.state.ledger import Change, Snapshot, Transaction
+from exactmerge.rounds.state.ledger import Change, Guard, Snapshot, Transaction
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.sqlite_tables import Tables
 from exactmerge.server.ledger.sqlite_writer import Call, WriterProcess
@@ -152,6 +152,9 @@ class SqliteLedger:
     async def snapshot(self) -> Snapshot:
         await self._prepare()
         return await self._reader.call(Tables.snapshot)
+
+    async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> None:
+        """The file keeps no earlier values, and its watch breaks only if something is wrong with it."""
 
     async def watch(self, after: int) -> AsyncGenerator[list[Change], None]:
         await self._prepare()

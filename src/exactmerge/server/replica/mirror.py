@@ -24,9 +24,11 @@ from exactmerge.rounds.state.tables import check_declared
 from exactmerge.rounds.state.view import View
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Signal, spawn
+from exactmerge.server.replica import resuming
 from exactmerge.server.replica.commits import Committer
 
 LAG_S = 3.0  # A watch that does not move for this long, while it is known to be behind, is started afresh.
+RETRY_S = 0.2  # after a return to the ledger that failed or did not last
 CONFIRM_EVERY_S = 1.0
 AWAY_S = 3.0  # without a write to the ledger, after which the node asks the others what it has missed
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
@@ -62,7 +64,7 @@ class Mirror:
         self.is_refusing = False  # from when it finds the ledger behind, until it has read one that is not
         self.confirmed_at = 0.0  # monotonic time at which a write last showed the view to be current
         self.members: dict[str, Member] = {}  # of the last ledger that it read, even one that it refuses
-        self.returns = 0  # how often it has read the ledger afresh, or reached it after being away
+        self.returns = 0  # how often it has begun a watch, or reached the ledger after being away
         self.is_alone = True  # from its start or a long absence, until enough other nodes have said what they saw
         self.ask_others: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # if it has returned
         self.changed = Signal()
@@ -81,6 +83,7 @@ class Mirror:
         self._touched: dict[str, None] = {}
         self._reaching, self._wanted = 0, Signal()  # callers that wait for a revision
         self._following: asyncio.Task[None] | None = None
+        self._may_resume, self._watched_from = False, 0
         self._next_sync: asyncio.Task[None] | None = None
         self._syncing, self._logging = asyncio.Lock(), asyncio.Lock()
         self.syncs_begun = self._last_synced = 0
@@ -128,7 +131,7 @@ class Mirror:
 
     async def run(self) -> None:
         while True:
-            self._following = asyncio.create_task(self._follow())
+            self._following, began, returns = asyncio.create_task(self._follow()), host.now(), self.returns
             try:
                 await asyncio.wait([self._following])
             finally:
@@ -139,14 +142,29 @@ class Mirror:
             is_news, self.problem, self.detail = (problem, detail) != (self.problem, self.detail), problem, detail
             self.is_refusing |= isinstance(error, _Behind)
             if is_news:
-                log.warning("reading the ledger again: %s", self.whole_problem)
+                log.warning("returning to the ledger: %s", self.whole_problem)
             if isinstance(error, _Behind | DamagedFact):
                 self.ledger.suspect()
             if error and not isinstance(error, Unavailable):
                 raise error
-            await asyncio.sleep(0.2)
+            # What else has ended a watch would end it again, and so would whatever has kept one from ever moving.
+            has_moved = self.view.revision > self._watched_from
+            self._may_resume &= error.code == "no_quorum" if isinstance(error, Unavailable) else has_moved
+            await asyncio.sleep(0 if self.returns > returns and host.now() > began + RETRY_S else RETRY_S)
 
-    async def _follow(self) -> None:
+    async def _can_resume(self) -> bool:
+        """Whether a member shows that it was in the view's very state, and has this node's last write."""
+        view, witness = self.view, self.witness
+        if not self._may_resume or view.position == NOWHERE:
+            return False
+        if witness.heard or replace(witness, written=NOWHERE).objection(view):
+            return False
+        found = await self.ledger.excerpt(view.revision, resuming.PREFIXES, lineage.reached(self._written))
+        if found is None or not resuming.is_of(view, found):
+            return False
+        return witness == self.witness or await self._can_resume()  # It may have learned more meanwhile.
+
+    async def _read(self) -> View:
         view = View.of(await self.ledger.snapshot())
         self.members = view.members
         if objection := self.witness.objection(view):
@@ -156,7 +174,12 @@ class Mirror:
         if view.revision < self.view.revision:
             raise _Behind("the ledger's revision went back. If that lasts, run `exactmerge recover`")
         self._note_absent(self.view.live - view.live)
-        self.view, self.problem, self.is_refusing, self._written = view, None, False, NOWHERE
+        self.view, self._written, self._may_resume = view, NOWHERE, True
+        return view
+
+    async def _follow(self) -> None:
+        view = self.view if await self._can_resume() else await self._read()
+        self.problem, self.is_refusing, self._watched_from = None, False, view.revision
         self._witness, self.returns = replace(self._witness, heard=()), self.returns + 1
         self.wake_all()
         async with aclosing(self.ledger.watch(view.revision)) as batches:
