@@ -88,7 +88,7 @@ def make_versions(layout, args):
         for move, (head, _) in zip(moves, heads[tile.matrix], strict=True):
             before = original, pieces["residual"], grid_of(pieces["grid"], tile)
             move = Adding(move[: tile.weights].reshape(tile.shape))
-            pieces, grid_hash, _ = finish_tile(*before, move, head_of(head, tile), BFLOAT16, tile.number)
+            pieces, grid_hash, *_ = finish_tile(*before, move, head_of(head, tile), BFLOAT16, tile.number)
             yield packing.CodedTile(original, pieces, grid_hash, update_norm=0.0, error=0.0)
 
     def history(shard):

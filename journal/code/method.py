@@ -3,7 +3,7 @@
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from exactmerge.arithmetic.head import _leading, advance, first_head
+from exactmerge.arithmetic.head import advance, first_head, randomized_svd
 from exactmerge.arithmetic.types import Head
 from tests.arithmetic import twin
 from tests.arithmetic.twin import product, size, trained, wide
@@ -58,7 +58,7 @@ def heads(rng, step):
     starts = {"warm": wide(head.a), "cold": wide(first_head(1024, 1024, 64, 1).a)}
     best = np.linalg.norm(np.linalg.svdvals(target)[64:])
     for name, start in starts.items():
-        b, a = _leading(target, size(target), start, 2)
+        b, a = randomized_svd(target, size(target), start, 2)
         print(f"step {step}, {name} start: {size(target - size(target) * b @ a) / best:.3f}")
 
 

@@ -141,6 +141,7 @@ def test_a_sample_does_not_answer_where_its_bounds_fail(flaw):
 def test_an_aged_matrix_needs_no_full_check(kind, dtype, monkeypatch):
     original, residual, head = hostile(kind, (1024, 1536), 16, dtype)
     monkeypatch.delattr(starts, "fold_errors")
+    monkeypatch.setattr("exactmerge.arithmetic.grid.AIM_FOR_LAG", 1)  # as in older models, which leave the least room
     grid = share(original, residual, head, None, dtype, MATRIX)
     errors, unit = fold_errors(original, grid, residual, head, dtype, MATRIX)
     assert (0.94 if kind == "slight head" else 0.4) < errors.max() / unit <= 1

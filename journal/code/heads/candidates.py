@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from exactmerge.arithmetic.grid import typical_step
-from exactmerge.arithmetic.head import Scale, _leading, _published
+from exactmerge.arithmetic.head import Scale, _published, randomized_svd
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.sums.factored import Factored
 from exactmerge.arithmetic.types import BFLOAT16
@@ -49,7 +49,7 @@ def _head_for(case, stand_in):
     old = case.hb @ case.ha
     if not (size := np.linalg.norm(old + stand_in)):
         return case.head
-    b, a = _leading(Factored(old.shape), [(range(len(old)), old + stand_in)], size, case.ha, case.seed)
+    b, a = randomized_svd(Factored(old.shape), [(range(len(old)), old + stand_in)], size, case.ha, case.seed)
     norm = np.hypot(size * np.linalg.norm(b), np.linalg.norm(old + case.update - size * b @ a))
     return _published(b * size / norm, a, norm, Scale(np.linalg.norm(case.update), case.step))
 

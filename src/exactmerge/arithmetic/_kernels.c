@@ -385,6 +385,88 @@ static PyObject *sample(PyObject *self, PyObject *args) {
     return finish(buffers, 11, 1);
 }
 
+static PyObject *weigh(PyObject *self, PyObject *args) {
+    Py_buffer buffers[10], *base = buffers + 5, *residual = buffers + 6, *on_grid = buffers + 7, *units = buffers + 8,
+                           *bounds = buffers + 9;
+    Panels head;
+    Grid grid;
+    Weighing job = {0};
+    int kind;
+    unsigned int matrix, first;
+    if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)(y*iy*)(ddd)(w*w*w*)II", PANELS_INTO(head, buffers),
+                          GRID_INTO(grid, buffers + 2), base, &kind, residual, &job.unit, &job.least_normal, &job.floor,
+                          on_grid, units, bounds, &matrix, &first))
+        return NULL;
+    if (!take_panels(&head, buffers, buffers + 1, F32)) return finish(buffers, 10, 0);
+    const Size count = head.rows * head.columns;
+    if (!take_grid(&grid, buffers + 2, head.rows, head.columns, matrix) || !holds(base, count, kind) ||
+        !holds(residual, count, F64) || !holds(on_grid, count, F64) || !holds(units, count, F32) || !holds(bounds, count, F32))
+        return finish(buffers, 10, 0);
+    job.base = base->buf, job.kind = kind, job.residual = residual->buf;
+    job.on_grid = on_grid->buf, job.units = units->buf, job.bounds = bounds->buf;
+    grid.key = dither_from(grid.key, first);
+    Py_BEGIN_ALLOW_THREADS
+    kernels->weigh(&head, &grid, &job);
+    Py_END_ALLOW_THREADS
+    release(buffers, 10);
+    return Py_BuildValue("dd", job.errors, job.squares);
+}
+
+/* Places arrive as the tuple (rows, columns), of a matrix with this shape. */
+static int take_places(Places *places, const Py_buffer *buffers, Size rows, Size columns) {
+    *places = (Places){buffers[0].buf, buffers[1].buf, buffers[0].len / sizeof(int64_t)};
+    return within(rows, 1, LONGEST_SIDE) && within(columns, 1, LONGEST_SIDE) && buffers[0].len == buffers[1].len &&
+           are_all_below(buffers, rows) && are_all_below(buffers + 1, columns);
+}
+
+static PyObject *add_entries(PyObject *self, PyObject *args) {
+    Py_buffer buffers[5], *left = buffers + 2, *right = buffers + 3, *out = buffers + 4;
+    Size depth, item_bytes;
+    Places places;
+    if (!PyArg_ParseTuple(args, "(y*y*)y*y*nnw*", buffers, buffers + 1, left, right, &depth, &item_bytes, out)) return NULL;
+    const int fits = within(depth, 1, LARGEST_RANK) && (item_bytes == 1 || item_bytes == 8) &&
+                     take_places(&places, buffers, left->len / (depth * item_bytes), right->len / (depth * item_bytes)) &&
+                     holds(out, places.count, F64);
+    if (fits) {
+        Py_BEGIN_ALLOW_THREADS
+        kernels->add_entries(left->buf, right->buf, depth, item_bytes, places, out->buf);
+        Py_END_ALLOW_THREADS
+    }
+    return finish(buffers, 5, fits);
+}
+
+static PyObject *sample_deferred(PyObject *self, PyObject *args) {
+    Py_buffer buffers[6], *draws = buffers + 2, *b = buffers + 3, *a = buffers + 4, *sums = buffers + 5;
+    Sampling job = {0};
+    Places places;
+    Size rows, columns;
+    int out_kind;
+    unsigned int matrix;
+    double tail_weight;
+    if (!PyArg_ParseTuple(args, "(y*y*)y*(y*y*nnn)(iddI)dw*", buffers, buffers + 1, draws, b, a, &rows, &columns, &job.ranks,
+                          &out_kind, &job.unit, &job.least_normal, &matrix, &tail_weight, sums))
+        return NULL;
+    const int fits = within(out_kind, BF16, F16) && within(job.ranks, 0, LARGEST_RANK) &&
+                     take_places(&places, buffers, rows, columns) && draws->len == places.count * (Size)sizeof(Draw) &&
+                     holds(b, rows * job.ranks, BF16) && holds(a, columns * job.ranks, BF16) &&
+                     holds(sums, 2 * (job.ranks + 2), F64);
+    if (!fits) return finish(buffers, 6, 0);
+    const Size room = sampling_room(job.ranks), starts = job.ranks + 2;
+    if (!(job.sums = aligned_alloc(64, 6 * room * sizeof(double)))) {
+        release(buffers, 6);
+        return PyErr_NoMemory();
+    }
+    memset(job.sums, 0, 6 * room * sizeof(double));
+    job.scratch = job.sums + 2 * room;
+    job.out_kind = out_kind, job.b = b->buf, job.a = a->buf, job.key = dither_key(matrix, DITHER_TAIL);
+    Py_BEGIN_ALLOW_THREADS
+    kernels->sample_deferred(&job, places, columns, draws->buf, tail_weight);
+    Py_END_ALLOW_THREADS
+    for (int side = 0; side < 2; side++) memcpy((double *)sums->buf + side * starts, job.sums + side * room, starts * sizeof(double));
+    free(job.sums);
+    return finish(buffers, 6, 1);
+}
+
 typedef struct {
     Py_buffer buffers[9];
     Panels panels;
@@ -512,6 +594,9 @@ static PyMethodDef methods[] = {
     {"bound_lots", bound_lots, METH_VARARGS, NULL},
     {"pick", pick, METH_VARARGS, NULL},
     {"sample", sample, METH_VARARGS, NULL},
+    {"weigh", weigh, METH_VARARGS, NULL},
+    {"add_entries", add_entries, METH_VARARGS, NULL},
+    {"sample_deferred", sample_deferred, METH_VARARGS, NULL},
     {"stack", stack, METH_O, NULL},
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},

@@ -64,6 +64,32 @@ def sample(
     sums: Array,
     /,
 ) -> None: ...
+def weigh(
+    head: Panels,
+    grid: Grid,
+    weights: tuple[Array, int, Array],  # base, kind, residual
+    sizes: tuple[float, float, float],  # unit, least normal, the bounds' floor
+    out: tuple[Array, Array, Array],  # the grid's values, units, bounds
+    matrix: int,
+    first: int,
+    /,
+) -> tuple[float, float]:
+    """The sums of the squares of the grid's errors, and of the units."""
+
+def add_entries(
+    places: tuple[Array, Array], left: Array, right: Array, depth: int, item_bytes: int, out: Array, /
+) -> None: ...
+def sample_deferred(
+    places: tuple[Array, Array],
+    draws: Array,  # the fields of `Draw` in kernels.h, for each place
+    head: tuple[Array, Array, int, int, int],  # b, a transposed, rows, columns, rank
+    starts: tuple[int, float, float, int],  # kind, unit, least normal, matrix
+    tail_weight: float,
+    sums: Array,
+    /,
+) -> None:
+    """For each rank, and then for the start without the spill, sets the sum of the terms and of their squares."""
+
 def stack(jobs: list[Stacking], /) -> list[None]: ...
 def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: Array, keep: bool, /) -> None: ...
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...

@@ -27,10 +27,12 @@ SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
 # A start may be off by one unit in the last place, in norm. Its last rounding takes a sixth of the square of that,
 # and the grid may take this much, less what a matrix with few entries must allow for chance.
 LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
-AIM = 0.92  # of the limit, so that a grid lasts while the weights drift
+# Of the limit. The rest lets a grid last while the weights drift, and is room for the lag of a deferred start.
+AIM, AIM_FOR_LAG = 0.92, 0.825
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
 SLIGHT_HEAD = 1 / 16  # of the median weight, in RMS. Such a head hardly changes the units, and its product is dear.
+NO_GRID = (None, None, None, False)  # for the kernels
 
 _QUARTERS = np.array([1.0, 1.189207115002721, 1.4142135623730951, 1.681792830507429])  # No libm, whose bits vary.
 _POWERS = np.ldexp(np.tile(_QUARTERS, 64), np.arange(256).astype(np.int8) >> 2)  # by scale; negative ones from the end
@@ -104,7 +106,8 @@ def survey(
     allowed = unit**2 * squares * max(LIMIT - reserved - chance, LEAST_LIMIT)
     # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
-    steps = _steps(by_row, by_column, allowed * max(AIM - chance, 1 / 2), COARSEST * unit * typical)
+    aim = min(AIM - chance, AIM_FOR_LAG if dtype.itemsize == 2 else 1)
+    steps = _steps(by_row, by_column, allowed * max(aim, 1 / 2), COARSEST * unit * typical)
     return Survey(unit**2 * squares, chance, allowed, steps, head.rank > 0)
 
 

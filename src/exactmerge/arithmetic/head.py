@@ -11,6 +11,7 @@ from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.panels import LEAST_FACTOR, add_product
 from exactmerge.arithmetic.pulled import pulled_b
 from exactmerge.arithmetic.sums.factored import Factored
+from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import BFLOAT16, Array, Float64Matrix, Head
 
 OVERSAMPLING = 8
@@ -24,6 +25,9 @@ UNCHANGED = 2.0**-52  # An update that is smaller than this share of the head is
 # shares of the round's update and of the head itself.
 HEAD_ERROR_OF_UPDATE = 1 / 8
 HEAD_ERROR_OF_HEAD = 1 / 16
+# A head is made finer, down to this share of the squared lag, if no spill is then needed. Beside a spill it takes more.
+LEAST_OF_LAG, SHARE_OF_LAG = 1 / 6, 1 / 4
+BFLOAT16_ERROR = 0.0024  # of a product whose factors are both rounded to bfloat16
 PATCH_BITS = 4.0  # that a patch takes for a weight, for each step of the shared grid that the residual moves in RMS
 # The residual has a grid too, which more than halves what must be copied before a publish. Its error is at most this
 # share of the round's own update, a tenth of the promise, and so cannot outgrow that over the rounds.
@@ -37,6 +41,7 @@ class Scale(NamedTuple):
 
     update_norm: float
     shared_step: float  # the typical step of the grid on which sites get the residual
+    lag: float = 0.0  # the norm of what a start may lack of the residual's move, if the version is to be deferred
 
 
 EXACT = Scale(0.0, 0.0)
@@ -77,16 +82,32 @@ class Leading(NamedTuple):
     a: Float64Matrix
     rest: float  # the norm of what they leave of the target
 
-    def published(self, probed: Probed, shared_step: float) -> Head:
+    def published(self, probed: Probed, shared_step: float, lag: float) -> Head:
         norm = math.hypot(np.linalg.norm(self.b), self.rest)
-        return _published(self.b / norm, self.a, norm, Scale(probed.norm(probed.of_update), shared_step))
+        return _published(self.b / norm, self.a, norm, Scale(probed.norm(probed.of_update), shared_step, lag))
+
+
+def leading_by_grams(target: Thin, head: Head) -> Leading | None:
+    """Exactly. None if some components are so weak that they should keep their old rows, or are lost in rounding."""
+    if target.left.depth < head.rank:
+        return None
+    try:
+        squares, left, right = target.spectrum()
+    except np.linalg.LinAlgError:
+        return None
+    if not squares[head.rank - 1] > SHIFT * max(squares.sum(), 1e-3 * target.reach() ** 2):
+        return None
+    a = target.right.mixed(right[: head.rank] / squares[: head.rank, None])
+    signs = _signs(a, head.a.astype(np.float32))[:, None]
+    a *= signs
+    return Leading(target.left.mixed(left[: head.rank] * signs).T, a, math.sqrt(squares[head.rank :].sum()))
 
 
 def leading(factors: Factored, dense: Dense, probed: Probed, head: Head, seed: int, spread: Spread) -> Leading | None:
     """Of `factors` plus `dense`, the target or a stand-in for it. None if they cancel or overflow in float32."""
     norm = probed.norm(probed.of_target)
     try:
-        b, a = _leading(factors, dense, norm, head.a.astype(np.float64), seed, spread)
+        b, a = randomized_svd(factors, dense, norm, head.a.astype(np.float64), seed, spread)
     except np.linalg.LinAlgError:
         return None
     b *= norm
@@ -115,7 +136,9 @@ def advance(
 
     norm = add_product(update, head.b, head.a)
     if 1 / WIDEST_NORM < norm < WIDEST_NORM:
-        b, a = _leading(Factored(update.shape), [(range(len(update)), update)], norm, head.a.astype(np.float64), seed)
+        b, a = randomized_svd(
+            Factored(update.shape), [(range(len(update)), update)], norm, head.a.astype(np.float64), seed
+        )
         following = _published(b, a, norm, scale)
     else:
         following = Head(np.zeros_like(head.b), head.a)
@@ -143,7 +166,7 @@ def starting_factors(head: Head, rank: int, scale: float, seed: int) -> tuple[Ar
     return b, a
 
 
-def _leading(
+def randomized_svd(
     factors: Factored, dense: Dense, norm: float, old_a: Float64Matrix, seed: int, spread: Spread = map
 ) -> tuple[Array, Array]:
     """The leading components of `(factors + dense) / norm`.
@@ -208,10 +231,14 @@ def _strongest(image: Float64Matrix, basis: Float64Matrix, old_a: Float64Matrix)
     """The leading components of `image @ basis`, whose rows are orthonormal."""
     rotation = np.linalg.eigh(image.T @ image).eigenvectors[:, ::-1][:, : len(old_a)]
     a = rotation.T @ basis
-    # A component that keeps its sign keeps most of its bits, and a site's optimizer state stays meaningful.
-    signs = np.where(np.einsum("ij,ij->i", a, old_a) < 0, -1.0, 1.0)
+    signs = _signs(a, old_a)
     a *= signs[:, None]
     return image @ (rotation * signs), a
+
+
+def _signs(a: Float64Matrix, old_a: Array) -> Array:
+    """A component that keeps its sign keeps most of its bits, and a site's optimizer state stays meaningful."""
+    return np.where(np.einsum("ij,ij->i", a, old_a) < 0, -1.0, 1.0)
 
 
 def orthonormal(rows: Float64Matrix) -> Float64Matrix:
@@ -231,9 +258,21 @@ def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) ->
     largest = min((HEAD_ERROR_OF_UPDATE * scale.update_norm / norm) ** 2, HEAD_ERROR_OF_HEAD**2 * held)
     squared_error = max(min(cheapest, largest), 1e-14)
     # At these steps every value of b and a adds the same error to the product, which takes the fewest bits.
-    step = math.sqrt(12 * squared_error / (b.size + a.size))
+    step, most = math.sqrt(12 * squared_error / (b.size + a.size)), _error_within(scale.lag / norm, held)
     coarsest = 0.25 / math.sqrt(max(a.shape[1], 4096))  # Keeps the rows of a orthonormal to about 1%.
-    return Head(_on_grid(b * norm, step * norm), _on_grid(a, step / np.maximum(strengths, step / coarsest)[:, None]))
+    while True:
+        of_b, of_a = _nearest_powers(step * norm), _nearest_powers(step / np.maximum(strengths, step / coarsest))
+        if b.size * (of_b / norm) ** 2 + a.shape[1] * np.sum((of_a * strengths) ** 2) <= 12 * most:
+            return Head(_on_grid(b * norm, of_b), _on_grid(a, of_a[:, None]))
+        step *= 0.9
+
+
+def _error_within(lag: float, held: float) -> float:
+    """The most squared error that a head's steps may add to a deferred start. The target's norm is 1."""
+    if not lag:
+        return math.inf
+    spare = lag**2 - max(1 - held, 0.0) - BFLOAT16_ERROR**2 * held
+    return max(spare if spare > LEAST_OF_LAG * lag**2 else SHARE_OF_LAG * lag**2, BFLOAT16_ERROR**2 * held / 8, 1e-14)
 
 
 def _cheapest_error(rest: float, values: int, weights: int, shared_step: float) -> float:
@@ -246,9 +285,13 @@ def _cheapest_error(rest: float, values: int, weights: int, shared_step: float) 
     return (price + math.sqrt(price * price + 4 * price * rest)) / 2 + rest * values / weights
 
 
-def _on_grid(factor: Float64Matrix, steps: Array | float) -> Array:
-    """Multiples of the powers of two nearest to the steps. The codec finds such a grid by itself."""
-    powers = np.exp2(np.rint(np.log2(steps)))
+def _nearest_powers(steps: Array | float) -> Array:
+    powers: Array = np.exp2(np.rint(np.log2(steps)))
+    return powers
+
+
+def _on_grid(factor: Float64Matrix, powers: Array) -> Array:
+    """Multiples of these powers of two. The codec finds such a grid by itself."""
     counts = factor * (1 / powers)
     rounded: Array = np.multiply(np.rint(counts, out=counts), powers, out=counts).astype(np.float32)
     rounded *= np.abs(rounded) >= LEAST_FACTOR  # A site's fold would pass over less, so the residual takes it.

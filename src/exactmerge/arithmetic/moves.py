@@ -14,6 +14,7 @@ from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
 from exactmerge.arithmetic.head import residual_step
 from exactmerge.arithmetic.panels import Panels, aligned, in_panels, padded
 from exactmerge.arithmetic.sums.factored import Factored
+from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 
@@ -40,9 +41,10 @@ class Panelled:
 class Turn(Panelled):
     """From a matrix's target, as far as that is in factors, to one next head."""
 
-    def __init__(self, target: Factored, following: Head) -> None:
-        super().__init__(target.plus([(-following.b, following.a)]))
-        self.following = following
+    def __init__(self, target: Factored, thin: Thin, following: Head) -> None:
+        less = [((following.b.view(np.uint16) ^ 0x8000).view(following.b.dtype), following.a)]
+        super().__init__(target.plus(less))
+        self.following, self.thin = following, thin.plus(less)
 
 
 class Measured(NamedTuple):
@@ -64,10 +66,14 @@ class Measured(NamedTuple):
 
 
 class Move:
-    def __init__(self, mean: Measured, turn: Turn | None, release_mean: Callable[[], None]) -> None:
-        """Without a `turn`, nothing moves."""
-        self.is_zero, self._mean, self._turn, self._release_mean = turn is None, mean, turn, release_mean
+    def __init__(self, mean: Measured, turn: Turn, is_zero: bool, release_mean: Callable[[], None]) -> None:
+        self.is_zero, self._mean, self._turn, self._release_mean = is_zero, mean, turn, release_mean
         self.step = mean.step
+
+    def terms(self) -> tuple[Thin, Float64Matrix | None, float]:
+        """It is a thin product, which ends in the negated next head, plus perhaps a dense matrix with this norm."""
+        mean = self._mean
+        return self._turn.thin.of_rows(mean.rows), mean.dense, 0.0 if mean.dense is None else mean.norm
 
     def release(self) -> None:
         """Frees the sum and the factors. Of the move and its mean, only the figures are left."""
@@ -82,14 +88,14 @@ class Move:
             np.add(update, residual, out=out)
         else:
             out[:] = update if update is not None else residual if residual is not None else 0.0
-        if self._turn:
+        if not self.is_zero:
             first = self._mean.rows.start
             panels = self._turn.of_rows(slice(first + rows.start, first + rows.stop))
             _kernels.add_product(panels, out, 1.0, None, self.step)
 
     def whole(self, residual: Float64Matrix | None, spread: Spread = map) -> Float64Matrix | None:
         """The tile's next residual. It takes over the memory of a dense sum, which no other move can then use."""
-        if not self._turn:
+        if self.is_zero:
             return residual
         shape = self._mean.shape
         out = aligned(shape, np.float64) if self._mean.dense is None else self._mean.dense

@@ -14,13 +14,12 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.grid import Grid, Shared
+from exactmerge.arithmetic.grid import NO_GRID, Grid, Shared
 from exactmerge.arithmetic.panels import KINDS, Panels, empty_panels, head_panels, spill_panels
 from exactmerge.arithmetic.strips import Residual, strips
 from exactmerge.arithmetic.types import Array, Empty, Float64Matrix, Head, Spill
 from exactmerge.errors import Refused, quote
 
-_NO_GRID = (None, None, None, False)
 _START_ADVICE = "ask the admin to roll the model back, or to create it with site_dtype bfloat16"
 
 
@@ -67,7 +66,7 @@ def fold_tail(
     if head is not None and head.b[:, start_rank:].view(np.uint16).any():
         tail = _tail_panels(head, start_rank, dtype)
     out = empty(base.shape, dtype)
-    steps = grid.for_kernels() if grid else _NO_GRID
+    steps = grid.for_kernels() if grid else NO_GRID
     spilled = spill_panels(spill) if spill else empty_panels(rows, columns, 0)
     _kernels.fold(tail, spilled, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
@@ -114,7 +113,7 @@ def start(
 def start_at(shared: Shared, positions: Array, dtype: np.dtype[Any], matrix: int, module: str) -> Array:
     """These entries of the flattened shared base, which has a grid."""
     base, out = np.ascontiguousarray(shared.base), np.empty(len(positions), dtype)
-    steps = shared.grid.for_kernels() if shared.grid else _NO_GRID
+    steps = shared.grid.for_kernels() if shared.grid else NO_GRID
     with in_range(module, dtype, _START_ADVICE):
         _kernels.fold_at(
             steps, positions.astype(np.int64, copy=False), base, KINDS[base.dtype], out, KINDS[dtype], matrix

@@ -109,7 +109,8 @@ def by_sample(
     room = (shares**2 * surveyed.squares - error) / edges[-1]  # The promise holds while the mean draw is within this.
     drawn, totals = 0, np.zeros((2, len(shares)))
     while (count := min(max(drawn // 5, FIRST_DRAW), LARGEST_DRAW, most - drawn)) > 0:
-        totals += sample.terms(*sample.pick(edges, _uniform(count) * edges[-1]), surveyed.has_head, shares)
+        points = np.sort(uniform(count)) * edges[-1]  # in order, so that memory is read in order
+        totals += sample.terms(*sample.pick(edges, points), surveyed.has_head, shares)
         drawn += count
         if is_mean_below(room, drawn, totals[0], totals[1]).all():
             return True
@@ -118,9 +119,9 @@ def by_sample(
     return None
 
 
-def _uniform(count: int) -> Array:
-    """In order, so that memory is read in order."""
-    return np.sort((np.frombuffer(secrets.token_bytes(8 * count), np.uint64) >> 11) * 2.0**-53)
+def uniform(count: int) -> Array:
+    """Secret draws from 0 up to 1."""
+    return (np.frombuffer(secrets.token_bytes(8 * count), np.uint64) >> 11) * 2.0**-53
 
 
 def is_mean_below(limits: Array, count: int, sums: Array, squares: Array) -> Array:

@@ -23,6 +23,7 @@ from exactmerge.errors import ExactMergeError
 OUTGROWN = 2.0  # how much finer than it need be a grid may get
 REFINEMENTS, REFINEMENTS_OF_FEW = 3, 12  # halvings of the steps
 LARGEST_HEAD = 8.0  # times the merged weights, or half that. Beyond that, `survey` loses them in the head's rounding.
+LARGEST_STEP = 2.0**128
 MOST_STEPS = 2**27 - 2
 FEW = 0.3  # The `chance` of about 200 entries of one size, from which a start's error scatters widely.
 FLOAT32_ROUNDING = 2.0**-24  # of a pulled adapter's B, once it is divided by the site's scale
@@ -153,6 +154,30 @@ def share(
         f"sites could not start within a unit of {dtype.name}, since the merged weights of a matrix differ too much in "
         f"size for a {original.dtype.name} checkpoint; discard the round, or create the model from a float32 checkpoint"
     )
+
+
+def for_later(
+    original: Array,
+    residual: Residual,
+    head: Head,
+    last: Grid | None,
+    dtype: np.dtype[Any],
+    matrix: int,
+    spread: Spread,
+) -> Grid | None:
+    """The residual's grid for the next version's starts, which are checked then. None if its counts would overflow."""
+    placing = last and Placing(residual, last.steps, last.cells, matrix)
+    surveyed = survey(original, placing or residual, head, dtype, 0.0, spread)
+    if last and placing and surveyed.steps.size < OUTGROWN * last.steps.size:
+        grid, error = placing.finish(spread)
+        if error <= surveyed.limit:
+            return grid
+        del grid
+    del placing
+    if not 0 < surveyed.steps.size < LARGEST_STEP:
+        return None
+    grid, error = place(residual, surveyed.steps, None, matrix, spread)
+    return grid if error < math.inf else None
 
 
 def _finest_steps(residual: Residual) -> list[Steps]:

@@ -42,6 +42,8 @@ class Spill:
     MOST_COMPONENTS: ClassVar[int] = 512
     LARGEST_B: ClassVar[int] = 85  # Three times as much is still exact in bfloat16.
     LARGEST_A: ClassVar[int] = 127
+    LEAST_STEP: ClassVar[float] = 2.0**-60
+    LARGEST_STEP: ClassVar[float] = 2.0**60
 
     b: Array  # int8 (the tile's rows, components)
     a: Array  # int8 (components, in): the basis, which all tiles of a matrix share

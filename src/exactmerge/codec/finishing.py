@@ -12,9 +12,11 @@ from exactmerge.arithmetic.blocks import Spread
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.panels import add_product
-from exactmerge.arithmetic.starts import beside
+from exactmerge.arithmetic.spills.baseline import Baseline
+from exactmerge.arithmetic.starts import beside, for_later
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
+from exactmerge.codec.deferring import baseline_of
 from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
 from exactmerge.formats.manifest import Kind
@@ -26,6 +28,7 @@ class Finished(NamedTuple):
     pieces: dict[Kind, Buffer]  # the residual, the grid, the patch and a dense base, as far as there are any
     grid_hash: str = ""
     grid: Grid | None = None
+    baseline: Baseline | None = None  # for the next round, after a fold
 
 
 def finish_tile(
@@ -67,6 +70,26 @@ def finish_matrix(
     while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
         moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
     return head, _coded(original, moved, shared, last, dither, spread)
+
+
+def fold_tile(
+    original: Array,
+    residual: Buffer,
+    last: Grid | None,
+    move: Move,
+    head: Head,
+    dtype: np.dtype[Any],
+    dither: int,
+    spread: Spread = map,
+) -> Finished:
+    """For a tile whose head and starts are published, so it cannot fail. If no grid suits, it has only a residual."""
+    if not len(residual) and move.is_zero:
+        return Finished({}, baseline=baseline_of(original, b"", None, head, dtype, dither, spread))
+    moved = _moved(residual, move, original.shape, last, spread)
+    grid = for_later(original, moved, head, last, dtype, dither, spread)
+    finished = _coded(original, moved, Shared(original, grid), last, dither, spread)
+    baseline = baseline_of(original, finished.pieces["residual"], grid, head, dtype, dither, spread)
+    return finished._replace(baseline=baseline)
 
 
 def work_bytes(rows: int, columns: int, head_rank: int, item_bytes: int) -> int:

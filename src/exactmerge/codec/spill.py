@@ -14,7 +14,6 @@ from exactmerge.formats.pack import Buffer
 VERSION = 1
 _BASIS = struct.Struct("<BII")  # The version, components, columns.
 _SPILL = struct.Struct("<BIIf")  # The version, components, rows, the step.
-LEAST_STEP, LARGEST_STEP = 2.0**-60, 2.0**60  # Between them, float32 holds every sum of a spill.
 
 
 def encode_basis(basis: Array) -> bytes:
@@ -39,7 +38,7 @@ def decode_spill(data: Buffer, rows: int, basis: Array) -> Spill | None:
     if not len(data):
         return None
     (components, length, step), stream = split_header(data, _SPILL, VERSION, "spill")
-    is_a_step = LEAST_STEP <= step <= LARGEST_STEP and math.frexp(step)[0] in (0.5, 0.75)
+    is_a_step = Spill.LEAST_STEP <= step <= Spill.LARGEST_STEP and math.frexp(step)[0] in (0.5, 0.75)
     if (components, length) != (len(basis), rows) or not (components and is_a_step):
         raise Damaged(f"The spill is damaged, or is not one of {rows} rows for this basis. Fetch both again.")
     return Spill(as_columns(_decode_counts(stream, components, rows, Spill.LARGEST_B)), basis, step)

@@ -165,6 +165,31 @@ typedef struct {
     double *scratch; /* zeroed: 5 * sampling_room(ranks) */
 } Sampling;
 
+/* A version's dense weights, as the check of the next one's starts needs them. */
+typedef struct {
+    const char *base;
+    Kind kind;
+    const AnyDouble *residual;
+    double unit, least_normal; /* of the starts' kind */
+    double floor;              /* is added to each bound, and is the bounds' unit */
+    double *on_grid;           /* for each entry, like the next two */
+    float *units, *bounds;
+    double errors, squares; /* the sums of the squares of the grid's errors, and of the units */
+} Weighing;
+
+typedef struct {
+    const int64_t *rows, *columns;
+    Size count;
+} Places;
+
+/* What an entry's starts share at every rank. */
+typedef struct {
+    double base, on_grid, spill;
+    double missed; /* by the grid and the spill together */
+    double rest;   /* of its term */
+    double weight;
+} Draw;
+
 typedef struct {
     Size moves;
     int32_t extent;        /* has the bit length of the largest cell, without its sign */
@@ -188,6 +213,9 @@ typedef struct {
     void (*bound_lots)(const Bounding *job, double *sums);
     void (*pick)(const Bounding *job, int64_t *places, double *sizes, Size count);
     void (*sample)(const Grid *grid, Sampling *job);
+    void (*weigh)(const Panels *head, const Grid *grid, Weighing *job);
+    void (*add_entries)(const char *left, const char *right, Size depth, Size item_bytes, Places places, double *out);
+    void (*sample_deferred)(Sampling *job, Places places, Size columns, const Draw *draws, double tail_weight);
 } Kernels;
 
 #define INLINE static inline __attribute__((always_inline))

@@ -123,10 +123,12 @@ TARGET static int OWN(narrow)(const Narrowing *job, const char *change, Size fir
 #include "grids.h"
 #include "sampling.h"
 
+#include "deferring.h"
+
 static const Kernels OWN(kernels) = {
     QUOTE(SET),    OWN(squares),     OWN(measure), OWN(is_only_decayed), OWN(narrow), OWN(stack),
     OWN(multiply), OWN(add_product), OWN(fold),    OWN(fold_at),         OWN(judge),  OWN(survey),
-    OWN(place),    OWN(bound_lots),  OWN(pick),    OWN(sample),
+    OWN(place),    OWN(bound_lots),  OWN(pick),    OWN(sample),  OWN(weigh),  OWN(add_entries), OWN(sample_deferred),
 };
 
 #undef SET

@@ -22,7 +22,7 @@ from exactmerge.arithmetic.sums.closing import Closed, TileSum, lines_around, mu
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.sums.means import Mean
 from exactmerge.arithmetic.sums.outline import KEPT_COMPONENTS, Outline
-from exactmerge.arithmetic.types import Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Factors, Float64Matrix, Head
 
 THIN = 16  # rows or columns
 SMALL_STACK = 1 << 25  # counts. A larger stack has no more of them than its matrix has weights, if one site still fits.
@@ -81,7 +81,8 @@ class Accumulator:
         self._batches: dict[type[Batch], Batch] = {}
         self._components = 0
         self._closed: Closed | None = None  # until the head is made
-        self._next_head = Once[Head]()
+        self._next_head, self._basis = Once[Head](), Once[Array]()
+        self._scales = 0.0, 0.0  # the shared step and the lag for which the head was made
 
     def add(self, factors: Factors | Counts, weight: int, spread: Spread = map) -> None:
         """Count `weight` times a site's update. The factors are not needed after the call."""
@@ -151,22 +152,37 @@ class Accumulator:
         for tile in self._tiles.values():
             tile.closed = closed
 
-    def next_head(self, shared_step: float, spread: Spread = map) -> Head:
-        """The leading components of the head plus the mean. It uses the tiles whose means have not been taken."""
+    def next_head(self, shared_step: float, spread: Spread = map, lag: float = 0.0) -> Head:
+        """The leading components of the head plus the mean. It uses the tiles whose means have not been taken.
+
+        With a `lag`, which is the norm of what a deferred start may lack, `basis` must follow.
+        """
 
         def make() -> Head:
             closed, outline, tiles = self._closed, self._outline, list(self._tiles.values())
             if closed is None or not (self._is_cut or tiles):
                 raise ValueError("this sum is open, or has given up what its head needs")
-            following = closed.next_head(outline, tiles, self._seed, shared_step, spread)
+            following = closed.next_head(outline, tiles, self._seed, shared_step, lag, spread)
             self.drop_head()
+            self._closed, self._scales = closed if lag else None, (shared_step, lag)
             return following
 
         return self._next_head.get(make)
 
-    def complete(self, tile: range, spread: Spread = map) -> None:
-        """Does the work of `mean` ahead of it. The next head can still use the tile."""
-        self._tiles[tile].mean(spread)
+    def basis(self, following: Head, spread: Spread = map) -> Array:
+        """For the spills beside the next head, with any signs. It has no components if none are needed, or none pay."""
+
+        def make() -> Array:
+            closed, self._closed = self._closed, None
+            if closed is None or not self._scales[1]:
+                return np.empty((0, self._shape[1]), np.int8)
+            return closed.basis(following, list(self._tiles.values()), self._seed, *self._scales, spread)
+
+        return self._basis.get(make)
+
+    def complete(self, tile: range, spread: Spread = map) -> Mean:
+        """Like `mean`, which may still follow. The next head can still use the tile."""
+        return self._tiles[tile].mean(spread)
 
     def mean(self, tile: range, spread: Spread = map) -> Mean:
         """Once for each tile, whose memory then belongs to its mean."""

@@ -7,14 +7,15 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from exactmerge.arithmetic.blocks import Once, Spread
-from exactmerge.arithmetic.head import Probed, leading
+from exactmerge.arithmetic.head import Dense, Probed, leading, leading_by_grams
 from exactmerge.arithmetic.panels import aligned, padded
 from exactmerge.arithmetic.pulled import Pulls
+from exactmerge.arithmetic.spills.basis import basis_of_dense, basis_of_thin
 from exactmerge.arithmetic.sums.batches import LINE, Batch, IntegerBatch, Product
 from exactmerge.arithmetic.sums.factored import Factored
 from exactmerge.arithmetic.sums.means import Mean, Update
 from exactmerge.arithmetic.sums.outline import Outline
-from exactmerge.arithmetic.types import Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 # If an outline lacks less than this share of what its head leaves, the dense sums could shorten a patch by 2% at
 # most, which would not pay for their SVD.
@@ -90,7 +91,13 @@ class Closed:
 
     @np.errstate(all="ignore")
     def next_head(
-        self, outline: Outline | None, tiles: Sequence[TileSum], seed: int, shared_step: float, spread: Spread
+        self,
+        outline: Outline | None,
+        tiles: Sequence[TileSum],
+        seed: int,
+        shared_step: float,
+        lag: float,
+        spread: Spread,
     ) -> Head:
         """From the stacked sites, or else from an outline of them, which gives way to the tiles where it lacks much."""
         head, update = self.head, self.update()
@@ -98,12 +105,14 @@ class Closed:
         probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target
         if settled := probed.without_svd(head):
             return settled
+        if self.is_stacked and (found := leading_by_grams(update.turns.thin, head)):
+            return found.published(probed, shared_step, lag)
         factors = exact
         if outline:
             factors, lacking = self._stand_in(outline, probed)
             found = leading(factors, [], probed, head, seed, spread)
             if found and lacking < NEGLIGIBLE * found.rest:
-                return found.published(probed, shared_step)
+                return found.published(probed, shared_step, lag)
             # Without the others as their cover, a head would give the kept sites' updates away.
             outline.keep_at_most(0)
             averaged, lacking_more = self._stand_in(outline, probed)
@@ -117,7 +126,23 @@ class Closed:
             pairs += [] if held.all() else [(np.where(held, 0, b), a) for b, a in factors.pairs]
             factors = Factored(exact.shape, pairs)
         found = leading(factors, dense, probed, head, seed, spread)
-        return found.published(probed, shared_step) if found else head
+        return found.published(probed, shared_step, lag) if found else head
+
+    @np.errstate(all="ignore")
+    def basis(
+        self, following: Head, tiles: Sequence[TileSum], seed: int, shared_step: float, lag: float, spread: Spread
+    ) -> Array:
+        """From the stacked sites, or else from the dense sums of these tiles. An outline would give its sites away."""
+        update = self.update()
+        if self.is_stacked:
+            return basis_of_thin(update.turns.to(following).thin, update.factors.shape, seed, shared_step, lag)
+        turn = update.turns.target.plus([(-following.b, following.a)])
+
+        def dense() -> Dense:
+            return list(spread(lambda tile: (tile.rows, tile.mean(spread).dense), tiles))
+
+        images = update.images + turn.times(self.probes)
+        return basis_of_dense(turn, dense, Probed(self.probes, images, images), seed, shared_step, lag, spread)
 
     def _stand_in(self, outline: Outline, probed: Probed) -> tuple[Factored, float]:
         """With the norm of what it lacks."""

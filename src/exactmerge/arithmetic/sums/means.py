@@ -2,30 +2,29 @@
 
 import math
 from collections.abc import Sequence
-from functools import reduce
 
 import numpy as np
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic._kernels import PROBES
-from exactmerge.arithmetic.blocks import Once, Spread, row_blocks
+from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.moves import Measured, Move, Panelled, Turn
 from exactmerge.arithmetic.sums.batches import Batch
 from exactmerge.arithmetic.sums.factored import Factored, trimmed
+from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import Float64Matrix, Head
 from exactmerge.errors import ExactMergeError
 
 # Of its terms' squares. Below it, so much cancels that Gram matrices do not give a product's norm.
 LEAST_LEFT = 1e-6
-GRAM_LENGTH = 2048  # rows or columns that are taken at a time
 
 
 class Turns:
     """The `Turn` to each next head that a matrix's tiles are given. There are two if the first is given up."""
 
-    def __init__(self, head: Head, target: Factored) -> None:
-        """`target` is the head plus the update, but for what a tile has in dense form."""
-        self.head, self.target = head, target
+    def __init__(self, head: Head, target: Factored, thin: Thin) -> None:
+        """`target` is the head plus the update, but for what a tile has in dense form. `thin` is the same."""
+        self.head, self.target, self.thin = head, target, thin
         self._made: list[Turn] = []
 
     def to(self, following: Head) -> Turn:
@@ -36,7 +35,7 @@ class Turns:
             )
 
         if not any(map(is_it, self._made)):
-            self._made.append(Turn(self.target, following))
+            self._made.append(Turn(self.target, self.thin, following))
         return next(filter(is_it, self._made))  # If two threads have added it, both take the first.
 
 
@@ -66,16 +65,17 @@ class Update:
         by_b = trimmed(b_change, head_a)
         linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
         self.images = self._images + linear.times(probes)
-        stacks = [batch.factors() for batch in batches if is_stacked]
+        stacks = [(b * (1 / total_weight), a) for b, a in (batch.factors() for batch in batches if is_stacked)]
         if len(span) < shape[0]:
             stacks = [(np.pad(b, ((span.start, shape[0] - span.stop), (0, 0))), a) for b, a in stacks]
-        self._stacked = Factored(shape, stacks, [1 / total_weight] * sum(len(a) for _, a in stacks))
-        self.factors = self._stacked.plus(linear.pairs)
+        stacks = [(b, np.ascontiguousarray(a.T, np.float64).T) for b, a in stacks]
+        self._stacked, thin = Factored(shape, stacks), Thin.of(shape, stacks)
+        self.factors, self._thin = self._stacked.plus(linear.pairs), thin.plus(linear.pairs)
         moved = (
             [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
         )
-        self.turns = Turns(head, self._stacked.plus(moved))
-        self._panelled, self._gram = Panelled(self.factors), Once[Float64Matrix]()
+        self.turns = Turns(head, self._stacked.plus(moved), thin.plus(moved))
+        self._panelled, self._stacked_images = Panelled(self.factors), self._stacked.times(probes)
 
     def measure_dense(self, rows: range, total: Float64Matrix, spread: Spread) -> Measured:
         """Turns the tile's sum of products into its whole mean, in place."""
@@ -91,29 +91,16 @@ class Update:
         return Measured(rows, Factored(self.factors.shape), total, math.sqrt(square), math.sqrt(missed))
 
     def measure_stacked(self, rows: range, spread: Spread) -> Measured:
-        depth, stacked, width = self.factors.depth, slice(self._stacked.depth), self.factors.shape[1]
-        right = self._gram.get(lambda: reduce(np.add, spread(self._right_gram, row_blocks((width, 1), GRAM_LENGTH))))
-
-        def by_grams(block: slice) -> tuple[float, ...]:
-            own = slice(rows.start + block.start, rows.start + block.stop)
-            left = self.factors.left(own)
-            products = (left.T @ left) * right[:, :depth]
-            misses = left[:, stacked] @ right[stacked, depth:] - self._images[own]
-            return products.sum(), products.trace(), _probed_square(misses)
+        width, own, products = self.factors.shape[1], slice(rows.start, rows.stop), self._thin.of_rows(rows).products()
 
         def by_product(block: slice) -> float:
             panels = self._panelled.of_rows(slice(rows.start + block.start, rows.start + block.stop))
             return _kernels.add_product(panels, np.zeros((panels.rows, width)), 1.0, None, 0.0)
 
-        square, apart, missed = np.sum(list(spread(by_grams, row_blocks((len(rows), 1), GRAM_LENGTH))), axis=0)
-        if square < LEAST_LEFT * apart:
+        square, missed = products.sum(), _probed_square(self._stacked_images[own] - self._images[own])
+        if square < LEAST_LEFT * products.trace():
             square = math.fsum(spread(by_product, row_blocks((len(rows), width))))
         return Measured(rows, self.factors, None, math.sqrt(square), math.sqrt(missed))
-
-    def _right_gram(self, block: slice) -> Float64Matrix:
-        """Of the right factors with themselves, and then with the probes."""
-        right = self.factors.right(block)
-        return np.hstack([right @ right.T, right @ self.probes[:, block].T])
 
 
 def _probed_square(images: Float64Matrix) -> float:
@@ -141,7 +128,7 @@ class Mean:
         """`following` is the whole matrix's next head. Any head is exact, since the residual takes the rest."""
         rows = slice(self._measured.rows.start, self._measured.rows.stop)
         is_still = not self.norm and _are_alike(self._turns.head, following, rows)
-        return Move(self._measured, None if is_still else self._turns.to(following), self._release)
+        return Move(self._measured, self._turns.to(following), is_still, self._release)
 
     def _release(self) -> None:
         del self._turns, self._measured, self.dense

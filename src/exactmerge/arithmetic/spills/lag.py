@@ -1,0 +1,60 @@
+"""A tile's spill, and its lag: what that leaves of the residual's move. No residual and no weights are read."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from exactmerge.arithmetic.blocks import Spread, row_blocks
+from exactmerge.arithmetic.moves import Move
+from exactmerge.arithmetic.spills.basis import FITS
+from exactmerge.arithmetic.types import Array, Float64Matrix, Spill
+
+LEAST_ROUNDING = 0.15  # of the squared lag, which the coefficients' rounding gets whatever the basis has left
+
+
+class Spilled(NamedTuple):
+    spill: Spill | None
+    squares: float  # of the spill
+    lag_squares: float  # no less than those of the move less the spill
+
+
+def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spilled:
+    """The spill on this basis that leaves about so large a lag, by least squares. It is None if the move fits."""
+    thin, dense, dense_norm = move.terms()
+    squares, lefts, rights = thin.products().sum() + dense_norm**2, thin.left.parts(), thin.right.parts()
+    if dense is not None:
+        overlaps = (np.vdot(left, _times(dense, right, spread)) for left, right in zip(lefts, rights, strict=True))
+        squares += 2 * math.fsum(overlaps)
+    # Float64 sums over the rows and columns lose no more than this share of the square of their terms' norms.
+    rounding = 2.0**-50 * (len(lefts[0]) + basis.shape[1] + thin.left.depth + len(basis))
+    reach = thin.reach() + dense_norm
+    without = Spilled(None, 0.0, squares + rounding * reach**2)
+    if not (len(basis) and FITS * lag**2 < squares < math.inf):
+        return without
+
+    columns = basis.T.astype(np.float64)
+    images, gram = thin.left.mixed(thin.right.against(columns).T), columns.T @ columns
+    if dense is not None:
+        images += _times(dense, columns, spread).T
+    fitted = np.linalg.inv(gram + 1e-6 * np.eye(len(gram))) @ images
+    error = max(lag**2 - (squares - float(np.vdot(fitted, images))), LEAST_ROUNDING * lag**2)
+    step = _step_below(math.sqrt(12 * FITS * error / (images.shape[1] * max(gram.trace(), 1))))
+    if not Spill.LEAST_STEP <= step <= Spill.LARGEST_STEP:
+        return without
+    fitted *= 1 / step
+    counts = np.clip(np.rint(fitted, out=fitted), -Spill.LARGEST_B, Spill.LARGEST_B, out=fitted)
+    products = step**2 * (counts @ counts.T) * gram
+    left = squares - 2 * step * float(np.vdot(counts, images)) + products.sum()
+    reach += math.fsum(np.sqrt(products.diagonal()))
+    spill = Spill(np.ascontiguousarray(counts.astype(np.int8).T), basis, step)
+    return Spilled(spill, products.sum() + rounding * reach**2, left + rounding * reach**2)
+
+
+def _times(dense: Float64Matrix, columns: Float64Matrix, spread: Spread) -> Float64Matrix:
+    return np.vstack(list(spread(lambda rows: dense[rows] @ columns, row_blocks(dense.shape, 1 << 22, 256))))
+
+
+def _step_below(largest: float) -> float:
+    fraction, exponent = math.frexp(largest)
+    return math.ldexp(0.75 if fraction >= 0.75 else 0.5, exponent) if fraction else 0.0
