@@ -146,8 +146,10 @@ async def test_random_transactions_match_a_dictionary(clients):
 async def test_a_snapshot_of_many_pages_is_of_one_revision(clients, monkeypatch):
     monkeypatch.setattr(etcd, "PAGE_KEYS", 7)
 
+    keys = sorted([*"Aabz~", *(f"{first}{i:02}" for first in "0Aabkz~" for i in range(15))])
+
     async def rewrite():
-        return await write(clients[1], *[Put(f"k{i:03}", b"") for i in range(100)])
+        return await write(clients[1], *[Put(key, b"") for key in keys])
 
     async def keep_rewriting():
         while not snapshots:
@@ -158,7 +160,7 @@ async def test_a_snapshot_of_many_pages_is_of_one_revision(clients, monkeypatch)
     snapshots = [await clients[0].snapshot() for _ in range(5)]
     await writer  # A write that was given up could land in the next test.
     for snapshot in snapshots:
-        assert snapshot.entries == [Change(f"k{i:03}", b"", snapshot.revision) for i in range(100)]
+        assert snapshot.entries == [Change(key, b"", snapshot.revision) for key in keys]
 
 
 async def test_a_watch_never_splits_a_revision_however_large(ledger):

@@ -26,8 +26,8 @@ class DamagedFact(Damaged):
 
 
 def _checksum(key: str, value: bytes) -> bytes:
-    checksum = zlib.crc32(value, zlib.crc32(key.encode() + b"\0"))
-    return b"".join(map(_SPELLING.__getitem__, checksum.to_bytes(4)))
+    a, b, c, d = zlib.crc32(b"%b\0%b" % (key.encode(), value)).to_bytes(4)
+    return _SPELLING[a] + _SPELLING[b] + _SPELLING[c] + _SPELLING[d]
 
 
 def with_checksums(transaction: Transaction) -> Transaction:

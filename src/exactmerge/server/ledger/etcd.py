@@ -8,11 +8,13 @@ A member whose disk hangs passes that probe, so one that lets a call run out of 
 import asyncio
 import random
 import ssl
+import string
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain, pairwise
 from typing import Any, TypeVar
 
 from exactmerge.errors import Unavailable
@@ -30,7 +32,9 @@ PROBE_TRY_S = 0.3
 RETRY_PAUSE_S = 0.05
 STUCK_PROBES = 5  # How often a member may be found ahead of its own silent watch
 MOST_CALLS = 64
-PAGE_KEYS = 2000
+PAGE_KEYS, MOST_PAGE_KEYS, QUICK_PAGE_S = 2000, 16_000, 0.5
+# A large ledger is read in ranges, which part its tables by their first letters.
+EDGES, RANGES_AT_ONCE = (*(wire.ROOT + letter.encode() for letter in string.ascii_lowercase), wire.END), 4
 
 T = TypeVar("T")
 
@@ -72,19 +76,36 @@ class EtcdLedger:
 
     async def snapshot(self, revision: int = 0) -> Snapshot:
         """By default at the newest revision. All of it is from one member, since two may not agree."""
-        entries: list[Change] = []
-        start, source = wire.ROOT, None
-        while True:
-            request = wire.page_request(start, revision, PAGE_KEYS)
-            member, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
-            if source and source is not member:
-                raise CallFailed(source.url, "it was left during a snapshot")
-            revision, source = revision or page.header.revision, member
-            entries += [entry.change() for entry in page.kvs]
-            if not page.more:
-                self._source, self._read_at = source, revision
-                return Snapshot(revision, entries)
-            start = page.kvs[-1].key + b"\0"
+        request = wire.page_request(wire.ROOT, revision, PAGE_KEYS)
+        source, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
+        revision, entries = revision or page.header.revision, [entry.change() for entry in page.kvs]
+        if page.more:
+            start, slots = page.kvs[-1].key + b"\0", asyncio.Semaphore(RANGES_AT_ONCE)
+            edges = [start, *(edge for edge in EDGES if edge > start)]
+            ranges = [asyncio.create_task(self._range(source, revision, *each, slots)) for each in pairwise(edges)]
+            try:
+                entries += chain.from_iterable(await asyncio.gather(*ranges))
+            finally:
+                await _cancel(*ranges)
+        self._source, self._read_at = source, revision
+        return Snapshot(revision, entries)
+
+    async def _range(
+        self, source: _Member, revision: int, start: bytes, end: bytes, slots: asyncio.Semaphore
+    ) -> list[Change]:
+        """For each page etcd walks all keys up to the end of its range. So pages grow while they come quickly."""
+        entries, limit = list[Change](), PAGE_KEYS
+        async with slots:
+            while True:
+                request, began = wire.page_request(start, revision, limit, end), time.monotonic()
+                member, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
+                if member is not source:
+                    raise CallFailed(source.url, "it was left during a snapshot")
+                entries += [entry.change() for entry in page.kvs]
+                if not page.more:
+                    return entries
+                start = page.kvs[-1].key + b"\0"
+                limit = min(2 * limit, MOST_PAGE_KEYS) if time.monotonic() < began + QUICK_PAGE_S else limit
 
     async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> list[Change] | None:
         request = wire.excerpt_request(revision, prefixes, guards)

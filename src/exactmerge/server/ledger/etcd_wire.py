@@ -9,6 +9,7 @@ from exactmerge.rounds.state.ledger import Change, Delete, Guard, Is, Put, Reach
 from exactmerge.server.ledger.bounds import prefix_end
 
 ROOT = b"/exactmerge/"
+END = prefix_end(ROOT)
 
 Request = dict[str, Any]
 
@@ -100,8 +101,8 @@ def transaction_request(transaction: Transaction) -> Request:
     return {"compare": [_compare(guard) for guard in transaction.guards], "success": [_write(w) for w in writes]}
 
 
-def page_request(start: bytes, revision: int, limit: int) -> Request:
-    return {"key": start, "range_end": prefix_end(ROOT), "revision": str(revision), "limit": limit}
+def page_request(start: bytes, revision: int, limit: int, end: bytes = END) -> Request:
+    return {"key": start, "range_end": end, "revision": str(revision), "limit": limit}
 
 
 def excerpt_request(revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> Request:
