@@ -48,8 +48,8 @@ class Book:
     async def compute(self, work):
         return work()
 
-    async def read_model(self, model, work):
-        return work(self.store.mirror.view, self.model)
+    async def read_alone(self, model, work):
+        return work(self.model)
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -603,15 +603,15 @@ def test_callers_share_a_ranking_and_none_is_given_while_the_scores_cannot_be_re
             raise answer
         return answer
 
-    async def read_model(model, work):
-        return work(view, model)
+    async def read_alone(model, work):
+        return work(model)
 
     async def transact(decide, _):
         assert toy.commit(decide(view))
 
     async def ask():
         model, store = view.model("m"), SimpleNamespace(mirror=SimpleNamespace(view=view, transact=transact))
-        asked = standings.Standings(SimpleNamespace(store=store, reporter=SimpleNamespace(read_model=read_model)))
+        asked = standings.Standings(SimpleNamespace(store=store, reporter=SimpleNamespace(read_alone=read_alone)))
         for expected in ((None, True), (1, False), (1, False)):
             for found in await asyncio.gather(*(asked.if_readable(model) for _ in range(9))):
                 told = status.model_status(view, model.ranked(found), None, 0)
@@ -632,11 +632,11 @@ def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(mo
         reads.append(metric)
         return sheets
 
-    async def read_model(model, work):
-        return work(mirror.view, model)
+    async def read_alone(model, work):
+        return work(model)
 
     async def ask():
-        store, reporter = SimpleNamespace(mirror=mirror), SimpleNamespace(read_model=read_model)
+        store, reporter = SimpleNamespace(mirror=mirror), SimpleNamespace(read_alone=read_alone)
         asked = standings.Standings(SimpleNamespace(store=store, reporter=reporter))
         return [(await asked.if_readable(toy.model())).best for _ in range(2)]
 
@@ -649,15 +649,18 @@ def test_no_number_of_scores_makes_a_node_rest_for_longer_than_a_status_waits(mo
 def test_no_models_status_waits_for_that_of_another(monkeypatch):
     waiting, all_wait = [], asyncio.Event()
 
-    async def status_of(_, name):
+    async def prepare_status(_, name):
         waiting.append(name)
         if len(waiting) == 3:
             all_wait.set()
         await asyncio.wait_for(all_wait.wait(), 30)
         if name == "deleted":
             raise Refused("there is no such model", "not_found")
-        return name
+        return lambda _: name
 
-    monkeypatch.setattr(cluster, "status_of", status_of)
-    services = SimpleNamespace(view=SimpleNamespace(models=["z", "deleted", "a"]))
+    async def read(work):
+        return work(None)
+
+    monkeypatch.setattr(cluster, "prepare_status", prepare_status)
+    services = SimpleNamespace(reporter=SimpleNamespace(read=read), view=SimpleNamespace(models=["z", "deleted", "a"]))
     assert asyncio.run(cluster.status_of_models(services)) == ["a", "z"]

@@ -39,6 +39,16 @@ def test_a_copy_stays_at_its_revision_while_the_view_moves_on():
     assert told(watched.view) == told(go_on(begun()).view)
 
 
+def test_a_models_blobs_are_listed_apart_and_stay_with_a_copy():
+    watched = begun()
+    copy, before = frozen_view.of(watched.view), dict(watched.view.blobs)
+    watched.upload("site3")
+    gone = next(iter(before))
+    watched.put(gone.key(before[gone].kind), None)
+    assert copy.blobs_of(copy.model("m")) == before != watched.view.blobs
+    assert watched.view.blobs_of(watched.view.model("m")) == watched.view.blobs
+
+
 def test_rows_are_worked_out_once_for_each_state_whichever_copy_asks():
     watched = begun()
 

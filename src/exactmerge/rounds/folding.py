@@ -51,7 +51,7 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
         read = ((model.id, model.version, "upload"), (model.id, model.version - 1, "version"))
         unheld = {
             blob: None
-            for blob, copies in view.blobs.items()
+            for blob, copies in view.blobs_of(model).items()
             if (blob.model_id, blob.round, copies.kind) in read and not (copies.set_aside or view.live_holders(blob))
         }
         for site, entry in model.entries.items() if unheld else ():

@@ -124,13 +124,10 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
 
 
 def _unreachable_inputs(view: View, model: Model) -> list[BlobId]:
-    model_id, versions = model.round.model_id, (0, model.version, model.round.restores)
+    versions = (0, model.version, model.round.restores)
     uploads = (model.blob(receipt.upload) for receipt in model.counted)
-    earlier = (
-        blob
-        for blob, copies in view.blobs.items()
-        if copies.kind == "version" and blob.model_id == model_id and blob.round in versions
-    )
+    own = view.blobs_of(model).items()
+    earlier = (blob for blob, copies in own if copies.kind == "version" and blob.round in versions)
     return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob)]
 
 

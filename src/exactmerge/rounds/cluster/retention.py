@@ -21,8 +21,7 @@ AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
 
 
 def rounds_with_uploads(view: View, model: Model) -> set[int]:
-    model_id = model.round.model_id
-    return {blob.round for blob, copies in view.blobs.items() if copies.kind == "upload" and blob.model_id == model_id}
+    return {blob.round for blob, copies in view.blobs_of(model).items() if copies.kind == "upload"}
 
 
 def uploads_expired(model: Model, number: int) -> bool:
@@ -77,7 +76,6 @@ def due(view: View, name: str) -> Due:
     model = view.models.get(name)
     if model is None or model.version < 0:  # A restore has yet to write all of its facts.
         return Due([], [])
-    model_id = model.round.model_id
 
     def expired(lag: int) -> Due:
         return Due(
@@ -89,8 +87,8 @@ def due(view: View, name: str) -> Due:
         return Due([], [])
     newest = {
         blob: len(placement.lasting_holders(view, copies))
-        for blob, copies in view.blobs.items()
-        if (blob.model_id, blob.round, copies.kind) == (model_id, model.version, "version")
+        for blob, copies in view.blobs_of(model).items()
+        if (blob.round, copies.kind) == (model.version, "version")
     }
     short = (view.blobs[blob] for blob in newest if placement.is_short(view, blob))
     if any(holders < view.quorum for holders in newest.values()):

@@ -24,8 +24,8 @@ AT_ONCE = 16  # sites in one transaction, to stay within etcd's limit
 
 def holder(view: View, claimed: SiteName, token: str) -> SiteName:
     """Whom the token stands for now, if it was taken over."""
-    for name, model in view.models.items():
-        enrolment = model.sites.get(claimed.site)
+    for name in view.heirs:
+        enrolment = view.models[name].sites.get(claimed.site) if name in view.models else None
         if not (enrolment and (moved := enrolment.moved) and moved.made_for == claimed.model):
             continue
         if token_matches(token, enrolment.token_hash or ""):

@@ -108,7 +108,7 @@ def may_have_scored(view: View, model: Model, site: int, since: int) -> bool:
     if count <= 0:
         return False
     bound_at = max((view.revision_of(key) for key in view.volumes if key.startswith(title.volumes)), default=0)
-    keys = sorted((key for key in view.rows if key.startswith(title.rows)), key=view.revision_of)[-count:]
+    keys = sorted(view.rows_by_book.get(title.rows, ()), key=view.revision_of)[-count:]
     if len(keys) < count or view.revision_of(keys[0]) < bound_at:
         return True
     return any(site in _sites_in(view.rows[key]) for key in keys)

@@ -50,14 +50,14 @@ def row(model: str, name: str, key: str, value: object) -> Put:
 
 
 def titles(view: View) -> list[Title]:
-    return [LOG, *sorted({Title(*key.split("/")[1:3]) for key in view.rows if key.startswith("row/")})]
+    return [LOG, *sorted({Title(*key.split("/")[1:3]) for key in view.rows_by_book if key.startswith("row/")})]
 
 
 def loose(view: View, title: Title) -> list[Row]:
     """The rows that are still in the ledger, by key."""
     prefix = title.rows
-    keys = sorted(key for key in view.rows if key.startswith(prefix))
-    return [(key.removeprefix(prefix), msgspec.Raw(view.rows[key])) for key in keys]
+    rows = sorted(view.rows_by_book.get(prefix, {}).items())
+    return [(key.removeprefix(prefix), msgspec.Raw(value)) for key, value in rows]
 
 
 def volumes(view: View, title: Title) -> list[Volume]:

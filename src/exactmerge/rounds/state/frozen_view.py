@@ -18,7 +18,7 @@ def _with_own_tables(holder: T) -> T:
     return twin
 
 
-def _of_model(model: Model) -> Model:
+def of_model(model: Model) -> Model:
     twin = _with_own_tables(model)
     twin.roll, twin.memo = _with_own_tables(model.roll), model.memo
     twin._by_round = defaultdict(list, {model.round.number: model.accepted.copy()})
@@ -29,5 +29,7 @@ def _of_model(model: Model) -> Model:
 def of(view: View) -> View:
     """Its lineage and its models' `trainings` still follow the node's own, and must not be read."""
     twin = _with_own_tables(view)
-    twin.models = {name: _of_model(model) for name, model in view.models.items()}
+    twin.blobs_by_model = {model_id: blobs.copy() for model_id, blobs in view.blobs_by_model.items()}
+    twin.rows_by_book = {prefix: rows.copy() for prefix, rows in view.rows_by_book.items()}
+    twin.models = {name: of_model(model) for name, model in view.models.items()}
     return twin

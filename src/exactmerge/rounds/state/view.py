@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from typing import Any
 
 from msgspec.json import Decoder
@@ -55,6 +56,12 @@ def _put(table: dict[Any, Any], key: object, value: object) -> None:
         table.pop(key, None)
     else:
         table[key] = value
+
+
+def _put_under(groups: dict[str, dict[Any, Any]], group: str, key: object, value: object) -> None:
+    _put(table := groups.setdefault(group, {}), key, value)
+    if not table:
+        del groups[group]
 
 
 class _Field:
@@ -302,7 +309,7 @@ class Model:
             self.obstacles, self.exposed, self.memo = None, None, {}
         if table == "model":
             self.drop_totals()
-        elif table in ("site", "policy"):  # Either may hold a cap.
+        elif table in ("site", "policy") and self.tally.claims:  # Either may hold a cap.
             self.tally = Tally()
         if table == "entry":
             self._apply_entry(item, value)
@@ -345,9 +352,12 @@ class View:
     identities: dict[str, Identity] = field(default_factory=dict)
     namesakes: dict[str, frozenset[str]] = field(default_factory=dict)  # their ids, by the digest of the site's name
     blobs: dict[BlobId, Copies] = field(default_factory=dict)
+    blobs_by_model: dict[str, dict[BlobId, Copies]] = field(default_factory=dict)  # the same, by its id
+    heirs: dict[str, None] = field(default_factory=dict, compare=False)  # models that may have taken sites over
     log: dict[str, Action] = field(default_factory=dict)
     rows: dict[str, bytes] = field(default_factory=dict)  # of all books, the log too, by their whole keys
     volumes: dict[str, Volume] = field(default_factory=dict)  # likewise
+    rows_by_book: dict[str, dict[str, bytes]] = field(default_factory=dict)  # the same rows, by their keys' prefix
     book_rows: dict[tuple[str, ...], int] = field(default_factory=dict)  # loose or bound, by model and book
     trail: Trail = field(default_factory=Trail)
     admins: dict[str, Person] = field(default_factory=dict)
@@ -355,12 +365,14 @@ class View:
     raw: dict[str, Change] = field(default_factory=dict)
     losses: int = field(default=0, compare=False)  # changes after which a round may lack an input or a result
     stated_founding: Founding | None = None
+    _names: dict[str, str] = field(default_factory=dict, compare=False)  # the last that each model id has had
 
     @classmethod
     def of(cls, snapshot: Snapshot) -> "View":
         view = cls()
         # The cluster's key goes first, since it says whether this release can read the others.
-        view._apply_all(sorted(snapshot.entries, key=lambda fact: (fact.key != "cluster", fact.revision, fact.key)))
+        facts = sorted(sorted(snapshot.entries, key=attrgetter("key")), key=attrgetter("revision"))
+        view._apply_all(sorted(facts, key=lambda fact: fact.key != "cluster"))
         view.revision = snapshot.revision
         return view
 
@@ -401,6 +413,9 @@ class View:
     def upload_copies(self, blob: BlobId) -> Copies:
         """An accepted upload has none on record if its model was restored from a backup that lacked it."""
         return self.blobs.get(blob) or Copies("upload", 0, ())
+
+    def blobs_of(self, model: Model) -> dict[BlobId, Copies]:
+        return self.blobs_by_model.get(model.id, {})
 
     def live_holders(self, blob: BlobId) -> list[str]:
         """Those that the nodes which merge can read it from."""
@@ -478,10 +493,14 @@ class View:
     def _rows_under(self, key: str) -> int:
         return self.volumes[key].rows if key in self.volumes else int(key in self.rows)
 
+    def _put_row(self, prefix: str, key: str, value: bytes | None) -> None:
+        _put(self.rows, key, value)
+        _put_under(self.rows_by_book, prefix, key, value)
+
     def _apply_to_book(self, key: str, value: bytes | None) -> None:
         book, before = tuple(key.split("/")[1:3]), self._rows_under(key)
         if key.startswith("row/"):
-            _put(self.rows, key, value)
+            self._put_row(f"row/{'/'.join(book)}/", key, value)
         else:
             _put(self.volumes, key, None if value is None else _decode_volume(value))
         if rows := self.book_rows.pop(book, 0) + self._rows_under(key) - before:
@@ -490,10 +509,10 @@ class View:
     def _apply_blob(self, rest: str, value: bytes | None) -> None:
         owner, _, name = rest.split("/")
         _put(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), None if value is None else _decode_copies(value))
+        _put_under(self.blobs_by_model, blob.model_id, blob, self.blobs.get(blob))
         self.losses += not self.live_holders(blob)
-        for model in self.models.values():
-            if model.earlier_uploads:
-                model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
+        if (model := self.models.get(self._names.get(blob.model_id, ""))) and model.earlier_uploads:
+            model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
 
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:
         held = _FIELDS.get(table)
@@ -505,10 +524,14 @@ class View:
                 self.models[name] = Model(name, locks=self.locked)
             if name in self.models:
                 self.models[name].apply(table, item, value)
+                if table == "site" and value is not None and self.models[name].sites[item].moved:
+                    self.heirs[name] = None
+                elif table == "model":
+                    self._names[self.models[name].id] = name
         elif held:
             held.update(self, rest, value)
             if table == "log":
-                _put(self.rows, f"log/{rest}", value)
+                self._put_row("log/", f"log/{rest}", value)
             elif table == "identity":
                 name = rest.partition("-")[0]
                 self.namesakes[name] = self.namesakes.get(name, frozenset()) | {rest}

@@ -1,5 +1,6 @@
 """What all of a node's jobs share."""
 
+import math
 from functools import partial
 from typing import Protocol
 
@@ -7,6 +8,7 @@ from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.state.facts import Round
+from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger.cores import Cores
@@ -18,6 +20,7 @@ from exactmerge.server.store.heads import Heads
 from exactmerge.server.workers import Workers
 
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
+BACKLOG_S = 0.001  # for each job, for which their backlog is not counted again
 
 
 class Summing(Protocol):
@@ -50,13 +53,17 @@ class Tools:
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)
         self.summing: dict[Summing, None] = {}
+        self._backlog, self._backlog_at = 0.0, -math.inf
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
         return self.memory.transfers // max(1, len(self.summing))
 
     def backlog_bytes(self) -> float:
-        return sum(job.backlog_bytes() for job in self.summing)
+        """Each idle job asks, so with many models an answer serves for a while."""
+        if host.now() >= self._backlog_at + BACKLOG_S * len(self.summing):
+            self._backlog, self._backlog_at = sum(job.backlog_bytes() for job in self.summing), host.now()
+        return self._backlog
 
     def summed(self, name: str, number: int) -> dict[int, int]:
         """For each shard that this node works on, how many of that round's uploads it has added."""

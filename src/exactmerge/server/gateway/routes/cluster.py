@@ -1,6 +1,7 @@
 """Routes about the cluster as a whole."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import suppress
 
 from exactmerge.errors import Refused, Unavailable
@@ -10,12 +11,13 @@ from exactmerge.rounds import admin
 from exactmerge.rounds.cluster import zones
 from exactmerge.rounds.reports import status
 from exactmerge.rounds.state.fencing import shown_revision
+from exactmerge.rounds.state.view import View
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.gateway.admin_changes import ChangeQuery, about, change
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.gateway.renewing import renew
-from exactmerge.server.gateway.routes.models import status_of
+from exactmerge.server.gateway.routes.models import prepare_status
 from exactmerge.server.gateway.services import Services
 
 routes = Routes()
@@ -65,14 +67,22 @@ async def me(call: Call) -> Identity:
 
 
 async def status_of_models(services: Services) -> list[ModelStatus]:
-    """All at once, since each may wait some seconds for its files."""
+    """All at once, since each may wait some seconds for its files, and from one copy of the view."""
 
-    async def unless_deleted(name: str) -> ModelStatus | None:
+    async def prepare(name: str) -> Callable[[View], ModelStatus] | None:
         with suppress(Refused):
-            return await status_of(services, name)
+            return await prepare_status(services, name)
         return None
 
-    return [each for each in await all_of(*map(unless_deleted, sorted(services.view.models))) if each]
+    def of_all(view: View) -> list[ModelStatus]:
+        found = []
+        for status_in in filter(None, prepared):
+            with suppress(Refused):  # It was deleted meanwhile.
+                found.append(status_in(view))
+        return found
+
+    prepared = await all_of(*map(prepare, sorted(services.view.models)))
+    return await services.reporter.read(of_all)
 
 
 async def status_of_cluster(services: Services, with_models: bool) -> ClusterStatus:

@@ -1,7 +1,7 @@
 """The admin's routes for one model: its policy, sites, rounds and versions."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -34,6 +34,7 @@ from exactmerge.server.gateway.admin_changes import (
 )
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.renewing import dating
+from exactmerge.server.gateway.reporter import same_model
 from exactmerge.server.gateway.scores.ranker import rank_now
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
@@ -51,15 +52,19 @@ class DeleteQuery(ChangeQuery, kw_only=True):
     id: api.ModelId
 
 
-async def status_of(services: Services, name: str) -> api.ModelStatus:
+async def prepare_status(services: Services, name: str) -> Callable[[View], api.ModelStatus]:
+    """Reads what the view does not hold. The result is for the reporter's thread."""
     model, layout = services.view.model(name, unfinished=True), None
+    model_id = model.id
     with suppress(Unavailable, TimeoutError):  # The status is wanted most when blobs cannot be read.
         async with asyncio.timeout(ASK_S):
             layout = await services.catalog.layout(model)
     ranking, now = await services.standings.if_readable(model), host.wall()
-    return await services.reporter.read_model(
-        model, lambda view, still: status.model_status(view, still.ranked(ranking), layout, now)
-    )
+    return lambda view: status.model_status(view, same_model(view, name, model_id).ranked(ranking), layout, now)
+
+
+async def status_of(services: Services, name: str) -> api.ModelStatus:
+    return await services.reporter.read(await prepare_status(services, name))
 
 
 @routes.add("GET", MODEL, Access.ADMINS, answer=api.ModelStatus)

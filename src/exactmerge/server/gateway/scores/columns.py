@@ -54,7 +54,7 @@ class ColumnCache:
             loose[key.partition("/")[0] + "/"].append((key, value))
         fresh = {tuple(bytes(value) for _, value in loose[key]): loose[key] for key in keys if key in loose}
 
-        names = await reporter.read_model(model, lambda _, still: names_of(still))
+        names = await reporter.read_alone(model, names_of)
         if self._read_for != (metric, names):
             self._read_for, self._parts, self._joined = (metric, names), {}, {}
         self._parts = {part: sheets for part, sheets in self._parts.items() if part in volumes or part in fresh}

@@ -16,6 +16,7 @@ from exactmerge.server.gateway.scores.reading import Sources, read_sheets
 from exactmerge.server.replica.mirror import Mirror
 
 LOOK_S = 0.25
+IDLE_S = 5.0  # between looks at a model in which nothing changes. The loss of a volume gives no signal.
 STAND_IN = 10  # times as long for each place in turn. The first may be cut off from the scores, and not know it.
 RANKED_VALUES_PER_S = 4_000  # which takes under a hundredth of a core
 
@@ -85,5 +86,7 @@ class Ranker:
             evidence = await Evidence.read(services, model)
             values, is_done = evidence.size, await evidence.store(mirror)
             self._ranked = (state, mirror.view.model(name).ranking) if is_done else None
+        else:
+            await mirror.signals(name).changed.wait(IDLE_S)
         place = placement.rank_of(view, key_of.ranking(name), services.store.node)
         await asyncio.sleep((LOOK_S + values / RANKED_VALUES_PER_S) * (1 + STAND_IN * place))

@@ -36,4 +36,4 @@ async def read_sheets(
                 services.store, books.Title(model.name, BOOK), Batch, *keys, skips_lost
             )
         ]
-    return await services.reporter.read_model(model, lambda _, still: sheets_of(still, batches, site, metric))
+    return await services.reporter.read_alone(model, lambda still: sheets_of(still, batches, site, metric))

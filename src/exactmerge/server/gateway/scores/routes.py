@@ -139,7 +139,7 @@ async def _page(call: Call, first: int) -> ScorePage:
     end = 1 + (model.round.number if asked.last is None else min(asked.last, model.round.number))
     stop = min(end, first + _versions_at_once(model))
     sheets = await read_sheets(call.services, model, range(first, stop), site)
-    scores = await call.services.reporter.read(lambda _: [score for sheet in sheets for score in sheet.scores()])
+    scores = await call.services.reporter.compute(lambda: [score for sheet in sheets for score in sheet.scores()])
     return ScorePage(scores, stop if stop < end else None)
 
 
@@ -181,8 +181,8 @@ async def score_report(call: Call) -> ScoreReport:
     # Who got worse must not depend on how many columns are shown.
     judged = numbers if asked.versions else numbers.union(range(max(0, newest + 1 - most), newest + 1))
     sheets = await read_sheets(call.services, model, judged)
-    return await call.services.reporter.read_model(
-        model, lambda _, still: report(still.ranked(ranking), sheets, asked.metric, asked.against, asked.sites, numbers)
+    return await call.services.reporter.read_alone(
+        model, lambda still: report(still.ranked(ranking), sheets, asked.metric, asked.against, asked.sites, numbers)
     )
 
 

@@ -13,7 +13,7 @@ from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.scores.sheets import Sheet
 from exactmerge.rounds.state import audit_log
 from exactmerge.rounds.state.facts import Ranking
-from exactmerge.rounds.state.view import Model, View
+from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.gateway.scores.columns import ColumnCache
@@ -99,7 +99,7 @@ class Standings:
                 model, memory, began = mirror.view.model(name), standing.remembered(self._sources), host.now()
                 evidence = await Evidence.read(self._sources, model, memory.kept.sheets)
                 expired = await memory.expired_sheets(model, evidence.goal)
-                found = await reporter.read_model(model, partial(_standing_by, evidence, expired, memory))
+                found = await reporter.read_alone(model, partial(_standing_by, evidence, expired, memory))
                 standing.rests_until = host.now() + min(REST * (host.now() - began), LONGEST_REST_S)
                 is_for_its_goal = found.by == evidence.goal
                 # Only the stored ranking keeps a version from expiring.
@@ -109,6 +109,6 @@ class Standings:
             return standing.ranking
 
 
-def _standing_by(evidence: Evidence, expired: list[Sheet] | None, memory: _Memory, _: View, model: Model) -> Ranking:
+def _standing_by(evidence: Evidence, expired: list[Sheet] | None, memory: _Memory, model: Model) -> Ranking:
     found = ranking.standing_by(model, [*(expired or ()), *evidence.sheets], memory.comparisons)
     return replace(found, doubts=(*found.doubts, UNREAD)) if expired is None else found
