@@ -57,12 +57,12 @@ class CoreMeter:
 
     def __init__(self) -> None:
         self._times = psutil.cpu_times()
+        self._square = np.ones((320, 320), np.float32)
+        self._product = self._square.copy()  # It is kept, so that no timing pays for fresh pages.
 
     def __call__(self) -> float:
-        square = np.ones((320, 320), np.float32)
-        product = square @ square  # Untimed, since it pays for the pages.
-        started = time.thread_time()
-        np.matmul(square, square, out=product)
+        square, started = self._square, time.thread_time()
+        np.matmul(square, square, out=self._product)
         return 2 * len(square) ** 3 / max(1e-6, time.thread_time() - started) * self._granted_share()
 
     def _granted_share(self) -> float:
