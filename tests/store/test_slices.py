@@ -136,3 +136,14 @@ async def test_questions_that_get_no_answer_in_time_keep_their_few_connections(h
         )
         assert not any(answers)
     assert len(holders.connections) == QUESTIONS_EACH
+
+
+async def test_a_copy_in_the_own_zone_is_read_while_its_node_is_well_and_bytes_from_others_are_counted(holders):
+    holders.toy.put("node/a", Member("http://a", "c"))
+    blobs, peers = [holders.add("bc") for _ in range(20)], holders.store.peers
+    await holders.read()
+    await holders.store.reader.read(blobs[0], [0])
+    assert {node for node, _ in holders.asked} == {"c"} and not peers.bytes_between_zones
+    peers.avoid("c")
+    await holders.read()
+    assert peers.bytes_between_zones == {("GET", "slices"): sum(map(len, holders.packs.values()))}

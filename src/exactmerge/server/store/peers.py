@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -62,6 +62,8 @@ class Peers:
     def __init__(self, node: str, mirror: Mirror, secret: str, connector: aiohttp.BaseConnector) -> None:
         self._node, self._mirror = node, mirror
         self._roster = Roster()
+        # Of the bodies in this node's calls to other zones, both ways, by method and route. A cloud charges for these.
+        self.bytes_between_zones = Counter[tuple[str, str]]()
         self._steps: Steps = {kind: deque(maxlen=SAMPLES) for kind in get_args(StepKind)}
         self._twins, self._retries = twin_allowance(), Allowance(RETRY_BURST, RETRY_SHARE, RETRIES_PER_S)
         self._retrying = asyncio.Lock()
@@ -98,11 +100,22 @@ class Peers:
                         problem = Problem("unavailable", "unavailable", f"HTTP {response.status}")
                     code = problem.code if problem.outcome == "unavailable" else None
                     raise Unavailable(f"node {node}: {problem.message}", code)
-                yield response
+                try:
+                    yield response
+                finally:
+                    if member.zone != self._zone_of(self._node):
+                        size = response.content.total_bytes + int(
+                            response.request_info.headers.get("Content-Length", 0)
+                        )
+                        self.bytes_between_zones[method, path.partition("?")[0].partition("/")[0]] += size
         except (aiohttp.ClientError, OSError) as error:
             if path != WITNESS_PATH:
                 self.avoid(node)
             raise Unreachable(f"node {node} cannot be reached: {error or type(error).__name__}") from error
+
+    def _zone_of(self, node: str) -> str | None:
+        member = self._mirror.view.members.get(node)
+        return member.zone if member else None
 
     async def ask(self, node: str, method: str, path: str, kind: type[T], timeout_s: float = ASK_S) -> T:
         async with self.call(node, method, path, timeout=aiohttp.ClientTimeout(total=timeout_s)) as response:
@@ -204,6 +217,15 @@ class Peers:
 
     def best(self, nodes: Collection[str]) -> str | None:
         return self._roster.best(nodes, self._mirror.view, host.now(), host.random())
+
+    def in_own_zone(self, nodes: Collection[str]) -> list[str]:
+        zone = self._zone_of(self._node)
+        return [node for node in nodes if self._zone_of(node) == zone]
+
+    def nearest(self, holders: Collection[str]) -> str | None:
+        """The one to read from: in this node's zone, unless another is healthier."""
+        healthy = self.healthiest(holders)
+        return self.best(self.in_own_zone(healthy) or healthy)
 
     async def first_of(
         self,

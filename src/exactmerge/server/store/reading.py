@@ -56,7 +56,7 @@ class Reader:
         async def choose(tried: Collection[str]) -> str | None:
             view = self._mirror.view
             left = set(view.blobs[blob].holders if blob in view.blobs else ()) - {self._node, *tried}
-            return self._peers.best([node for node in left if not self._peers.is_gone(node)])
+            return self._peers.nearest([node for node in left if not self._peers.is_gone(node)])
 
         async def reporting_damage(transfer: Transfer) -> T:
             try:

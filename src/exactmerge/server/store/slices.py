@@ -93,9 +93,11 @@ class _Reading:
         room: dict[str, tuple[float, list[BlobId]]] = {}
         peers = self._store.peers
         healthy = set(peers.healthiest(self._store.mirror.view.live))
+        near = set(peers.in_own_zone(healthy))
         for blob in blobs:
             size, holders = self._sizes[blob], self._holders(blob, tried)
             holders = [node for node in holders if node in healthy] or holders
+            holders = [node for node in holders if node in near] or holders
             with_room = [
                 node for node in holders if node in room and room[node][0] >= size and len(room[node][1]) < BATCH_BLOBS
             ]

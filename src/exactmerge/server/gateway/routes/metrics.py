@@ -93,6 +93,11 @@ def _of_node(services: Services, cluster: ClusterStatus) -> Iterator[Metric]:
     yield CounterMetricFamily("exactmerge_received_bytes", "Bodies from sites and peers.", usage.received_bytes)
     yield CounterMetricFamily("exactmerge_sent_bytes", "Bodies to sites and peers.", usage.sent_bytes)
     yield CounterMetricFamily("exactmerge_written_bytes", "Bytes synced to this node's disk.", usage.written_bytes)
+    help = "Bodies in this node's calls to nodes of other zones, both ways. The sum over all nodes counts each once."
+    crossed = CounterMetricFamily("exactmerge_cross_zone_bytes", help, labels=["method", "route"])
+    for labels, size in sorted(services.store.peers.bytes_between_zones.items()):
+        crossed.add_metric(labels, size)
+    yield crossed
 
 
 def _of_ledger(members: list[LedgerMember]) -> Metric:
