@@ -72,9 +72,9 @@ class Body:
         self.before_bytes: Callable[[], Awaitable[None]] | None = None  # of each request, once a node has invited them
         self.after_staging: Callable[[], Awaitable[None]] | None = None  # before the request that names the pieces
 
-    async def ask(self, attempt: Attempt, path: str) -> bytes:
+    async def ask(self, attempt: Attempt, path: str, headers: Mapping[str, str] | None = None) -> bytes:
         """What the cluster has of this body."""
-        request = partial(attempt.read, "GET", path)
+        request = partial(attempt.read, "GET", path, headers)
         return await (request() if self.size < self._too_large(attempt) else _past_unfit(request))
 
     async def put(self, attempt: Attempt, path: str, offset: int = 0) -> bytes:

@@ -21,11 +21,13 @@ from exactmerge.formats.api import UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer, digest
+from exactmerge.formats.resumption import SENT_HEADER, Sent
 from exactmerge.formats.review import METRICS_HEADER, Metrics
 
 T = TypeVar("T")
 HOLD_S = 20.0  # for which a node may keep an upload waiting until it has room
 STALE_S = 1.0  # after which a guard is asked again, as an upload's bytes are about to leave
+MOST_GATEWAYS = 16  # that a resume names. After more tries than that, every node is asked for the start.
 SLOW_GUARD_S = 3.0  # A node that has invited them would not wait for a much slower one.
 
 # Called in a thread before each try that sends bytes of an upload. It raises to end the upload.
@@ -110,14 +112,17 @@ async def send_upload(
     body = Body(buffers, progress, name)
     known_offset, began, refused_before = 0, time.monotonic(), False
     headers = {**BYTES, METRICS_HEADER: encode(metrics).decode()} if metrics else BYTES
+    gateways: dict[str, None] = {}  # the URLs that may have had bytes from this call
 
     async def action(attempt: Attempt) -> Receipt:
         nonlocal known_offset
         offset = again = 0
         attempt.is_called_down = partial(is_called_down, transport, model, attempt.url)
         attempt.may_wait = True
+        is_known = body.furthest and not tried_before and len(gateways) <= MOST_GATEWAYS
+        hint = {SENT_HEADER: str(Sent(body.furthest, tuple(gateways)))} if is_known else {}
         if tried_before or refused_before or body.furthest:
-            state = parse(await body.ask(attempt, f"{path}?adapter={adapter}"), UploadState)
+            state = parse(await body.ask(attempt, f"{path}?adapter={adapter}", hint), UploadState)
             if state.receipt is not None:
                 return state.receipt
             again = state.again
@@ -130,8 +135,11 @@ async def send_upload(
             body.before_bytes, body.after_staging = guard.ask_again, guard.ask
         query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
         try:
-            return parse(await body.send(attempt, "PUT", f"{path}?{query}", headers, offset, expects=True), Receipt)
+            answer = await body.send(attempt, "PUT", f"{path}?{query}", headers | hint, offset, expects=True)
+            return parse(answer, Receipt)
         finally:
+            if body.furthest:
+                gateways[attempt.url] = None
             if guard:
                 guard.raise_any_halt()
 

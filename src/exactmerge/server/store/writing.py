@@ -16,6 +16,7 @@ from exactmerge.rounds.cluster import disk_room, placement, retention
 from exactmerge.rounds.cluster.disk_room import Need, Request, Reserve
 from exactmerge.rounds.state.facts import BlobId, BlobKind, Placed
 from exactmerge.rounds.state.lineage import Position
+from exactmerge.rounds.state.view import View
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import intake
@@ -29,6 +30,7 @@ from exactmerge.server.store.transfers import Transfer
 
 SEND_BYTES = limits.MIB // 2
 COLD_BYTES = 32 * limits.MIB  # A version's blob above this is not worth the page cache.
+HOMES = 5  # of an upload. With three zones, three or four of them may take its copy, which is choice enough.
 SEEN_HEADER = "Exactmerge-Seen"  # of the answer to a copy: the positions in the ledger that its holder has seen
 
 
@@ -38,6 +40,11 @@ class _Shipment(NamedTuple):
     chunks: Callable[[], AsyncIterator[Buffer]]
     blob: BlobId  # the first, if there are several
     kind: BlobKind
+
+
+def homes(view: View, upload: BlobId) -> Sequence[str]:
+    """The nodes among which a streamed upload's second holder is chosen, and where a resume therefore looks."""
+    return placement.rendezvous_order(upload.hash[:3], frozenset(view.members))[:HOMES]
 
 
 def packs_path(blobs: Iterable[BlobId]) -> str:
@@ -119,6 +126,8 @@ class Writer:
             partner = self._node if turn is None else placement.partner(view, self._node, turn)
             if partner in healthy and view.weights.get(partner, 1.0) >= view.weights.get(self._node, 1.0):
                 return partner
+            if kind == "upload":
+                healthy = [node for node in homes(view, blob) if node in healthy] or healthy
             if size < LARGE_BYTES or len(healthy) <= 2:
                 return self._peers.best(healthy)
             loads = (await self._peers.poll(healthy)).loads
@@ -191,9 +200,10 @@ class Writer:
 
         All of a round's go to one partner. So mergers and third copies find many in one place, however many the nodes.
         """
-        first, data = next(iter(packs)), b"".join(packs.values())
-        reserve = await self._check_can_hold(first, len(data), Need.NEW)
-        shipment = _Shipment(packs_path(packs), len(data), functools.partial(_chunks, [data]), first, "upload")
+        first, size = next(iter(packs)), sum(map(len, packs.values()))
+        reserve = await self._check_can_hold(first, size, Need.NEW)
+        buffers = [b"".join(packs.values())] if size <= SEND_BYTES else list(packs.values())
+        shipment = _Shipment(packs_path(packs), size, functools.partial(_chunks, buffers), first, "upload")
         copying = spawn(self._send_out(shipment, first.round, here=True))
         try:
             await self._disk.keep(packs, reserve, are_new=True)

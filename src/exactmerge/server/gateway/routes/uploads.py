@@ -1,6 +1,6 @@
 """The routes for uploads in the cluster's own format, which can be resumed through any node."""
 
-from collections.abc import AsyncGenerator, Collection
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from itertools import chain
 from typing import Annotated
@@ -10,21 +10,21 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
-from exactmerge.flow.constants import SLOW_S
 from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import BadPrefix, Buffer
+from exactmerge.formats.resumption import SENT_HEADER, Sent
 from exactmerge.rounds import refusals
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.gateway import access_log
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.routes.internal import PartsQuery, parts_asked
+from exactmerge.server.gateway.upload import starts
 from exactmerge.server.gateway.upload.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.upload.receiving import buffer_bytes
 from exactmerge.server.store import intake
-from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.intake import Source
 
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
@@ -53,19 +53,8 @@ def _incoming(call: Call, again: int = 0) -> Incoming:
     return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call), adapter)
 
 
-async def _starts(store: Store, blob: BlobId, wanted: int = 1, grace_s: float = 0.0) -> dict[str, int]:
-    """How much of a cut upload each node has. Sending it again is quicker than fetching it from a slow node.
-
-    The site has often just left one before the ledger knows, so a start of the `wanted` size ends the wait.
-    """
-    view, own = store.mirror.view, store.disk.longest_start(blob)[0]
-    asked = [node for node in view.live - {store.node} if not view.is_degraded(node)]
-
-    def is_found(sizes: Collection[int]) -> bool:
-        return max(own, *sizes, 0) >= wanted
-
-    found = await store.peers.ask_all("GET", f"starts/{blob}/size", int, asked, is_found, grace_s)
-    return {**found, store.node: store.disk.longest_start(blob)[0]}
+async def _starts(call: Call, blob: BlobId, offset: int = 0) -> dict[str, int]:
+    return await starts.find(call.services.store, blob, Sent.parse(call.request.headers.get(SENT_HEADER, "")), offset)
 
 
 async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[bytes, None]:
@@ -76,8 +65,8 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
         async for chunk in store.disk.read_start(path, offset):
             yield chunk
     elif offset:
-        starts = await _starts(store, blob, offset)
-        node = store.peers.best([node for node, size in starts.items() if size >= offset])
+        sizes = await _starts(call, blob, offset)
+        node = store.peers.nearest([node for node, size in sizes.items() if size >= offset])
         if node is None:
             raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
         call.invite()  # The site's link need not idle while the start is fetched, which takes seconds under load.
@@ -120,8 +109,8 @@ async def upload_state(call: Call) -> UploadState:
     incoming = _incoming(call)
     if receipt := await incoming.receipt():
         return UploadState(receipt, 0)
-    starts = await _starts(call.services.store, call.model.blob(incoming.name, incoming.round), grace_s=SLOW_S)
-    return UploadState(None, max(starts.values()), refusals.of(call.model, incoming.site).count)
+    sizes = await _starts(call, call.model.blob(incoming.name, incoming.round))
+    return UploadState(None, max(sizes.values()), refusals.of(call.model, incoming.site).count)
 
 
 @routes.add("GET", PACKS, Access.AUDITOR, query=PartsQuery, answer=BYTES, current=False)
