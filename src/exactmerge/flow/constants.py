@@ -71,9 +71,12 @@ EARLY_SHARE = 0.75  # of the time that the line should still take, for which tho
 MOVED_A_TICK = 128  # from the end of the line, while a peer has no queue. They fill one.
 
 # Batches. See journal/upload-batches.md.
-SMALL_UPLOAD_BYTES = 128 << 10  # Up to here, a request or a trip to a thread costs more than an upload's bytes do.
+SMALL_UPLOAD_BYTES = MIB  # A stream would be read whole too before any of it was stored, so batching loses no start.
 CROWD_PER_S = 4  # of such uploads at one node, from which they go in batches. Fewer would only wait in vain.
 BATCH_WAIT_S = 0.05  # for which the first of a batch waits for others
+# Each batch's write to the ledger wakes every node. So it waits once more for each so many nodes, up to so often.
+NODES_A_WAIT, MOST_WAITS = 4, 10
+BATCH_BYTES = 4 * MIB  # from which a batch is full, since its holder takes it in whole
 BATCH_UPLOADS = 24  # Their accepts fit in one transaction, and the least admission window lets them all in.
 BATCH_STEPS = 4  # A batch is gathered, checked, stored and accepted.
 

@@ -4,6 +4,7 @@ and stop the cluster.
 
 import hmac
 from contextlib import suppress
+from functools import lru_cache
 
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.archive.witness import Witness
@@ -13,6 +14,7 @@ from exactmerge.server.gateway.services import Services
 DIGITS = 32  # of the signature
 
 
+@lru_cache(maxsize=4096)  # A crowd's words repeat, and each signing lets go of the interpreter.
 def _signed(text: str, key: str) -> str:
     return f"{text},{hmac.digest(key.encode(), f'witness {text}'.encode(), 'sha256').hex()[:DIGITS]}"
 

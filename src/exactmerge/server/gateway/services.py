@@ -82,7 +82,7 @@ class Services:
 
     @cached_property
     def upload_batches(self) -> UploadBatches:
-        return UploadBatches(self.store.writer, self.admission)
+        return UploadBatches(self.mirror, self.store.writer, self.admission)
 
     @cached_property
     def desk(self) -> Desk:

@@ -83,7 +83,7 @@ def checked_packs(data: Buffer, blobs: Sequence[BlobId]) -> dict[BlobId, Buffer]
     for blob in blobs:
         header = Header.parse(rest, blob.hash)
         header.split(rest[len(header.raw) :], range(len(header.sizes)))
-        packs[blob], rest = rest[: header.total_size], rest[header.total_size :]
+        packs[blob], rest = bytes(rest[: header.total_size]), rest[header.total_size :]
     return packs
 
 

@@ -20,6 +20,7 @@ from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.intake import Cut, Source
 
 REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
+UNTIMED_BYTES = 128 << 10  # An upload up to this size ends before it can show its link's speed.
 UNEVENNESS = 1.25  # of a part's bytes for each value, over the upload's mean
 
 
@@ -42,18 +43,18 @@ class Arrival:
         """`source` has all that follows the cover."""
         header, services = self.header, self.services
         unkept = services.heads.unkept_bytes(self.layout)
-        if header.total_size + sum(unkept) <= SMALL_UPLOAD_BYTES and services.upload_batches.note_arrival():
-            records = None
-            with suppress(Cut):  # The source still holds what came. Streaming meets the cut again, and keeps that.
-                records = await source.read(header.total_size - header.offsets[1])
-            if records is not None:
-                return await self._in_a_batch(cover, records)
         reserved = buffer_bytes(self.layout, header.total_size)
         async with AsyncExitStack() as stack:
             if (excess := max(header.sizes) - reserved) > 0:
                 await stack.enter_async_context(services.bulk.claim(excess, limits.QUEUE_S))
-            if header.total_size > SMALL_UPLOAD_BYTES:
+            if header.total_size > UNTIMED_BYTES:
                 stack.enter_context(services.admission.streaming(source.stream, reserved))
+            if header.total_size + sum(unkept) <= SMALL_UPLOAD_BYTES and services.upload_batches.note_arrival():
+                records = None
+                with suppress(Cut):  # The source still holds what came. Streaming meets the cut again, and keeps that.
+                    records = await source.take(header.total_size - header.offsets[1])
+                if records is not None:
+                    return await self._in_a_batch(cover, records)
             return await self._streamed(cover, source, unkept)
 
     async def _heads(self, parts: range) -> dict[int, Head]:
@@ -69,7 +70,10 @@ class Arrival:
                 if record
             )
 
-    async def _in_a_batch(self, cover: bytes, records: bytes) -> Placed:
+    async def _in_a_batch(self, cover: bytes, chunks: list[bytes]) -> Placed:
+        pack = b"".join((self.header.raw, cover, *chunks))
+        records = memoryview(pack)[self.header.offsets[1] :]
+        chunks.clear()
         self.services.store.meters.note_end("byte")
         heads = await self._heads(parts := range(1, len(self.header.sizes)))
         self.check_wanted()
@@ -79,7 +83,7 @@ class Arrival:
             if self.inspection:
                 self.inspection.finish()
 
-        return await self.services.upload_batches.place(self.blob, b"".join((self.header.raw, cover, records)), check)
+        return await self.services.upload_batches.place(self.blob, pack, check)
 
     async def _streamed(self, cover: bytes, source: Source, unkept: Sequence[int]) -> Placed:
         store, blob, size = self.services.store, self.blob, self.header.total_size

@@ -11,12 +11,21 @@ from functools import partial
 from typing import NamedTuple
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import BATCH_STEPS, BATCH_UPLOADS, BATCH_WAIT_S, CROWD_PER_S
+from exactmerge.flow.constants import (
+    BATCH_BYTES,
+    BATCH_STEPS,
+    BATCH_UPLOADS,
+    BATCH_WAIT_S,
+    CROWD_PER_S,
+    MOST_WAITS,
+    NODES_A_WAIT,
+)
 from exactmerge.rounds.state.facts import BlobId, Placed
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Signal, spawn
 from exactmerge.server.batching import fail, resolve
 from exactmerge.server.gateway.overload.admission import Admission
+from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.writing import Writer
 
 
@@ -37,17 +46,25 @@ def _faults(uploads: Sequence[_Upload]) -> dict[int, Exception]:
     return faults
 
 
+def _is_full(batch: Sequence[_Upload]) -> bool:
+    return len(batch) == BATCH_UPLOADS or sum(len(upload.pack) for upload in batch) >= BATCH_BYTES
+
+
 class UploadBatches:
-    def __init__(self, writer: Writer, admission: Admission) -> None:
-        self._writer, self._admission = writer, admission
+    def __init__(self, mirror: Mirror, writer: Writer, admission: Admission) -> None:
+        self._mirror, self._writer, self._admission = mirror, writer, admission
         self._arrivals = deque[float](maxlen=CROWD_PER_S)
         self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
         self._filled = Signal()
         self._size = 0
 
     @property
+    def _waits(self) -> int:
+        return min(MOST_WAITS, max(1, len(self._mirror.view.fit) // NODES_A_WAIT))
+
+    @property
     def has_a_crowd(self) -> bool:
-        return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < 1
+        return len(self._arrivals) == CROWD_PER_S and host.now() - self._arrivals[0] < self._waits
 
     def backlog(self, being_accepted: int) -> int:
         """Uploads that have come whole, beyond those that keep each step busy."""
@@ -64,7 +81,7 @@ class UploadBatches:
         if key not in self._gathering:
             spawn(self._run(key, self._gathering.setdefault(key, [])))
         self._gathering[key].append(upload)
-        if len(self._gathering[key]) == BATCH_UPLOADS:
+        if _is_full(self._gathering[key]):
             del self._gathering[key]
             self._filled.fire()
         self._size += 1
@@ -76,7 +93,7 @@ class UploadBatches:
     async def _run(self, key: tuple[str, int], batch: list[_Upload]) -> None:
         error: Exception = Unavailable("the node is stopping")
         try:
-            if not await self._filled.until(lambda: len(batch) == BATCH_UPLOADS, BATCH_WAIT_S):
+            if not await self._filled.until(partial(_is_full, batch), self._waits * BATCH_WAIT_S):
                 del self._gathering[key]
             await self._place_all(batch)
         except Exception as failure:

@@ -2,10 +2,11 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import (
+    BATCH_BYTES,
     BLIP_S,
     LONGEST_REST_S,
     PLAN_S,
@@ -24,6 +25,17 @@ from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.transfers import Transfer
 from exactmerge.server.store.writing import packs_path
+
+
+def _in_batches(view: View, blobs: Sequence[BlobId]) -> Iterator[list[BlobId]]:
+    batch, size = list[BlobId](), 0
+    for blob in blobs:
+        if len(batch) == AT_ONCE or size >= BATCH_BYTES:
+            yield batch
+            batch, size = [], 0
+        batch.append(blob)
+        size += view.blobs[blob].size
+    yield batch
 
 
 class Repair:
@@ -98,7 +110,7 @@ class Repair:
         for blob in self._plan.due(now, shorts, self._store.health.has_room(), len(view.live), is_among):
             goes_alone = blob in self._suspects or blob in self._disk.blobs
             batches[blob if goes_alone else self._batch_key(view, blob)].append(blob)
-        return [blobs[at : at + AT_ONCE] for blobs in batches.values() for at in range(0, len(blobs), AT_ONCE)]
+        return [batch for blobs in batches.values() for batch in _in_batches(view, blobs)]
 
     async def step(self) -> None:
         view, health, started = self._mirror.view, self._store.health, host.now()
