@@ -30,6 +30,23 @@ TARGET INLINE void OWN(fill_left)(const Movement *job, Kind kind, Size rank, Siz
     }
 }
 
+/* TILE_ROWS rows of the outer products from row j on, by one or two vectors of columns from k on. */
+TARGET INLINE void OWN(add_outer_tile)(const float *block, Size count, Size width, Size j, Size k, int parts,
+                                       float *gram) {
+    Floats sums[TILE_ROWS][2];
+    for (int t = 0; t < TILE_ROWS; t++) sums[t][0] = sums[t][1] = (Floats){0};
+    const float *row = block;
+#pragma GCC unroll 4
+    do {
+        for (int t = 0; t < TILE_ROWS; t++)
+            for (int part = 0; part < parts; part++)
+                sums[t][part] = OWN(accumulate)(sums[t][part], row[j + t] - (Floats){0}, ((Floats *)(row + k))[part]);
+    } while ((row += width) < block + count * width);
+#pragma GCC unroll 8
+    for (int t = 0; t < TILE_ROWS; t++)
+        for (int part = 0; part < parts; part++) ((Floats *)(gram + (j + t) * width + k))[part] += sums[t][part];
+}
+
 /* Adds the outer products of `count` such rows to the upper triangle of `gram`. */
 TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size count, float *block, float *gram) {
     const Size rank = job->rank, used = rank + job->start_rank, width = padded(used, PANEL_COLUMNS);
@@ -38,22 +55,11 @@ TARGET static void OWN(add_left_gram)(const Movement *job, Size first, Size coun
     else if (usual == 8) OWN(fill_left)(job, F32, 8, 8, first, count, block);
     else if (usual == 16) OWN(fill_left)(job, F32, 16, 16, first, count, block);
     else OWN(fill_left)(job, job->kind, rank, job->start_rank, first, count, block);
-    for (Size j = 0; j < used; j += TILE_ROWS)
-        for (Size k = j - j % (4 * LANES); k < used; k += 4 * LANES) {
-            Floats sums[TILE_ROWS][2];
-            for (int t = 0; t < TILE_ROWS; t++) sums[t][0] = sums[t][1] = (Floats){0};
-            const float *row = block;
-#pragma GCC unroll 4
-            do {
-                for (int t = 0; t < TILE_ROWS; t++)
-                    for (int part = 0; part < 2; part++)
-                        sums[t][part] =
-                            OWN(accumulate)(sums[t][part], row[j + t] - (Floats){0}, ((Floats *)(row + k))[part]);
-            } while ((row += width) < block + count * width);
-#pragma GCC unroll 8
-            for (int t = 0; t < TILE_ROWS; t++)
-                for (int part = 0; part < 2; part++) ((Floats *)(gram + (j + t) * width + k))[part] += sums[t][part];
-        }
+    for (Size j = 0; j < used; j += TILE_ROWS) {
+        Size k = j - j % (2 * LANES);
+        for (; k + 2 * LANES < used; k += 4 * LANES) OWN(add_outer_tile)(block, count, width, j, k, 2, gram);
+        if (k < used) OWN(add_outer_tile)(block, count, width, j, k, 1, gram);
+    }
 }
 
 /* Adds the dot products of the rows of [A ; A - HA], over `count` columns, to the upper triangle of `gram`. */

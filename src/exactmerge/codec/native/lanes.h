@@ -11,6 +11,7 @@
 #define MOST_LANES 32
 #define LOWEST_STATE (1u << 16)
 #define TILE_WORD_BYTES (2 * TILE) /* The most that a tile reads or writes. */
+#define TILE_RAW_BYTES (4 * TILE)  /* The most that the vector forms look at of its raw bits. */
 
 typedef struct {
     uint32_t states[MOST_LANES];
@@ -63,6 +64,18 @@ static void pop_portably(Lanes *lanes, const uint32_t *slots, const uint32_t *ta
     lanes->words = words;
 }
 
+/* Reads a tile's raw fields, each of up to 28 bits. The bits above a field's width are left to the caller to clear. */
+static void unpack_portably(Reader *reader, const uint32_t *restrict widths, uint32_t *restrict raw) {
+    Reader local = *reader;
+    for (int i = 0; i < TILE; i += 2) {
+        const uint64_t word = peek_bits(&local);
+        raw[i] = (uint32_t)word, raw[i + 1] = (uint32_t)(word >> widths[i]);
+        local.position += widths[i] + widths[i + 1];
+    }
+    *reader = local;
+}
+
+static void (*unpack_tile)(Reader *, const uint32_t *, uint32_t *) = unpack_portably;
 static void (*push_tile)(Lanes *, const uint32_t *, const uint16_t *) = push_portably;
 static void (*pop_tile)(Lanes *, const uint32_t *, const uint32_t *, uint32_t *) = pop_portably;
 
@@ -98,10 +111,14 @@ AVX512 static void push_by_16(Lanes *lanes, const uint32_t *codings, const uint1
     lanes->words = words;
 }
 
-AVX512 static void pop_by_16(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+/* `vectors` of lanes take turns. It is a constant where this is used, so that their states stay in registers. */
+AVX512 INLINE void pop_vectors(Lanes *lanes, int vectors, const uint32_t *slots, const uint32_t *tables,
+                               uint32_t *symbols) {
     uint8_t *words = lanes->words;
-    for (size_t i = 0, last = lanes->count - 1; i < TILE; i += 16) {
-        __m512i state = _mm512_loadu_si512(lanes->states + (i & last));
+    __m512i states[2] = {_mm512_loadu_si512(lanes->states), _mm512_loadu_si512(lanes->states + 16)};
+#pragma GCC unroll 4
+    for (int i = 0; i < TILE; i += 16) {
+        __m512i state = states[i / 16 % vectors];
         const __m512i slot =
             _mm512_i32gather_epi32(_mm512_loadu_si512(tables + i) | (state & ALL(SLOTS - 1)), slots, 4);
         const __m512i frequency = _mm512_add_epi32(_mm512_srli_epi32(slot, 8) & ALL(SLOTS - 1), ALL(1));
@@ -109,12 +126,38 @@ AVX512 static void pop_by_16(Lanes *lanes, const uint32_t *slots, const uint32_t
         state = _mm512_add_epi32(state, _mm512_srli_epi32(slot, 20));
         const __mmask16 low = _mm512_cmplt_epu32_mask(state, ALL(LOWEST_STATE));
         const __m512i next = _mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)words));
-        state = _mm512_mask_slli_epi32(state, low, state, 16) | _mm512_maskz_expand_epi32(low, next);
+        states[i / 16 % vectors] = _mm512_mask_slli_epi32(state, low, state, 16) | _mm512_maskz_expand_epi32(low, next);
         words += 2 * __builtin_popcount(low);
-        _mm512_storeu_si512(lanes->states + (i & last), state);
         _mm512_storeu_si512(symbols + i, slot & ALL(255));
     }
+    for (int i = 0; i < vectors; i++) _mm512_storeu_si512(lanes->states + 16 * i, states[i]);
     lanes->words = words;
+}
+
+AVX512 static void pop_by_16(Lanes *lanes, const uint32_t *slots, const uint32_t *tables, uint32_t *symbols) {
+    if (lanes->count == 16) pop_vectors(lanes, 1, slots, tables, symbols);
+    else pop_vectors(lanes, 2, slots, tables, symbols);
+}
+
+/* Sixteen fields lie within one vector. The running sum of their widths says which two words hold each. */
+AVX512 static void unpack_by_16(Reader *reader, const uint32_t *widths, uint32_t *raw) {
+    uint64_t position = reader->position;
+    for (int i = 0; i < TILE; i += 16) {
+        const __m512i width = _mm512_loadu_si512(widths + i);
+        __m512i ends = _mm512_add_epi32(width, _mm512_alignr_epi32(width, ALL(0), 15));
+        ends = _mm512_add_epi32(ends, _mm512_alignr_epi32(ends, ALL(0), 14));
+        ends = _mm512_add_epi32(ends, _mm512_alignr_epi32(ends, ALL(0), 12));
+        ends = _mm512_add_epi32(ends, _mm512_alignr_epi32(ends, ALL(0), 8));
+        const __m512i starts = _mm512_add_epi32(_mm512_sub_epi32(ends, width), ALL(position & 7));
+        const __m512i words = _mm512_loadu_si512(reader->data + position / 8);
+        const __m512i word = _mm512_srli_epi32(starts, 5), shift = starts & ALL(31);
+        const __m512i low = _mm512_permutexvar_epi32(word, words);
+        const __m512i high = _mm512_permutexvar_epi32(_mm512_add_epi32(word, ALL(1)), words);
+        const __m512i rest = _mm512_sllv_epi32(high, _mm512_sub_epi32(ALL(32), shift));
+        _mm512_storeu_si512(raw + i, _mm512_srlv_epi32(low, shift) | rest);
+        position += _mm_extract_epi32(_mm512_extracti32x4_epi32(ends, 3), 3);
+    }
+    reader->position = position;
 }
 
 #define AVX2 __attribute__((target("avx2,popcnt")))
@@ -172,18 +215,39 @@ AVX2 static void pop_by_8(Lanes *lanes, const uint32_t *slots, const uint32_t *t
     lanes->words = words;
 }
 
+AVX2 static void unpack_by_8(Reader *reader, const uint32_t *widths, uint32_t *raw) {
+    uint64_t position = reader->position;
+    for (int i = 0; i < TILE; i += 8) {
+        const __m256i width = _mm256_loadu_si256((const __m256i *)(widths + i));
+        __m256i ends = _mm256_add_epi32(width, _mm256_slli_si256(width, 4));
+        ends = _mm256_add_epi32(ends, _mm256_slli_si256(ends, 8));
+        const __m256i halves = _mm256_shuffle_epi32(ends, 255);
+        ends = _mm256_add_epi32(ends, _mm256_permute2x128_si256(halves, halves, 8)); /* The upper gains the lower. */
+        const __m256i starts = _mm256_add_epi32(_mm256_sub_epi32(ends, width), EIGHT(position & 7));
+        const __m256i words = _mm256_loadu_si256((const __m256i *)(reader->data + position / 8));
+        const __m256i word = _mm256_srli_epi32(starts, 5), shift = starts & EIGHT(31);
+        const __m256i low = _mm256_permutevar8x32_epi32(words, word);
+        const __m256i high = _mm256_permutevar8x32_epi32(words, _mm256_add_epi32(word, EIGHT(1)));
+        const __m256i rest = _mm256_sllv_epi32(high, _mm256_sub_epi32(EIGHT(32), shift));
+        _mm256_storeu_si256((__m256i *)(raw + i), _mm256_srlv_epi32(low, shift) | rest);
+        position += _mm256_extract_epi32(ends, 7);
+    }
+    reader->position = position;
+}
+
 /* The widest form that the processor has, up to `most` lanes at once. */
 static void choose_lanes(int most) {
     for (int mask = 0; mask < 256; mask++)
         for (int lane = 0, taken = 0; lane < 8; lane++)
             if (mask >> lane & 1)
                 givers[mask][8 - __builtin_popcount(mask) + taken] = lane, takers[mask][lane] = taken++;
-    push_tile = push_portably, pop_tile = pop_portably;
+    push_tile = push_portably, pop_tile = pop_portably, unpack_tile = unpack_portably;
     if (!__builtin_cpu_supports("popcnt")) return;
-    if (most >= 8 && __builtin_cpu_supports("avx2")) push_tile = push_by_8, pop_tile = pop_by_8;
+    if (most >= 8 && __builtin_cpu_supports("avx2"))
+        push_tile = push_by_8, pop_tile = pop_by_8, unpack_tile = unpack_by_8;
     if (most >= 16 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
         __builtin_cpu_supports("avx512vl"))
-        push_tile = push_by_16, pop_tile = pop_by_16;
+        push_tile = push_by_16, pop_tile = pop_by_16, unpack_tile = unpack_by_16;
 }
 #else
 static void choose_lanes(int most) {}

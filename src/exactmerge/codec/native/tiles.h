@@ -63,14 +63,9 @@ INLINE void put_raw(Writer *writer, const Tile *tile) {
 INLINE void get_raw(Reader *reader, Tile *tile) {
     uint32_t any = 0;
     EACH(i) any |= tile->widths[i];
-    Reader local = *reader;
-    for (int i = 0; any && i < TILE; i += 2) {
-        uint64_t word = peek_bits(&local);
-        tile->raw[i] = (uint32_t)word, tile->raw[i + 1] = (uint32_t)(word >> tile->widths[i]);
-        local.position += tile->widths[i] + tile->widths[i + 1];
-    }
+    const bool is_near_the_end = reader->position / 8 + TILE_RAW_BYTES > reader->last_load;
+    if (any) (is_near_the_end ? unpack_portably : unpack_tile)(reader, tile->widths, tile->raw);
     EACH(i) tile->raw[i] &= (1u << tile->widths[i]) - 1;
-    *reader = local;
 }
 
 /* One bit for each byte, which is 0 or 1. */
