@@ -8,7 +8,7 @@ import numpy as np
 
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import start
-from exactmerge.arithmetic.types import Array, Head
+from exactmerge.arithmetic.types import Array, Head, Spill
 from exactmerge.checkpoints.tensorfile import transpose
 from exactmerge.checkpoints.writer import CheckpointWriter
 from exactmerge.client.shelf import Shelf, Shelved
@@ -23,10 +23,12 @@ def head_of(head: Head, tile: Tile) -> Head:
     return Head(head.b[tile.slice], head.a)
 
 
-def fold(layout: Layout, tile: Tile, shared: Shared, head: Head | None, start_rank: int, out: Array) -> None:
+def fold(
+    layout: Layout, tile: Tile, shared: Shared, head: Head | None, start_rank: int, out: Array, spill: Spill | None
+) -> None:
     """The tile's frozen weights for a site of this rank. `head` is its whole matrix's."""
     module = layout.matrices[tile.matrix].module
-    start(shared, head and head_of(head, tile), start_rank, out.dtype, tile.number, module, lambda *_: out)
+    start(shared, head and head_of(head, tile), start_rank, out.dtype, tile.number, module, lambda *_: out, spill)
 
 
 class Gathered:

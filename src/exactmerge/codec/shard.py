@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid
-from exactmerge.arithmetic.types import FLOATS, Array, Float64Matrix, Head, Spill
+from exactmerge.arithmetic.types import BFLOAT16, FLOATS, Array, Float64Matrix, Head, Spill, raw_bytes
 from exactmerge.codec.head import decode_head, encode_head
 from exactmerge.codec.head_patch import apply_head_patch
 from exactmerge.codec.patch import decode_grid
@@ -17,14 +17,13 @@ from exactmerge.formats.pack import Buffer, cut
 from exactmerge.formats.shards import Shape, Shard, Tile
 
 
-def _head(item: Buffer, shape: Shape, first: int | None = None) -> Head:
-    return decode_head(item, shape.rows, shape.columns, shape.rank, first)
+def _head(item: Buffer, shape: Shape) -> Head:
+    return decode_head(item, shape.rows, shape.columns, shape.rank)
 
 
-def head_in(data: Buffer, shard: Shard, matrix: int, first: int | None = None) -> Head:
-    """`first` is as for `decode_head`."""
+def head_in(data: Buffer, shard: Shard, matrix: int) -> Head:
     at = shard.matrices.index(matrix)
-    return _head(bundle.split(data, len(shard.shapes))[at], shard.shapes[at], first)
+    return _head(bundle.split(data, len(shard.shapes))[at], shard.shapes[at])
 
 
 def heads_in(data: Buffer, shard: Shard) -> list[Head]:
@@ -34,6 +33,21 @@ def heads_in(data: Buffer, shard: Shard) -> list[Head]:
 
 def head_piece(heads: Sequence[Head]) -> Buffer:
     return bundle.join([encode_head(head) for head in heads])
+
+
+def plain_heads(heads: Sequence[Head]) -> list[Buffer]:
+    """The bytes that the manifest's `head_hash` is of, and that a site keeps."""
+    return [raw_bytes(factor) for head in heads for factor in (head.b, head.a)]
+
+
+def parse_plain_heads(data: Buffer, shard: Shard) -> list[Head]:
+    """Their sizes are known, so they have no index. They share the memory of `data`."""
+    shapes = [sides for shape in shard.shapes for sides in ((shape.rows, shape.rank), (shape.rank, shape.columns))]
+    if len(data) != sum(sizes := [BFLOAT16.itemsize * rows * columns for rows, columns in shapes]):
+        raise Damaged(f"the copy of shard {shard.number}'s heads has the wrong size")
+    items = zip(cut(data, sizes), shapes, strict=True)
+    factors = [np.frombuffer(item, BFLOAT16).reshape(shape) for item, shape in items]
+    return list(map(Head, factors[::2], factors[1::2]))
 
 
 def patched_heads(heads: Sequence[Head], data: Buffer, shard: Shard) -> list[Head]:

@@ -67,6 +67,7 @@ class Result(Struct, frozen=True):
     head_norms: tuple[float, ...] = ()  # `head_norm` for each head, if it has several
     against: Against | None = None  # if its head is in another shard
     spill: Piece = EMPTY  # stands in for the residual's move: a basis for each head, and then each tile's factor
+    head_hash: str = ""  # of the heads' plain form; empty if a release before 0.9.0 made them
     deferred: bool = False  # Its residual is left to the fold, and its grid is that of its parent's residual.
 
     def piece(self, kind: Kind) -> Piece:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 import aiohttp
+from msgspec.structs import replace
 
 from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.caches import CachedPath
@@ -16,7 +17,7 @@ from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
-from exactmerge.formats.manifest import Kind, Manifest, Origin, Piece
+from exactmerge.formats.manifest import KINDS, Kind, Manifest, Origin, Piece
 from exactmerge.formats.pack import digest
 from exactmerge.formats.scores import BEST, HELD, Which, uncompared_text
 
@@ -162,23 +163,51 @@ async def get_version(transport: Transport, model: str, version: int, manifest_d
     return Version.of(await get_document(transport, manifest_path(model, version, manifest_digest), manifest_digest))
 
 
-async def get_exact(transport: Transport, version: Version) -> Version:
-    """The same version, with every residual and no spill. It waits for the fold for as long as that can go on."""
-    if not version.manifest.deferred:
-        return version
+async def _wait_for_fold(transport: Transport, version: Version, log_level: int) -> Latest:
+    """For as long as the fold can go on."""
     model, clock = version.manifest.model, asyncio.get_running_loop().time
     path, went_on_at = route("models", model, "latest", after=version.number, folded="true", wait=POLL_S), clock()
     while True:
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=POLL_S, probes=False))
         if latest.fold or latest.version != version.number:
-            break
+            return latest
         if not latest.fold_lacks:
             went_on_at = clock()
         elif clock() - went_on_at > transport.patience_s:
             raise Unavailable(f"the fold of version {version.number} cannot go on. {latest.fold_lacks}", "folding")
-        log.info("waiting for the fold of version %d, which makes its exact weights", version.number)
-    path = route("models", model, "versions", version.number, "fold", id=version.digest)
+        log.log(log_level, "waiting for the fold of version %d, which makes its exact weights", version.number)
+
+
+async def get_exact(transport: Transport, version: Version) -> Version:
+    """The same version, with every residual and no spill. It waits for the fold."""
+    if not version.manifest.deferred:
+        return version
+    await _wait_for_fold(transport, version, logging.INFO)
+    path = route("models", version.manifest.model, "versions", version.number, "fold", id=version.digest)
     return Version.of(await get_document(transport, path, None))
+
+
+async def get_expected(transport: Transport, version: Version) -> Version | None:
+    """The next version as far as this one's fold shows it: with the new grids, and still with these heads.
+
+    It waits for the fold. None if there is none, or if the next version has come or never will.
+    """
+    if not version.manifest.deferred:
+        return None
+    latest = await _wait_for_fold(transport, version, logging.DEBUG)
+    if latest.manifest != version.digest or latest.ended:
+        return None
+    exact = await get_version(transport, version.manifest.model, version.number, latest.fold)
+    pairs = enumerate(zip(version.manifest.shards, exact.manifest.shards, strict=True))
+    sources = {at: exact if start.deferred and folded.grid.size else version for at, (start, folded) in pairs}
+    shards = tuple(
+        source.manifest.shards[at] if source is exact else replace(source.manifest.shards[at], update=())
+        for at, source in sources.items()
+    )
+    kinds: list[Kind] = [kind for kind in KINDS if kind != "residual"]
+    spans = {kind: [source.spans(kind)[at] for at, source in sources.items()] for kind in kinds}
+    manifest = replace(version.manifest, version=version.number + 1, parent=version.digest, shards=shards)
+    return Version(manifest, exact.digest, spans)
 
 
 async def get_origin(transport: Transport, manifest: Manifest) -> Origin:

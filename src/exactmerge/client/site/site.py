@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -22,9 +23,11 @@ from exactmerge.client.site.carrying import Carrier, checked_folder
 from exactmerge.client.site.fates import Fate, Work, decide, name_of
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.privacy_markers import FolderMarker, MachineMarker
+from exactmerge.client.site.pull.ahead import Ahead
 from exactmerge.client.site.pull.changes import Changes, Each
 from exactmerge.client.site.pull.folding import Folding, Scaling
 from exactmerge.client.site.pull.pulling import Output, Pull
+from exactmerge.client.site.pull.ready import Ready
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.push import withdrawing
 from exactmerge.client.site.push.judging import check_saved_model, read_saved
@@ -91,7 +94,9 @@ class Site(Client):
         self.transport.credential.keep_in(self.workspace.folder / PRIVATE)  # A container may keep nothing else.
         self.trust_code = trust_code  # of an embedder, which a library may run unasked
         self.base = base  # the site's own copy of the original checkpoint: a folder, or a name in the hub's cache
-        self._heard = Heard()
+        self._heard, self._ahead = Heard(), Ahead(self.workspace)
+        self._last_taken: Stamp | None = None
+        weakref.finalize(self, self._ahead.stop)
         self._moved_to: str | None = None  # the model that has taken the site over
         self._has_begun = False  # From then on its caller may hold things of one model, so it follows no move unasked.
         with contextlib.suppress(OSError):  # The first call says what is wrong with the folder.
@@ -112,6 +117,23 @@ class Site(Client):
         if self._names is None:
             raise Refused("this needs a site's token, as `exactmerge site add` prints it", "unauthorized")
         return self._names[part]
+
+    def close(self) -> None:
+        self._ahead.stop()
+        super().close()
+
+    def fetch_ahead(self) -> int:
+        """Wait until the workspace has all that can be had of the next version, and return the bytes that this took.
+
+        A site does that unasked from each pull on, and beside each push and wait, for as long as its process lives.
+        """
+        self._begin_ahead()
+        return self._ahead.finish()
+
+    def _begin_ahead(self) -> None:
+        with contextlib.suppress(OSError):  # The call itself says what is wrong with the folder.
+            if stamp := self._last_taken or self.workspace.stamp():
+                self._ahead.begin(self, self.model, stamp.version, stamp.manifest)
 
     def follow(self) -> bool:
         """Turn to the model that has taken this site over, and say whether there is one. Then pull and load afresh."""
@@ -191,7 +213,7 @@ class Site(Client):
                 log.warning("the work in %s is not carried: %s", carry, fate.reason)
             with self.workspace.new_start(stamp) as folder:
                 last = self.workspace.untouched_base(stamp.model_id)
-                folding = Folding(folder, self.workspace.base, version.layout, stamp, scaling, last)
+                folding = Folding(folder, self.workspace.base, version, stamp, scaling, last)
                 downloaded_bytes = self._update(version, latest.kept, folding)
                 folding.finish()
                 if late:
@@ -224,10 +246,12 @@ class Site(Client):
         def update(version: Unfolded, latest: Latest) -> Unfolded:
             # A second try follows one that handed on some matrices of another version.
             earlier = held.pop() if held else None
-            self._update(version, latest.kept, Changes(version, earlier, each) if each else None)
+            known = self._ahead.ready.take(version, earlier) if self._ahead.ready and earlier else {}
+            self._update(version, latest.kept, Changes(version, earlier, each, known) if each else None)
             return version
 
-        return self._take(update, None, self._wait(None, timeout, has_turn) if wait else self.latest())
+        latest = self._wait(None, timeout, has_turn) if wait else self.latest()
+        return self._take(update, None, latest, Ready(self.workspace.folder) if each else None)
 
     def push(
         self,
@@ -408,13 +432,19 @@ class Site(Client):
     def _wait(
         self, after: int | None, timeout: float | str | None, is_wanted: Callable[[Latest], bool] | None
     ) -> Latest:
+        self._begin_ahead()
         return self._watch(lambda watcher: watcher.wait(after, timeout, is_wanted))
 
     def _sender(self) -> Sender:
         self._has_begun = True
+        self._begin_ahead()
         return Sender(self, self.workspace, self.model, self.latest)
 
-    def _take(self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest) -> T:
+    def _take(
+        self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest, ready: Ready | None = None
+    ) -> T:
+        """`ready` is to hold the next version's changes."""
+        self._ahead.stop()
         with disk_errors(self.workspace.folder, "this pull"), self.workspace.pulling():
             if latest.version < (self.workspace.history().seen or 0):  # Another pull went first.
                 latest = self.latest()
@@ -430,7 +460,11 @@ class Site(Client):
                     latest = newer
                 else:
                     self.workspace.note_pull(version.published.manifest.origin, latest, rank)
-                    return result
+                    break
+        self._last_taken = Stamp(version.origin.model_id, version.version, version.published.digest, 0, ())
+        self._ahead.renew(ready)
+        self._begin_ahead()
+        return result
 
     def _pull_to_score(self, which: Which, rank: int, targets: Sequence[str] | None, scaling: Scaling) -> Start:
         """It leaves no trace in the folder's history, so the site's training neither waits for it nor goes back."""
@@ -446,9 +480,7 @@ class Site(Client):
                 self._check_code(version)
                 warn_of_new_code(version.layout, place.base)
                 with place.new_start(stamp := version.stamp(rank, targets), for_scoring=True) as folder:
-                    folding = Folding(
-                        folder, place.base, version.layout, stamp, scaling, place.untouched_base(stamp.model_id)
-                    )
+                    folding = Folding(folder, place.base, version, stamp, scaling, place.untouched_base(stamp.model_id))
                     downloaded_bytes = self._update(version, [*latest.kept, number], folding, place)
                     folding.finish()
                 scoring.share_base(place, self.workspace)
@@ -472,5 +504,7 @@ class Site(Client):
     ) -> int:
         pull = Pull(self.transport, (place or self.workspace).pieces, version.origin, version.published, output)
         self.run(pull.run(kept, self.progress_bar, self.base))
-        pull.tidy()
+        # A repeated pull would throw away what was fetched ahead.
+        if place or not version.published.manifest.deferred or self.workspace.history().last_pulled != version.version:
+            pull.tidy()
         return pull.downloaded_bytes

@@ -155,11 +155,15 @@ class Workspace:
     def pulling(self) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
             try:
-                stack.enter_context(files.locked(self._private / "pull.lock", wait=False))
+                stack.enter_context(self.pulling_if_free())
             except BlockingIOError:
                 log.warning("waiting for another pull into %s", self.folder)
                 stack.enter_context(files.locked(self._private / "pull.lock"))
             yield
+
+    def pulling_if_free(self) -> contextlib.AbstractContextManager[None]:
+        """Raises BlockingIOError while another pull is under way."""
+        return files.locked(self._private / "pull.lock", wait=False)
 
     @contextlib.contextmanager
     def new_start(self, stamp: Stamp, for_scoring: bool = False) -> Iterator[Path]:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
-from exactmerge.client.site.pull.pieces import cells_name, name_of, trace_of
+from exactmerge.client.site.pull.pieces import cells_name, heads_name, name_of, trace_of
 from exactmerge.formats.manifest import Kind
 
 
@@ -28,12 +28,12 @@ class Ways(NamedTuple):
     base: Span | None
     head: Way | None
     grid: Way | None
+    spill: Span | None
 
     @property
     def spans(self) -> tuple[Span, ...]:
-        return *([self.base] if self.base else ()), *(
-            span for way in (self.head, self.grid) if way for span in way.spans
-        )
+        whole = filter(None, (self.base, self.spill))
+        return *whole, *(span for way in (self.head, self.grid) if way for span in way.spans)
 
 
 class Plan(NamedTuple):
@@ -63,6 +63,8 @@ def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: 
                 return Way(served_whole, tuple(reversed(steps)))
             if states[age + 1 : age + 2] != [state]:
                 patch = chain[age].spans(patch_kind)[shard]
+                if not patch.size and age + 1 == len(states):  # Its parent may have the same state.
+                    break
                 steps.append(patch := trace_of(patch) if name_of(trace_of(patch)) in have else patch)
                 if name_of(patch) not in have:
                     cost += patch.size if patch.size and chain[age].number in served else price + 1
@@ -72,11 +74,12 @@ def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: 
         return Way(whole)
 
     results = [version.manifest.shards[shard] for version in chain]
-    heads, cells = [name_of(each.spans("head")[shard]) for each in chain], [cells_name(shard, each) for each in results]
+    heads, cells = [heads_name(shard, each) for each in results], [cells_name(shard, each) for each in results]
     base = chain[0].spans("base")[shard] if results[0].base.size else None
     head = cheapest("head", "head_patch", heads) if results[0].head.size else None
     grid = cheapest("grid", "patch", cells) if results[0].grid.size else None
-    return Ways(base, head, grid), open_ended
+    spill = chain[0].spans("spill")[shard] if results[0].spill.size else None
+    return Ways(base, head, grid, spill), open_ended
 
 
 def _series(name: str) -> str:

@@ -27,7 +27,7 @@ class Change:
         self._version, self._matrix, self._tiles = version, matrix, tiles
 
     def whole(self, head: Head | None = None, start_rank: int = 0) -> Array:
-        """As (out, in), in the dtype that sites get. The head's components past `start_rank` are folded in."""
+        """As (out, in), in the dtype that sites get. With `head`, its components past `start_rank` are folded in."""
         return self._version.assemble(self._matrix, self._grid, head, start_rank)
 
     def sparse(self) -> tuple[Array, Array] | None:
@@ -49,17 +49,19 @@ class Change:
         return self._tiles[tile].grid if tile in self._tiles else self._version.grid(tile)
 
 
-# Gets a matrix's number, its change and its head. It is called from several threads, in any order.
+# Gets a matrix's number, its change, and its head with the spill behind it. Several threads call it, in any order.
 Each = Callable[[int, Change, Head], None]
 
 
 class Changes:
-    """The output of a fetch."""
+    """The output of a fetch. `known` has the changes that need no working out, by matrix, and is used up."""
 
     size = 0
 
-    def __init__(self, version: Unfolded, since: Unfolded | None, each: Each) -> None:
-        self._version, self._each, self._changed = version, each, set(version.shards_changed_since(since))
+    def __init__(self, version: Unfolded, since: Unfolded | None, each: Each, known: dict[int, Change]) -> None:
+        self._version, self._each, self._known = version, each, known
+        changed = map(version.layout.shards.__getitem__, version.shards_changed_since(since))
+        self._changed = {shard.number for shard in changed if not all(matrix in known for matrix in shard.matrices)}
         self._patched: set[int] = set()  # the shards that the last patch leads to from what the trainer holds
         if since is not None and version.published.manifest.parent == since.published.digest:
             pairs = enumerate(zip(since.published.manifest.shards, version.published.manifest.shards, strict=True))
@@ -82,8 +84,12 @@ class Changes:
                 if len(gathered) < len(tiles):
                     continue
             differing = {each: rebuilt for each in tiles if (rebuilt := gathered[each])}
-            self._each(tile.matrix, Change(self._version, tile.matrix, differing), heads[tile.matrix])
+            change = self._known.get(tile.matrix) or Change(self._version, tile.matrix, differing)
+            self._each(tile.matrix, change, self._version.with_spill(tile.matrix, heads[tile.matrix]))
             del self._gathered[tile.matrix]  # Only now, since a second try would bring this tile alone.
+        for matrix in shard.matrices:  # And a second try brings a whole group again.
+            if matrix not in self._gathered:
+                self._known.pop(matrix, None)
 
     def _difference(self, shard: Shard, rebuilt: Rebuilt) -> Rebuilt | None:
         if shard.number not in self._patched or rebuilt.moved is None:

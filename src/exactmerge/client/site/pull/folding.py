@@ -17,6 +17,7 @@ from exactmerge.client.files import uncache
 from exactmerge.client.http.download import Span
 from exactmerge.client.site.pull.inheriting import InheritingWriter, with_fixed_apart
 from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
+from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.tiles import fold
 from exactmerge.client.workers import Scratch
 from exactmerge.errors import Refused, quote
@@ -80,8 +81,9 @@ class Folding:
     """
 
     def __init__(
-        self, folder: Path, base: Path, layout: Layout, stamp: Stamp, scaling: Scaling, last: Collection[Path] = ()
+        self, folder: Path, base: Path, version: Unfolded, stamp: Stamp, scaling: Scaling, last: Collection[Path] = ()
     ) -> None:
+        layout, self._spill = version.layout, version.spill
         self.layout = with_fixed_apart(layout)  # which says where the start has each tensor
         self._folder, self._base, self._layout, self._stamp = folder, base, layout, stamp
         self._chunks, self._scratch = layout.fixed_chunks(), Scratch()
@@ -101,7 +103,8 @@ class Folding:
 
     def _tile(self, tile: Tile, shared: Shared, head: Head) -> None:
         values = self._scratch.empty(tile.shape, FLOATS[self._layout.start_dtype(tile.matrix)])
-        fold(self._layout, tile, shared, head, self._stamp.start_rank(self._layout, tile.matrix), values)
+        start_rank = self._stamp.start_rank(self._layout, tile.matrix)
+        fold(self._layout, tile, shared, head, start_rank, values, self._spill(tile))
         # The new tile gets the old one's pages, so the cache holds one start and keeps the original weights.
         spec, item = self._layout.matrices[tile.matrix], values.itemsize
         for key, first, entries in spec.pieces(tile.rows.start * tile.columns, tile.weights):

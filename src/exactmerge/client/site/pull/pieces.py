@@ -21,7 +21,7 @@ from exactmerge.formats.manifest import Result
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
-TRACE, CELLS = "trace", "cells"
+TRACE, CELLS, FACTORS = "trace", "cells", "factors"
 PATCHES = ("patch", "head_patch")
 SHORT_BYTES = MIB // 8  # of a patch
 MOST_HELD = 512  # short patches
@@ -39,6 +39,11 @@ def trace_of(patch: Span) -> Span:
 def cells_name(shard: int, result: Result) -> str:
     """Of the bundle of the shard's grids in their plain form."""
     return f"{CELLS}.{shard}.{result.grid_hash}"
+
+
+def heads_name(shard: int, result: Result) -> str:
+    """Of the shard's heads as a workspace keeps them: plain, if the manifest has a hash to check that by."""
+    return f"{FACTORS}.{shard}.{result.head_hash}" if result.head_hash else f"head.{shard}.{result.head.hash}"
 
 
 def manifest_name(version: Version | str) -> str:

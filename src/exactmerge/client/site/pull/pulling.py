@@ -18,9 +18,17 @@ from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
 from exactmerge.client.site.pull.catchup import Ways, plan
 from exactmerge.client.site.pull.own_base import OwnBase
-from exactmerge.client.site.pull.pieces import TRACE, Pieces, cells_name, manifest_name, name_of, origin_name
+from exactmerge.client.site.pull.pieces import (
+    TRACE,
+    Pieces,
+    cells_name,
+    heads_name,
+    manifest_name,
+    name_of,
+    origin_name,
+)
 from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
-from exactmerge.client.site.pull.space import pull_bytes
+from exactmerge.client.site.pull.space import grid_bytes, pull_bytes
 from exactmerge.client.workers import Budget, shard_threads, workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
@@ -74,12 +82,19 @@ class Pull:
     """Downloads go straight to disk, so the link never waits for the cores, nor the cores for memory."""
 
     def __init__(
-        self, transport: Transport, pieces: Pieces, origin: Origin, version: Version, output: Output | None
+        self,
+        transport: Transport,
+        pieces: Pieces,
+        origin: Origin,
+        version: Version,
+        output: Output | None,
+        ahead: bool = False,
     ) -> None:
-        self._transport, self._pieces, self._output = transport, pieces, output
+        """`ahead` if the version is only expected. Without an output, that is for a pull that will write folders."""
+        self._transport, self._pieces, self._output, self._ahead = transport, pieces, output, ahead
         self._layout = origin.layout
         self._chain = pieces.chain(version)
-        self._rebuilder = Rebuilder(pieces, origin.layout, version, folding=bool(output and output.size))
+        self._rebuilder = Rebuilder(pieces, origin.layout, version, bool(output.size) if output else ahead, ahead)
         self._bases, self._fixed = [span for span in version.spans("base") if span.size], fixed_spans(origin)
         self._shards_left = {shard.number for shard in origin.layout.shards if shard.tiles}
         self._chunks_left = set(range(len(self._fixed)))
@@ -107,7 +122,8 @@ class Pull:
     def tidy(self) -> None:
         """Delete all but what the next pull starts from: this version, and the way to it from each written grid."""
         version, have = self._chain[0], self._pieces.names()
-        needed = {name_of(span) for span in (*self._bases, *version.spans("head"), *self._fixed)}
+        needed = {name_of(span) for span in (*self._bases, *version.spans("spill"), *self._fixed)}
+        needed.update(starmap(heads_name, enumerate(version.manifest.shards)))
         for ways in plan(self._chain, have, set()).ways:
             needed.update(ways.grid.names if ways.grid else ())
         wanted = {name for name in needed if name.startswith(("cells.", "grid."))}
@@ -147,7 +163,9 @@ class Pull:
     def _check_space(self, missing: Sequence[Span], is_new: bool, with_output: bool) -> None:
         needed = sum(span.size for span in missing)
         needed += sum(self._chain[0].spans("base")[span.item].size // 2 for span in missing if span.kind == "grid")
-        if self._output and with_output:
+        if self._ahead:  # It keeps a second set of grids, and must leave the room that the push and the pull need.
+            needed += pull_bytes(self._layout, is_first=False) + grid_bytes(self._layout)
+        elif self._output and with_output:
             needed = max(needed + self._output.size, pull_bytes(self._layout, is_first=is_new))
         need_space(self._pieces.folder, needed, "this pull")
 
@@ -220,7 +238,7 @@ class Pull:
 
     def _heads(self, shard: Shard, ways: Sequence[Ways]) -> dict[int, Head]:
         way = ways[shard.number].head
-        return self._rebuilder.heads(shard, way) if way and (self._output or way.patches) else {}
+        return self._rebuilder.heads(shard, way) if way and (self._output or way.spans) else {}
 
     def _finish_shard(self, shard: Shard, heads: Mapping[int, Head] | None, ways: Sequence[Ways]) -> None:
         """`heads` is None if they are the shard's own."""

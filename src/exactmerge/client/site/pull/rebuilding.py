@@ -12,10 +12,20 @@ from exactmerge.arithmetic.types import Array, Empty, Head
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.pull.catchup import Way
-from exactmerge.client.site.pull.pieces import TRACE, Pieces, cells_name, name_of, trace_of
+from exactmerge.client.site.pull.pieces import FACTORS, TRACE, Pieces, cells_name, heads_name, name_of, trace_of
 from exactmerge.client.workers import Scratch
 from exactmerge.codec.patch import Patched, encode_trace, follow_patch, follow_traces, parse_plain_grid, plain_grid
-from exactmerge.codec.shard import bases_in, by_tile, grid_of, grids_in, head_piece, heads_in, patched_heads
+from exactmerge.codec.shard import (
+    bases_in,
+    by_tile,
+    grid_of,
+    grids_in,
+    head_piece,
+    heads_in,
+    parse_plain_heads,
+    patched_heads,
+    plain_heads,
+)
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
 from exactmerge.formats.layout import Layout
@@ -78,8 +88,11 @@ def _take_traces(old: Rebuilt, *traces: Buffer) -> Rebuilt:
 class Rebuilder:
     """Only outcomes are hashed: if one is right, so was all that went into it. If not, all of that is deleted."""
 
-    def __init__(self, pieces: Pieces, layout: Layout, version: Version, folding: bool = False) -> None:
-        self._folding = folding
+    def __init__(
+        self, pieces: Pieces, layout: Layout, version: Version, folding: bool = False, ahead: bool = False
+    ) -> None:
+        """`ahead` of its version, it keeps the last grid too: the site trains from that, and the guess may be wrong."""
+        self._folding, self._ahead = folding, ahead
         # A fold is done with a shard before its thread takes the next. A trainer may keep one.
         self._cells_room: Empty = Scratch().empty if folding else np.empty
         self._base_room: Empty = Scratch().empty if folding else np.empty
@@ -91,15 +104,16 @@ class Rebuilder:
 
     def heads(self, shard: Shard, way: Way) -> dict[int, Head]:
         """By matrix."""
-        wanted, (source, *patches) = self._version.spans("head")[shard.number], way.names
+        result, (source, *patches) = self._version.manifest.shards[shard.number], way.names
         with self._using(way):
-            heads = heads_in(self._pieces.read(source, check=not patches), shard)
+            parse = parse_plain_heads if source.startswith(FACTORS) else heads_in
+            heads = parse(self._pieces.read(source, check=not patches), shard)
             for name in patches:
                 heads = patched_heads(heads, self._pieces.read(name, check=False), shard)
-            if patches:
-                data = head_piece(heads)
-                self._check(shard, digest(data), wanted.hash)
-                self._pieces.write(name_of(wanted), [data])
+            if source != (name := heads_name(shard.number, result)):
+                buffers = plain_heads(heads) if result.head_hash else [head_piece(heads)]
+                self._check(shard, digest(*buffers), result.head_hash or result.head.hash)
+                self._pieces.write(name, buffers)
         return dict(zip(shard.heads, heads, strict=True))
 
     def grids(self, shard: Shard, way: Way | None) -> list[Rebuilt]:
@@ -127,7 +141,7 @@ class Rebuilder:
             self._pieces.write(cells_name(shard.number, result), [index, *chain.from_iterable(plain)])
         for span, trace in () if writes else traces.items():
             self._pieces.write(name_of(trace_of(span)), [trace])
-        self._pieces.discard(way.names if writes else map(name_of, traces))
+        self._pieces.discard(way.names if writes and not self._ahead else map(name_of, traces))
         return tiles
 
     def _source(self, shard: Shard, way: Way) -> list[Grid | None]:

@@ -8,5 +8,8 @@ from exactmerge.formats.upload import largest_upload
 def pull_bytes(layout: Layout, is_first: bool) -> int:
     """The start at any rank, and its head. A first pull also keeps the original weights and their grids."""
     start = sum(file.size for file in plan(layout, layout.site_dtype).files) + 2 * largest_upload(layout)
-    kept = sum(chunk.size for chunk in layout.chunks()) + sum(matrix.size // 2 for matrix in layout.matrices)
-    return start + kept * is_first
+    return start + (sum(chunk.size for chunk in layout.chunks()) + grid_bytes(layout)) * is_first
+
+
+def grid_bytes(layout: Layout) -> int:
+    return sum(matrix.size // 2 for matrix in layout.matrices)

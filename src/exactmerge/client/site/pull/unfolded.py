@@ -10,20 +10,20 @@ from typing import Any, TypeVar, cast
 import numpy as np
 
 from exactmerge.arithmetic.grid import Grid, Shared
-from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Empty, Head, Spill
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.targets import select_for_site
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.versions import Version, fixed_spans, get_version
 from exactmerge.client.site.pull.catchup import ways_of
-from exactmerge.client.site.pull.pieces import Pieces, name_of
+from exactmerge.client.site.pull.pieces import Pieces, heads_name, name_of
 from exactmerge.client.site.pull.pulling import load_origin, load_version
 from exactmerge.client.site.pull.rebuilding import Rebuilder
 from exactmerge.client.tiles import TileWriter, fold
 from exactmerge.client.units import whole_number
 from exactmerge.client.workers import Scratch, in_runs, shard_threads
-from exactmerge.codec.shard import bases_in, grids_in, head_in
+from exactmerge.codec.shard import bases_in, grids_in, heads_in, parse_plain_heads, spill_bases_in, spills_in
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.pack import Buffer
@@ -93,24 +93,44 @@ class Unfolded:
         return Unfolded(self._client, self._pieces, self.origin, first).base(matrix)
 
     def head(self, matrix: int) -> Head:
-        return head_in(self._heads(matrix), self.layout.head_shard(matrix), matrix)
+        """The version's head, and behind its `layout.head_rank(matrix)` components those of the spill, if any."""
+        return self.with_spill(matrix, self._head(matrix))
+
+    def with_spill(self, matrix: int, head: Head) -> Head:
+        spills = {tile: spill.head for tile in self.layout.tiles_of(matrix) if (spill := self.spill(tile))}
+        if not spills:
+            return head
+        a = np.vstack([head.a, next(iter(spills.values())).a])  # A matrix's tiles share these rows.
+        b = np.zeros((len(head.b), len(a)), head.b.dtype)
+        b[:, : head.rank] = head.b
+        for tile, spill_head in spills.items():
+            b[tile.slice, head.rank :] = spill_head.b
+        return Head(b, a)
 
     def start_of(self, matrix: int, rank: int) -> Head:
-        """The first components of a head, at their share of its cost."""
-        return head_in(self._heads(matrix), self.layout.head_shard(matrix), matrix, rank)
+        """The first components of a head."""
+        shard = self.layout.head_shard(matrix)
+        head = self._last.get("head", shard, self._heads)[shard.matrices.index(matrix)]
+        return Head(head.b[:, :rank].copy(), head.a[:rank].copy())
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
-        return self.assemble(matrix, self.grid, self.head(matrix), stamp.start_rank(self.layout, matrix))
+        return self.assemble(matrix, self.grid, self._head(matrix), stamp.start_rank(self.layout, matrix))
 
     def assemble(
         self, matrix: int, grid: Callable[[Tile], Grid | None], head: Head | None = None, start_rank: int = 0
     ) -> Array:
-        spec = self.layout.matrices[matrix]
+        """With a head, which may have the spill behind it, this is a start. Without one it is the shared base."""
+        spec, rank = self.layout.matrices[matrix], self.layout.head_rank(matrix)
+        head = head and Head(head.b[:, :rank], head.a[:rank])
         whole = np.empty((spec.rows, spec.columns), FLOATS[self.layout.start_dtype(matrix)])
         for tile in self.layout.tiles_of(matrix):
-            fold(self.layout, tile, Shared(self.dense(tile), grid(tile)), head, start_rank, whole[tile.slice])
+            self._fold(tile, grid(tile), head, start_rank, whole[tile.slice])
         return whole
+
+    def _fold(self, tile: Tile, grid: Grid | None, head: Head | None, start_rank: int, out: Array) -> None:
+        spill = self.spill(tile) if head else None
+        fold(self.layout, tile, Shared(self.dense(tile), grid), head, start_rank, out, spill)
 
     def dense(self, tile: Tile) -> Array:
         """What the tile's grid is added to. The thread's next call may overwrite it."""
@@ -121,9 +141,25 @@ class Unfolded:
         shard = self.layout.shards[tile.shard]
         return self._last.get("grid", shard, self._grids)[tile.number - shard.tiles[0].number]
 
-    def _heads(self, matrix: int) -> Buffer:
-        spans = self.published.spans("head")
-        return self._last.get("head", self.layout.head_shard(matrix), lambda shard: self._read(spans[shard.number]))
+    def spill(self, tile: Tile) -> Spill | None:
+        if not self.published.manifest.shards[tile.shard].spill.size:
+            return None
+        shard = self.layout.shards[tile.shard]
+        return self._last.get("spill", shard, self._spills)[tile.number - shard.tiles[0].number]
+
+    def _head(self, matrix: int) -> Head:
+        return self.start_of(matrix, self.layout.head_rank(matrix))
+
+    def _heads(self, shard: Shard) -> list[Head]:
+        if (result := self.published.manifest.shards[shard.number]).head_hash:
+            with contextlib.suppress(Damaged):
+                return parse_plain_heads(self._pieces.read(heads_name(shard.number, result)), shard)
+        return heads_in(self._read(self.published.spans("head")[shard.number]), shard)
+
+    def _spills(self, shard: Shard) -> list[Spill | None]:
+        spans, first = self.published.spans("spill"), self.layout.head_shard(shard.matrices.start)
+        basis = None if shard.heads else spill_bases_in(self._read(spans[first.number]), first)[0]
+        return spills_in(self._read(spans[shard.number]), shard, basis)
 
     def _bases(self, shard: Shard) -> list[Array]:
         return bases_in(self._read(self.published.spans("base")[shard.number], self._room.empty), shard)
@@ -160,10 +196,10 @@ class Unfolded:
         writer = TileWriter(folder, layout, layout.site_dtype, self._pieces.folder)
 
         def write_matrix(matrix: int) -> None:
-            head, start_rank = (self.head(matrix), stamp.start_rank(layout, matrix)) if stamp else (None, 0)
+            head, start_rank = (self._head(matrix), stamp.start_rank(layout, matrix)) if stamp else (None, 0)
             for tile in layout.tiles_of(matrix):
                 values = room.empty(tile.shape, FLOATS[layout.start_dtype(matrix)])
-                fold(layout, tile, Shared(self.dense(tile), self.grid(tile)), head, start_rank, values)
+                self._fold(tile, self.grid(tile), head, start_rank, values)
                 writer.write_tile(tile, values)
 
         with in_runs(shard_threads(layout)) as spread:

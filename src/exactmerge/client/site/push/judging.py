@@ -50,7 +50,8 @@ def check_records(records: Sequence[Factors | None], start: Unfolded, verified: 
     ancestry = Ancestry(start.version, vouched=False, verified=verified)
     for matrix, (factors, spec) in enumerate(zip(records, start.layout.matrices, strict=True)):
         if factors:
-            head, largest = start.head(matrix), max_update * start.origin.update_scale(matrix)
+            head = start.start_of(matrix, start.layout.head_rank(matrix))
+            largest = max_update * start.origin.update_scale(matrix)
             check_factors(factors, spec.module, largest, start.published.manifest.head_norms[matrix])
             check_update(factors, head, spec.module, largest)
             ancestry.add(matrix, factors, head, spec.module, spec.whole)

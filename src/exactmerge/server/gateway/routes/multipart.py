@@ -18,12 +18,13 @@ from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.peft.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.peft.stamp import Stamp
+from exactmerge.codec.shard import spill_bases_in, spills_in
 from exactmerge.errors import ExactMergeError, Refused, quote
 from exactmerge.flow.memory import form_bytes
 from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
-from exactmerge.formats.pack import Header, digest
+from exactmerge.formats.pack import Buffer, Header, digest
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Verdict
 from exactmerge.formats.receipts import may_hide_a_receipt, receipt_despite
 from exactmerge.formats.review import EPSILON
@@ -73,12 +74,19 @@ async def starting_matrix(call: Call, stamp: Stamp, matrix: int) -> Array:
     spec, dtype = layout.matrices[matrix], FLOATS[layout.start_dtype(matrix)]
     values = np.empty((spec.rows, spec.columns), dtype)
 
-    def fold(shared: Shared, tile: Tile) -> None:
+    def fold(shared: Shared, tile: Tile, spills: Buffer) -> None:
+        shard = layout.shards[tile.shard]
+        spill = spills_in(spills, shard, basis)[tile.number - shard.tiles[0].number]
         rows, rank = Head(head.b[tile.slice], head.a), stamp.start_rank(layout, matrix)
-        start(shared, rows, rank, dtype, tile.number, spec.module, lambda *_: values[tile.slice])
+        start(shared, rows, rank, dtype, tile.number, spec.module, lambda *_: values[tile.slice], spill)
 
+    first, basis = layout.head_shard(matrix), None
+    if not first.tiles:
+        bases = await catalog.piece(model, stamp.version, first.number, "spill")
+        (basis,) = await call.services.threads.run(spill_bases_in, bases, first)
     for tile in layout.tiles_of(matrix):
-        await call.services.threads.run(fold, await catalog.shared(model, stamp.version, tile), tile)
+        spills = await catalog.piece(model, stamp.version, tile.shard, "spill")
+        await call.services.threads.run(fold, await catalog.shared(model, stamp.version, tile), tile, spills)
     return values
 
 
