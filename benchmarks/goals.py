@@ -20,6 +20,7 @@ def shapes_option(shapes):
     return "--shapes " + ",".join(f"{rows}x{columns}" for rows, columns in shapes)
 
 
+LATER = ("fold", "fetch ahead")
 OLD_RETENTION = "--keep-uploads 0 --keep-versions 2"
 SLICE = "--preset national --layers 2"
 LAYER_70B = f"{shapes_option(LLAMA_70B[0])} --sites 3 --pulls 0 --full-checks 0 --node-cores 6"
@@ -73,6 +74,9 @@ def figures(report, one):
     yield f"nodes {sum(node.cpu_s for node in one.nodes):.0f} CPU s, {one.upload_cpu_ms:.1f} ms an upload"
     records = report.plan.sites * report.plan.matrices / one.phases_s["uploads"]
     yield f"{records:.0f} records a second, a site downloads {one.download_bytes / report.plan.sites / 1e6:.1f} MB"
+    if one.breakdown and (work := one.breakdown.in_all):
+        later = (f", {step} ends at {ends.last_s:.1f} s" for step, ends in one.breakdown.ends.items() if step in LATER)
+        yield f"in all {work.node_cpu_s:.0f} CPU s and {work.site_bytes / 1e6:.1f} MB{''.join(later)}"
     if one.pulls:
         last = max(one.pulls, key=lambda pull: pull.publish_to_ready_s)
         yield f"last real site {last.cpu_s:.1f} CPU s, ready {last.after_last_byte_s:.1f} s after its last byte"

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from exactmerge.bench.breakdown import Ends, breakdown
 from exactmerge.bench.checks import judge
 from exactmerge.bench.figures import FloorTimes, LinkTimes, floor_times, percentile, round_figures, whole_floor_s
 from exactmerge.bench.floors import Floors, Rates
@@ -13,7 +14,7 @@ from exactmerge.bench.load.links import SiteLink
 from exactmerge.bench.load.shapes import squares
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.ready import ready_at
-from exactmerge.bench.records import Call, RoundRecord, SiteRun, VersionId
+from exactmerge.bench.records import Ahead, Call, Reading, RoundRecord, SiteRun, VersionId
 from exactmerge.bench.waiting import node_figures
 from tests.bench.commands import report
 
@@ -140,6 +141,40 @@ def test_a_load_process_that_fell_behind_is_called_a_limit(record):
     for run in record.sites:
         run.queued_s = 0.0
     assert (is_limit(0.0), is_limit(60.0)) == (False, True)
+
+
+def test_the_breakdown_says_when_sites_finished_what_they_did_and_why_the_last_were_last(record):
+    link, start = SiteLink(100, 20, 0), record.started_at
+    for number, run in enumerate(record.sites):  # Uploads take 10 s. The last two are cut, and take 30 s more.
+        run.link, run.trained_at, run.coding_s, run.was_cut = link, start, 2.0, number >= 18
+        run.sent_bytes, run.received_bytes = 10 * link.up_bytes_per_s, 5 * link.down_bytes_per_s
+        receipt_at = start + 12 + 30 * run.was_cut
+        run.calls = [Call("upload", "done", start + 2, receipt_at), Call("download", "done", start + 45, start + 50)]
+    version = replace(record.version, closed_at=start + 42, published_at=start + 45)
+    ahead = [Ahead(site, 1000, None, start + 60 + site) for site in range(20)]
+    found = breakdown(replace(record, version=version, pulls=[], ahead=ahead))
+    assert (found.ends["uploads"], found.ends["fetch ahead"]) == (Ends(12, 12, 42), Ends(69, 77, 79))
+    assert found.requests_s == {"upload": (10, 40), "download": (5, 5)}
+    assert list(found.site_shares.values()) == pytest.approx([0.04, 0.2, 0.06, 0.54, 0.06, 0.1, 0, 0])
+    tail = found.tails["uploads"]
+    assert tail.last == pytest.approx(tail.others | {"waiting for receipts": 30, "faults": 1})
+    assert found.in_all.site_bytes == pytest.approx(found.on_the_clock.site_bytes + 1000)
+
+
+def test_the_nodes_shares_end_when_nine_tenths_have_finished(record):
+    start = record.started_at
+
+    def reading(at_s, computing, idle):
+        times = {"time": start + at_s, "core_s": {"computing": computing, "idle": idle}}
+        nodes = [replace(node, usage=replace(node.usage, **times)) for node in record.after.nodes]
+        return Reading(start + at_s, replace(record.after, nodes=nodes))
+
+    assert min(record.after.nodes[0].usage.core_s[state] for state in ("computing", "in the kernel", "idle")) > 0
+    for number, run in enumerate(record.sites):
+        run.calls = [replace(call, ended=start + (20 if number < 18 else 50)) for call in run.calls]
+    timeline = {"samples": [reading(10, 10, 0)], "readings": {"downloads": reading(50, 10, 40)}}
+    found = breakdown(replace(record, before=reading(0, 0, 0).status, **timeline))
+    assert found.nodes["uploads"].core_shares == pytest.approx({"computing": 0.5, "idle": 0.5})
 
 
 def test_each_half_of_the_floor_is_set_by_the_slower_of_servers_and_links():

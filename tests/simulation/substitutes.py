@@ -73,7 +73,9 @@ def substitute(world: World, network: Network) -> None:
     shutil.disk_usage = lambda _: SimpleNamespace(free=1 << 40)
 
     usage = Services.usage  # The real memory would set the length of an answer, and so its time.
-    Services.usage = lambda self: replace(usage(self), memory_bytes=0, peak_memory_bytes=0, idle_s=0, stolen_s=0)
+    Services.usage = lambda self: replace(
+        usage(self), memory_bytes=0, peak_memory_bytes=0, idle_s=0, stolen_s=0, core_s={}
+    )
 
     _charge_for_arithmetic(world)
     if world.scale > 1:

@@ -5,6 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,19 +16,20 @@ from exactmerge.bench.checks import TOLERANCE, judge
 from exactmerge.bench.cluster import OwnCluster
 from exactmerge.bench.figures import Report, round_figures
 from exactmerge.bench.floors import Floors
-from exactmerge.bench.meeting import Group
+from exactmerge.bench.meeting import Group, sleep_until
 from exactmerge.bench.model import Model
 from exactmerge.bench.plan import Access, Plan
-from exactmerge.bench.records import Findings, Load, Pull, Reading, RoundRecord, Setup, VersionId
+from exactmerge.bench.records import Ahead, Findings, Load, Pull, Reading, RoundRecord, Setup, VersionId
 from exactmerge.bench.text import report_text
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import get_version
-from exactmerge.errors import ExactMergeError
+from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.documents import encode
 
 log = logging.getLogger(__name__)
 
 NOTICE_S = 0.3  # between the word to start and the start, so that every process has heard it
+SAMPLE_S = (0.5, 5.0)  # between readings of the nodes' counters, at the start of a round and in a long one
 NEWS_S = 20.0  # between lines on a long round, and the longest wait for the cluster's word
 
 
@@ -109,15 +111,24 @@ class Conductor:
         log.info("round %d starts at %.2f", round, started_at)
         self._everyone.announce(started_at)
         losing, telling = asyncio.create_task(self._lose_node(round)), asyncio.create_task(self._tell_news())
+        samples: list[Reading] = []
+        sampling, folding = (
+            asyncio.create_task(self._sample(started_at, samples)),
+            asyncio.create_task(model.folded(round)),
+        )
         try:
             async with asyncio.timeout(started_at - time.time() + self._plan.timeout_s):
                 loads, pulls, readings = await self._play(round)
-                lost_at = await losing
+                sampling.cancel()
+                lost_at, folded_at, ahead = await losing, None, []
+                if not self._plan.no_pause:
+                    ahead = [one for share in await self._everyone.collect(list[Ahead]) for one in share]
+                    folded_at, readings["rest"] = await folding, await model.reading()
         except TimeoutError:
             raise ExactMergeError(f"round {round} ran past --timeout; {await self._news()}") from None
         finally:
-            losing.cancel()
-            telling.cancel()
+            for task in (losing, telling, sampling, folding):
+                task.cancel()
 
         log.info("round %d is over", round)
         status = await model.version(round)
@@ -131,6 +142,9 @@ class Conductor:
             receipts=await model.receipts(version),
             before=before,
             readings=readings,
+            samples=samples,
+            folded_at=folded_at,
+            ahead=ahead,
             lost_at=lost_at,
             settled=settled,
             loads=loads,
@@ -150,6 +164,13 @@ class Conductor:
         while True:
             await asyncio.sleep(NEWS_S)
             log.info("%s", await self._news())
+
+    async def _sample(self, started_at: float, samples: list[Reading]) -> None:
+        await sleep_until(started_at)
+        while True:
+            with suppress(Unavailable):
+                samples.append(await self._model.reading())
+            await asyncio.sleep(np.clip((time.time() - started_at) / 10, *SAMPLE_S))
 
     async def _lose_node(self, round: int) -> float | None:
         if not (moment := self._plan.loss_in(round)):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
+from exactmerge.bench.breakdown import Breakdown, breakdown, percentile
 from exactmerge.bench.checks import Verdict
 from exactmerge.bench.floors import Floors
 from exactmerge.bench.load.workload import Workload
@@ -107,6 +108,7 @@ class RoundFigures(Struct, frozen=True, kw_only=True):
     digest: str
     floor: FloorTimes | None
     links: LinkTimes | None
+    breakdown: Breakdown | None
     checks: Verdict
 
 
@@ -121,11 +123,6 @@ class Report(Struct, frozen=True, kw_only=True):
     @property
     def failures(self) -> list[str]:
         return [f"round {one.round}: {failure}" for one in self.rounds for failure in one.checks.failures]
-
-
-def percentile(values: Sequence[float], percent: float) -> float:
-    """The least value that this share of the values do not exceed."""
-    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
 
 
 def results_digest(manifest: Manifest) -> str:
@@ -266,5 +263,6 @@ def round_figures(
         digest=results_digest(record.manifest),
         floor=floor,
         links=links,
+        breakdown=breakdown(record),
         checks=verdict,
     )

@@ -5,7 +5,7 @@ import secrets
 import time
 from contextlib import suppress
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from exactmerge import limits
 from exactmerge.bench.load.workload import Workload, site_name
@@ -38,7 +38,7 @@ class Model:
         return await self._admin.get(route("status"), api.ClusterStatus)
 
     async def reading(self) -> Reading:
-        return Reading(time.time(), await self.cluster())
+        return Reading(time.time(), replace(await self.cluster(), models=[]))
 
     async def reach(self, round: int, moment: Moment, sites: int) -> None:
         """Wait until the round is closed, or for "uploads" until half of so many sites have their receipts."""
@@ -55,6 +55,10 @@ class Model:
             with suppress(Unavailable):
                 await wait_for_version(self._admin, self.name, round - 1)
                 return
+
+    async def folded(self, round: int) -> float | None:
+        """Wait for the work that the round has left for after its publish. Returns when it ended, if there was any."""
+        return None
 
     async def latest(self, seen: int | None = None) -> VersionId:
         latest = await get_latest(self._admin, self.name, seen)

@@ -41,7 +41,7 @@ class SiteRun(Struct):
     link: SiteLink | None = None
     trained_at: float = 0.0
     queued_s: float = 0.0  # behind other sites of its load process, before its upload was coded
-    coding_s: float = 0.0  # that it was charged for an upload which was coded ahead
+    coding_s: float = 0.0  # of a real site, or that it was charged for an upload which was coded ahead
     upload: str = ""
     sent_bytes: int = 0
     received_bytes: int = 0
@@ -82,6 +82,15 @@ class Pull(Struct, frozen=True):
     run: SiteRun | None  # if it pushed too, and so is one of the round's sites
 
 
+class Ahead(Struct, frozen=True):
+    """What a site fetched once it was ready, for the next version."""
+
+    site: int
+    received_bytes: int
+    cpu_s: float | None  # None for a synthetic site
+    ended: float
+
+
 class Rows(Struct, frozen=True):
     """Sums of squares over some rows of one matrix."""
 
@@ -112,7 +121,10 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     manifest: Manifest
     receipts: Receipts
     before: ClusterStatus
-    readings: dict[str, Reading]  # by phase, at its end
+    readings: dict[str, Reading]  # by phase, at its end; and at "rest", after the fold and the fetch ahead
+    samples: list[Reading]  # from time to time
+    folded_at: float | None  # None if nothing was deferred, or the next round did not wait
+    ahead: list[Ahead]
     settled: bool  # whether copying and collecting had ended before the start
     lost_at: float | None  # when it was time to lose a node
     loads: list[Load]
@@ -123,6 +135,10 @@ class RoundRecord(Struct, frozen=True, kw_only=True):
     @property
     def after(self) -> ClusterStatus:
         return self.readings["downloads"].status
+
+    @property
+    def timeline(self) -> list[Reading]:
+        return [Reading(self.started_at, self.before), *self.samples, *self.readings.values()]
 
     @property
     def lost_nodes(self) -> list[str]:

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Iterator
 
-from exactmerge.bench import waiting
+from exactmerge.bench import breakdown, waiting
 from exactmerge.bench.figures import ROUND_S, Report, RoundFigures
 from exactmerge.bench.floors import Floors
 from exactmerge.bench.plan import Plan
@@ -54,13 +54,8 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
     yield "close to publish", f"{one.close_to_publish_s:.2f} s"
     if one.last_byte_to_publish_s is not None:
         yield "last byte to publish", f"{one.last_byte_to_publish_s:.2f} s"
-    yield from waiting.summary(one.nodes)
     yield "publish to 99% held", _against(one.publish_to_held_p99_s, floor.download_s if floor else None)
     if floor:
-        yield (
-            "floors to publish",
-            f"wire {floor.wire_s:.3g} s, disk {floor.disk_s:.3g} s, products {floor.products_s:.3g} s",
-        )
         yield "dense base, at best", f"turnaround {floor.dense_turnaround_s:.3g} s at the floors"
     if one.dense_scaled_turnaround_s:
         yield "dense base, scaled up", f"turnaround {one.dense_scaled_turnaround_s:.3g} s, from a sample of the sites"
@@ -72,6 +67,18 @@ def _times(one: RoundFigures) -> Iterator[tuple[str, str]]:
             "last byte, "
             f"{pull.cpu_s:.1f} CPU s, peak memory {size(pull.peak_memory_bytes)}",
         )
+
+
+def _where_the_time_went(one: RoundFigures) -> Iterator[tuple[str, str]]:
+    if floor := one.floor:
+        up_s, down_s = (one.links.to_publish_s, one.links.download_p99_s) if one.links else (0.0, 0.0)
+        yield (
+            "the limit",
+            f"{one.floor_s:.1f} s = max(sites' links {up_s:.1f}, wire {floor.wire_s:.1f}, disk {floor.disk_s:.1f}, "
+            f"products {floor.products_s:.1f}) + max(sites' links {down_s:.1f}, nodes' links {floor.download_s:.1f})",
+        )
+    if one.breakdown:
+        yield from breakdown.lines(one.breakdown)
 
 
 def _costs(one: RoundFigures) -> Iterator[tuple[str, str]]:
@@ -121,7 +128,8 @@ def _checks(one: RoundFigures) -> Iterator[tuple[str, str]]:
 
 
 def round_text(one: RoundFigures) -> str:
-    lines = [f"  {name:<26}{value}" for section in (_times, _costs, _checks) for name, value in section(one)]
+    sections = (_times, _where_the_time_went, _costs, _checks)
+    lines = [f"  {name:<27}{value}" for section in sections for name, value in section(one)]
     if len(one.nodes) > 1:
         lines += [f"    {row}" for row in waiting.table(one.nodes)]
     return "\n".join([f"round {one.round}{' (warm-up)' * one.warm_up}", *lines])

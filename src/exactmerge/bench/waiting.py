@@ -1,6 +1,5 @@
 """What a round waited for: each node's part in it, and the load machines' own queueing."""
 
-import statistics
 from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
@@ -79,19 +78,6 @@ def queueing(sites: Sequence[SiteRun]) -> Queueing:
 
 def last_to_end(nodes: Sequence[NodeFigures], step: str) -> NodeFigures | None:
     return max((node for node in nodes if step in node.ended_s), key=lambda node: node.ended_s[step], default=None)
-
-
-def summary(nodes: Sequence[NodeFigures]) -> Iterator[tuple[str, str]]:
-    """Lines of the report."""
-    for step in STEPS:
-        if last := last_to_end(nodes, step):
-            usual_s = statistics.median(node.ended_s[step] for node in nodes if step in node.ended_s)
-            yield f"last {step}", f"at {last.ended_s[step]:.2f} s on {last.name}; on the median node at {usual_s:.2f} s"
-    if last := last_to_end(nodes, "result"):
-        yield (
-            "slowest node",
-            f"{last.name}: {last.cpu_s:.1f} CPU s, {last.idle_s:.1f} idle, {last.stolen_s:.1f} stolen",
-        )
 
 
 def table(nodes: Sequence[NodeFigures]) -> Iterator[str]:

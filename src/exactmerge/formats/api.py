@@ -346,6 +346,7 @@ class Usage(Struct, frozen=True):
         str, float
     ] = {}  # when it last took in a `byte` of an upload, and ended an `upload`, `sum` or `result`
     time: float | None = None  # by its clock; 0.7.0 does not say
+    core_s: dict[str, float] = {}  # how the cores that it may use have spent their time, whatever ran on them
 
 
 class NodeStatus(Struct, frozen=True):

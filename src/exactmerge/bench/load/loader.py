@@ -168,6 +168,8 @@ class Loader:
             await together(following.values())
             runs = sorted((site.run for site in sites), key=lambda run: run.site)
             link.send(Load(runs, time.process_time() - began_cpu_s, self._longest_stall_s, self._behind_s))
+            if not self._plan.no_pause:
+                link.send([])
 
         try:
             if self._plan.ordered:

@@ -38,12 +38,12 @@ class MeteredSite(Site):
     """Keeps what its progress bars would show."""
 
     sent_bytes = received_bytes = 0
-    last_byte_at = 0.0
+    coded_at = last_byte_at = 0.0
 
     @contextmanager
     def progress_bar(self, label: str, total: int) -> Iterator[Progress | None]:
         if label == "upload":
-            self.sent_bytes = total
+            self.sent_bytes, self.coded_at = total, time.time()
         yield self._note_arrival if label == "download" else None
 
     def _note_arrival(self, size: int) -> None:
@@ -99,6 +99,7 @@ class RealSite:
             run, "upload", lambda: asyncio.to_thread(self._site.push_factors, records, examples, self._stamp)
         )
         run.upload, run.sent_bytes = run.receipt.upload if run.receipt else "", self._site.sent_bytes
+        run.coding_s = max(0.0, self._site.coded_at - run.trained_at)
 
     async def _wait(self, after: int) -> None:
         async with self._plan.connect(self._access, self._token) as transport:
@@ -128,6 +129,8 @@ class RealSite:
             run.calls += [Call("wait", "done", waited_from, began), Call("download", "done", began, site.last_byte_at)]
             run.holds, run.received_bytes = holds, site.received_bytes
         link.send(Pull(self._rank, began, ended, holds, cpu_s, peak_bytes, site.last_byte_at, own, run))
+        if not self._plan.no_pause:
+            link.send([])
 
     def _take(self) -> None:
         if self._plan.site_weights == "folders":

@@ -1,6 +1,7 @@
 """What every handler can reach."""
 
 import asyncio
+import os
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -41,6 +42,18 @@ from exactmerge.server.workers import Workers, memory_of
 # For the witness to be saved. An admin must be able to drain a node whose disk hangs, and sites to read from it.
 ANSWER_WAITS_S = 2.0
 ALONE = "no other node has answered, so this one cannot tell whether the ledger was rolled back while it was away"
+
+
+def _core_times() -> dict[str, float]:
+    allowed = os.sched_getaffinity(0)
+    cores = [times for core, times in enumerate(psutil.cpu_times(percpu=True)) if core in allowed]
+    return {
+        "computing": sum(core.user + core.nice for core in cores),
+        "in the kernel": sum(core.system + core.irq + core.softirq for core in cores),
+        "stolen": sum(core.steal for core in cores),
+        "waiting for the disk": sum(core.iowait for core in cores),
+        "idle": sum(core.idle for core in cores),
+    }
 
 
 @dataclass
@@ -179,4 +192,5 @@ class Services:
             stolen_s=times.steal,
             ended_at=dict(meters.ended_at),
             time=host.wall(),
+            core_s=_core_times(),
         )
