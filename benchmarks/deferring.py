@@ -111,6 +111,7 @@ class Matrix:
         tile.baseline = done.baseline or baseline_of(tile.original, tile.residual, tile.grid, *inputs[4:])
         self.count("kB spill", len(coded or b"") / 1e3)
         self.count("kB patch", len(done.pieces.get("patch", done.pieces.get("grid", b""))) / 1e3)
+        self.count("MB baseline", tile.baseline.nbytes / 1e6 if tile.baseline else 0)
         self.count("deferred", tile.is_deferred / len(self.tiles))
 
     def merged(self, tile):

@@ -95,6 +95,16 @@ def test_tiles_on_other_nodes_spill_on_the_heads_basis(held, crowd):
     assert [tile.spill is not None for tile in matrix.tiles] == [bool(held or not crowd)] * 3
 
 
+@pytest.mark.parametrize(("count", "is_stacked"), [(24, True), (32, True), (33, False), (60, False)])
+def test_a_large_matrix_keeps_32_sites_stacked(count, is_stacked):
+    rng = np.random.default_rng(10)
+    head = twin.random_head(rng, (2048, 2050))
+    sites = [(trained(rng, head, 16, drift=0.1), int(rng.integers(1, 100))) for _ in range(count)]
+    mean, exact = twin.merge(sites, head, sum(weight for _, weight in sites)), mean_update(sites, head)
+    assert (mean.dense is None) == is_stacked
+    assert size(mean.update - exact) < 1e-12 * size(exact)
+
+
 def test_a_spill_is_the_same_however_the_mean_was_shared_among_sites():
     """Their components are equally strong and orthogonal, so an SVD could well return each site's own."""
     rng = np.random.default_rng(3)
@@ -121,7 +131,7 @@ def test_the_terms_add_up_to_the_errors_of_the_starts_that_sites_make(dtype, ins
     head, basis, move = next_move(matrix, sites)
     baseline, spilled = tile.baseline, spill_for(move, basis, tile.baseline.lag)
     (draws,), claim = baseline.batches, claim_for(baseline, move, head, spilled)
-    terms = claim.sums(draws, np.ones(len(draws.positions)))[0]
+    terms = claim.sums(draws, np.ones(len(draws)))[0]
 
     matrix.head, tile.spill, tile.shared = head, spilled.spill, tile.shared._replace(grid=tile.grid)
     tile.residual = fold_tile(tile.original, tile.residual, tile.grid, move, head, dtype, 0).pieces["residual"]
@@ -146,8 +156,7 @@ def test_no_term_is_over_its_bound_and_their_known_parts_cancel(move, is_uneven)
     exact, sampled = (claim_for(one, move, head, spilled) for one in (whole, replace(whole, is_whole=False)))
     (draws,), ones = whole.batches, np.ones(64 * 80)
     for at in range(64 * 80):
-        one = baselines.Draws(*(column[at : at + 1] for column in draws))
-        assert sampled.sums(one, ones[:1])[0].max() <= sampled.top * whole.floor * float(one.bounds[0])
+        assert sampled.sums(draws[at : at + 1], ones[:1])[0].max() <= sampled.top * whole.floor * draws["bound"][at]
     spare, less = (claim.limits - claim.sums(draws, ones)[0] for claim in (exact, sampled))
     assert (less <= spare + 1e-9 * np.abs(spare)).all()
     assert less == pytest.approx(spare, rel=0.01, abs=0.01 * whole.squares)
@@ -158,14 +167,14 @@ def test_entries_are_drawn_by_their_bounds_in_every_batch():
     original = (0.02 * rng.standard_normal((1200, 1001))).astype(BFLOAT16)
     original[601, 3], original[1100:] = 20, original[1100:] * 3  # The first guess of the total misses that weight.
     found = baseline_of(original, b"", None, first_head(1200, 1001, 1, 0), BFLOAT16, 0)
-    assert baselines.LEAST_DRAWS < sum(len(draws.positions) for draws in found.batches) < baselines.MOST_DRAWS
+    assert baselines.LEAST_DRAWS < sum(len(draws) for draws in found.batches) < baselines.MOST_DRAWS
     sizes, units = np.abs(wide(original)) / 128, np.ldexp(1 / 256, np.frexp(wide(original))[1])
     chances = ((sizes**2 + units**2 / 2) / found.floor + 1).ravel() / found.bounds
     assert chances.sum() == pytest.approx(1)
     for draws in found.batches:
         for part in (range(601 * 1001 + 3, 601 * 1001 + 4), range(1100 * 1001, 1200 * 1001), range(500_000)):
-            expected = len(draws.positions) * chances[part.start : part.stop].sum()
-            count = np.count_nonzero((part.start <= draws.positions) & (draws.positions < part.stop))
+            expected = len(draws) * chances[part.start : part.stop].sum()
+            count = np.count_nonzero((part.start <= draws["position"]) & (draws["position"] < part.stop))
             assert abs(count - expected) < 7 * math.sqrt(expected)
 
 

@@ -28,6 +28,8 @@
 #ifdef __x86_64__
 #include <immintrin.h>
 
+#include "native/spill_vnni.h"
+
 #define SET avx2
 #define TARGET __attribute__((target("avx2,fma")))
 #define LANES 4
@@ -176,18 +178,31 @@ static int take_grid(Grid *grid, const Py_buffer *buffers, Size rows, Size colum
 /* A float32 sum of the tail would itself be off by a few units of float32. */
 static int needs_precise_tail(Kind out_kind) { return out_kind >= F32; }
 
+static int multiplies_bytes(void) {
+#ifdef __x86_64__
+    return kernels == &kernels_avx512 && __builtin_cpu_supports("avx512vnni");
+#else
+    return 0;
+#endif
+}
+
+static PyObject *has_byte_products(PyObject *self, PyObject *unused) { return PyBool_FromLong(multiplies_bytes()); }
+
 static PyObject *fold(PyObject *self, PyObject *args) {
     Py_buffer buffers[9], *base = buffers + 5, *out = buffers + 6, *spilled = buffers + 7;
-    Panels tail, spill;
+    Panels tail;
+    Spill spill;
     Grid grid;
     int kind, out_kind, clipped = 0;
     unsigned int matrix;
-    if (!PyArg_ParseTuple(args, PANELS PANELS "(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers), PANELS_INTO(spill, spilled),
-                          GRID_INTO(grid, buffers + 2), base, &kind, out, &out_kind, &matrix))
+    if (!PyArg_ParseTuple(args, PANELS "(" PANELS "f)(z*z*z*p)y*iw*iI", PANELS_INTO(tail, buffers),
+                          PANELS_INTO(spill.factors, spilled), &spill.step, GRID_INTO(grid, buffers + 2), base, &kind,
+                          out, &out_kind, &matrix))
         return NULL;
     const int precise = needs_precise_tail(out_kind);
     int fits = take_panels(&tail, buffers, buffers + 1, precise ? F64 : F32) &&
-               take_panels(&spill, spilled, spilled + 1, F32) && spill.rows == tail.rows && spill.columns == tail.columns &&
+               take_panels(&spill.factors, spilled, spilled + 1, F32) && spill.factors.rows == tail.rows &&
+               spill.factors.columns == tail.columns && (!spill.step || multiplies_bytes()) &&
                take_grid(&grid, buffers + 2, tail.rows, tail.columns, matrix) &&
                holds(base, tail.rows * tail.columns, kind) && holds(out, tail.rows * tail.columns, out_kind);
     if (fits) {
@@ -386,30 +401,29 @@ static PyObject *sample(PyObject *self, PyObject *args) {
 }
 
 static PyObject *weigh(PyObject *self, PyObject *args) {
-    Py_buffer buffers[10], *base = buffers + 5, *residual = buffers + 6, *on_grid = buffers + 7, *units = buffers + 8,
-                           *bounds = buffers + 9;
+    Py_buffer buffers[9], *base = buffers + 5, *residual = buffers + 6, *points = buffers + 7, *entries = buffers + 8;
     Panels head;
     Grid grid;
     Weighing job = {0};
     int kind;
-    unsigned int matrix, first;
-    if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)(y*iy*)(ddd)(w*w*w*)II", PANELS_INTO(head, buffers),
+    unsigned int matrix;
+    if (!PyArg_ParseTuple(args, PANELS "(z*z*z*p)(y*iy*)(ddd)z*w*II", PANELS_INTO(head, buffers),
                           GRID_INTO(grid, buffers + 2), base, &kind, residual, &job.unit, &job.least_normal, &job.floor,
-                          on_grid, units, bounds, &matrix, &first))
+                          points, entries, &matrix, &job.first))
         return NULL;
-    if (!take_panels(&head, buffers, buffers + 1, F32)) return finish(buffers, 10, 0);
-    const Size count = head.rows * head.columns;
-    if (!take_grid(&grid, buffers + 2, head.rows, head.columns, matrix) || !holds(base, count, kind) ||
-        !holds(residual, count, F64) || !holds(on_grid, count, F64) || !holds(units, count, F32) || !holds(bounds, count, F32))
-        return finish(buffers, 10, 0);
+    job.room = entries->len / sizeof(Entry);
+    if (!take_panels(&head, buffers, buffers + 1, F32) || !take_grid(&grid, buffers + 2, head.rows, head.columns, matrix) ||
+        !holds(base, head.rows * head.columns, kind) || !holds(residual, head.rows * head.columns, F64) ||
+        (points->buf && !holds(points, job.room, F64)))
+        return finish(buffers, 9, 0);
     job.base = base->buf, job.kind = kind, job.residual = residual->buf;
-    job.on_grid = on_grid->buf, job.units = units->buf, job.bounds = bounds->buf;
-    grid.key = dither_from(grid.key, first);
+    job.points = points->buf, job.entries = entries->buf;
+    grid.key = dither_from(grid.key, job.first);
     Py_BEGIN_ALLOW_THREADS
     kernels->weigh(&head, &grid, &job);
     Py_END_ALLOW_THREADS
-    release(buffers, 10);
-    return Py_BuildValue("dd", job.errors, job.squares);
+    release(buffers, 9);
+    return Py_BuildValue("dddn", job.errors, job.squares, job.bounds, job.drawn);
 }
 
 /* Places arrive as the tuple (rows, columns), of a matrix with this shape. */
@@ -601,6 +615,7 @@ static PyMethodDef methods[] = {
     {"multiply", multiply, METH_VARARGS, NULL},
     {"add_product", add_product, METH_VARARGS, NULL},
     {"instruction_sets", instruction_sets, METH_NOARGS, NULL},
+    {"has_byte_products", has_byte_products, METH_NOARGS, NULL},
     {"use", use, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

@@ -24,7 +24,15 @@ def narrow(
     values: Array, kind: int, change: Array | None, out: Array, out_kind: int, count: int, matrix: int, first: int, /
 ) -> None: ...
 def fold(
-    tail: Panels, spill: Panels, grid: Grid, base: Array, kind: int, out: Array, out_kind: int, matrix: int, /
+    tail: Panels,
+    spill: tuple[Panels, float],
+    grid: Grid,
+    base: Array,
+    kind: int,
+    out: Array,
+    out_kind: int,
+    matrix: int,
+    /,
 ) -> None: ...
 def fold_at(
     grid: Grid, positions: Array, base: Array, kind: int, out: Array, out_kind: int, matrix: int, /
@@ -69,12 +77,13 @@ def weigh(
     grid: Grid,
     weights: tuple[Array, int, Array],  # base, kind, residual
     sizes: tuple[float, float, float],  # unit, least normal, the bounds' floor
-    out: tuple[Array, Array, Array],  # the grid's values, units, bounds
+    points: Array | None,
+    entries: Array,
     matrix: int,
     first: int,
     /,
-) -> tuple[float, float]:
-    """The sums of the squares of the grid's errors, and of the units."""
+) -> tuple[float, float, float, int]:
+    """The sums of the squared errors of the grid, of the squared units and of the bounds, and the entries drawn."""
 
 def add_entries(
     places: tuple[Array, Array], left: Array, right: Array, depth: int, item_bytes: int, out: Array, /
@@ -95,6 +104,9 @@ def multiply(panels: Panels, depth: int, first_row: int, last_row: int, total: A
 def add_product(factors: Panels, total: Array, scale: float, plus: Array | None, step: float, /) -> float: ...
 def instruction_sets() -> list[str]:
     """Those that this processor has. The last is the fastest, and is in use from the start."""
+
+def has_byte_products() -> bool:
+    """Whether the instruction set in use has AVX-512 VNNI."""
 
 def use(name: str, /) -> None:
     """Switch instruction sets, to compare them."""

@@ -88,7 +88,7 @@ def survey(
     original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float = 0.0, spread: Spread = map
 ) -> Survey:
     """The steps leave room for an `allowance`, which is added to the norm of a start's error."""
-    if dtype.itemsize == 2 and _is_slight(head, original):
+    if dtype.itemsize == 2 and not felt_part(head, original).rank:
         head = Head(head.b[:, :0], head.a[:0])
     info = finfo(dtype)  # type: ignore[no-untyped-call]
     unit, least, panels = float(info.eps), float(info.smallest_normal), head_panels(head, 0, np.float32)
@@ -111,11 +111,14 @@ def survey(
     return Survey(unit**2 * squares, chance, allowed, steps, head.rank > 0)
 
 
-def _is_slight(head: Head, original: Array) -> bool:
+def felt_part(head: Head, original: Array) -> Head:
+    """The first components, without those that are too slight together to change the weights' units much."""
     b, a = head.b.astype(np.float32), head.a.astype(np.float32)
-    squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) @ np.einsum("kj,kj->k", a, a, dtype=np.float64)
+    squares = np.einsum("ik,ik->k", b, b, dtype=np.float64) * np.einsum("kj,kj->k", a, a, dtype=np.float64)
     some = original[:: math.ceil(len(original) / 64), :: math.ceil(original.shape[1] / 64)].astype(np.float64)
-    return bool(squares <= original.size * (SLIGHT_HEAD * np.median(np.abs(some))) ** 2)
+    slight = squares[::-1].cumsum() <= original.size * (SLIGHT_HEAD * np.median(np.abs(some))) ** 2
+    count = head.rank - np.count_nonzero(slight)
+    return Head(head.b[:, :count], head.a[:count])
 
 
 def _steps(by_row: Array, by_column: Array, squared_error: float, coarsest: float) -> Steps:

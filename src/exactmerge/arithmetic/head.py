@@ -92,15 +92,16 @@ def leading_by_grams(target: Thin, head: Head) -> Leading | None:
     if target.left.depth < head.rank:
         return None
     try:
-        squares, left, right = target.spectrum()
+        spectrum = target.spectrum()
     except np.linalg.LinAlgError:
         return None
+    squares, first = spectrum.squares, slice(head.rank)
     if not squares[head.rank - 1] > SHIFT * max(squares.sum(), 1e-3 * target.reach() ** 2):
         return None
-    a = target.right.mixed(right[: head.rank] / squares[: head.rank, None])
-    signs = _signs(a, head.a.astype(np.float32))[:, None]
-    a *= signs
-    return Leading(target.left.mixed(left[: head.rank] * signs).T, a, math.sqrt(squares[head.rank :].sum()))
+    a = spectrum.rows(first)
+    signs = _signs(a, head.a.astype(np.float32))
+    a *= signs[:, None]
+    return Leading(spectrum.columns(first, signs), a, math.sqrt(squares[head.rank :].sum()))
 
 
 def leading(factors: Factored, dense: Dense, probed: Probed, head: Head, seed: int, spread: Spread) -> Leading | None:
@@ -252,7 +253,7 @@ def orthonormal(rows: Float64Matrix) -> Float64Matrix:
 
 def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) -> Head:
     """`norm * b` and `a` in bfloat16, no finer than is worth sending."""
-    strengths = np.linalg.norm(b, axis=0)
+    strengths = np.sqrt(np.einsum("ik,ik->k", b, b))
     held = float(strengths @ strengths)
     cheapest = _cheapest_error(max(1 - held, 0.0), b.size + a.size, len(b) * a.shape[1], scale.shared_step / norm)
     largest = min((HEAD_ERROR_OF_UPDATE * scale.update_norm / norm) ** 2, HEAD_ERROR_OF_HEAD**2 * held)
@@ -263,7 +264,7 @@ def _published(b: Float64Matrix, a: Float64Matrix, norm: float, scale: Scale) ->
     while True:
         of_b, of_a = _nearest_powers(step * norm), _nearest_powers(step / np.maximum(strengths, step / coarsest))
         if b.size * (of_b / norm) ** 2 + a.shape[1] * np.sum((of_a * strengths) ** 2) <= 12 * most:
-            return Head(_on_grid(b * norm, of_b), _on_grid(a, of_a[:, None]))
+            return Head(_on_grid(b, of_b, norm), _on_grid(a, of_a[:, None]))
         step *= 0.9
 
 
@@ -290,10 +291,11 @@ def _nearest_powers(steps: Array | float) -> Array:
     return powers
 
 
-def _on_grid(factor: Float64Matrix, powers: Array) -> Array:
-    """Multiples of these powers of two. The codec finds such a grid by itself."""
-    counts = factor * (1 / powers)
-    rounded: Array = np.multiply(np.rint(counts, out=counts), powers, out=counts).astype(np.float32)
-    rounded *= np.abs(rounded) >= LEAST_FACTOR  # A site's fold would pass over less, so the residual takes it.
+def _on_grid(factor: Float64Matrix, powers: Array, scale: float = 1.0) -> Array:
+    """Scaled, in multiples of these powers of two. The codec finds such a grid by itself."""
+    rounded: Array = np.multiply(factor, scale / powers, out=np.empty_like(factor, np.float32), casting="same_kind")
+    np.multiply(np.rint(rounded, out=rounded), powers.astype(np.float32), out=rounded)
+    if powers.min() < LEAST_FACTOR:  # A site's fold would pass over less, so the residual takes it.
+        rounded *= np.abs(rounded) >= LEAST_FACTOR
     rounded += 0.0  # No -0, which would cost a bit.
-    return rounded.astype(BFLOAT16, order="C")
+    return np.ascontiguousarray(rounded.astype(BFLOAT16).view(np.uint16)).view(BFLOAT16)

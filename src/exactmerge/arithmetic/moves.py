@@ -41,10 +41,9 @@ class Panelled:
 class Turn(Panelled):
     """From a matrix's target, as far as that is in factors, to one next head."""
 
-    def __init__(self, target: Factored, thin: Thin, following: Head) -> None:
-        less = [((following.b.view(np.uint16) ^ 0x8000).view(following.b.dtype), following.a)]
-        super().__init__(target.plus(less))
-        self.following, self.thin = following, thin.plus(less)
+    def __init__(self, target: Thin, following: Head) -> None:
+        self.following, self.thin = following, target.plus([(-following.b.astype(np.float32), following.a)])
+        super().__init__(self.thin.factored())
 
 
 class Measured(NamedTuple):

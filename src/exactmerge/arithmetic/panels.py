@@ -67,10 +67,18 @@ def head_panels(head: Head, first: int, dtype: DTypeLike) -> Panels:
     return Panels(left, right, len(head.b), head.a.shape[1], head.rank - first)
 
 
-def spill_panels(spill: Spill) -> Panels:
+def spill_panels(spill: Spill) -> tuple[Panels, float]:
+    """In float32 with a step of 0, or else as native/spill_vnni.h takes them."""
+    if _kernels.has_byte_products():
+        (rows, components), columns = spill.b.shape, spill.a.shape[1]
+        b, a = (np.zeros((length, padded(components, 4) + 4), np.int8) for length in (rows, columns))
+        b[:, :components], a[:, :components] = spill.b, spill.a.T ^ np.int8(-128)
+        b.view(np.int32)[:, -1] = -128 * spill.b.sum(axis=1, dtype=np.int32)
+        words = in_panels(b.view(np.int32), PANEL_ROWS, np.int32), in_panels(a.view(np.int32), PANEL_COLUMNS, np.int32)
+        return Panels(*words, rows, columns, b.shape[1] // 4), spill.step
     left, right = in_panels(spill.b, PANEL_ROWS), in_panels(spill.a.T, PANEL_COLUMNS)
     left *= spill.step
-    return Panels(left, right, len(spill.b), spill.a.shape[1], len(spill.a))
+    return Panels(left, right, len(spill.b), spill.a.shape[1], len(spill.a)), 0.0
 
 
 def add_product(

@@ -67,7 +67,7 @@ def fold_tail(
         tail = _tail_panels(head, start_rank, dtype)
     out = empty(base.shape, dtype)
     steps = grid.for_kernels() if grid else NO_GRID
-    spilled = spill_panels(spill) if spill else empty_panels(rows, columns, 0)
+    spilled = spill_panels(spill) if spill else (empty_panels(rows, columns, 0), 0.0)
     _kernels.fold(tail, spilled, steps, base, KINDS[base.dtype], out, KINDS[dtype], matrix)
     return out
 

@@ -13,7 +13,7 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import SCALES, Grid, Placing, Shared, Steps, place, survey
+from exactmerge.arithmetic.grid import SCALES, Grid, Placing, Shared, Steps, felt_part, place, survey
 from exactmerge.arithmetic.rounding import dense_base, fold_errors, fold_tail
 from exactmerge.arithmetic.sampling import by_sample
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, Residual, strips
@@ -167,7 +167,7 @@ def for_later(
 ) -> Grid | None:
     """The residual's grid for the next version's starts, which are checked then. None if its counts would overflow."""
     placing = last and Placing(residual, last.steps, last.cells, matrix)
-    surveyed = survey(original, placing or residual, head, dtype, 0.0, spread)
+    surveyed = survey(original, placing or residual, felt_part(head, original), dtype, 0.0, spread)
     if last and placing and surveyed.steps.size < OUTGROWN * last.steps.size:
         grid, error = placing.finish(spread)
         if error <= surveyed.limit:

@@ -36,7 +36,7 @@ def baseline_of(
     spread: Spread = map,
 ) -> Baseline | None:
     """Of a tile with this exact residual, its grid and its rows of the head. None if the next round cannot defer it."""
-    if dtype.itemsize > 2 or (len(residual) and not grid):
+    if dtype.itemsize > 2 or original.itemsize > 4 or (len(residual) and not grid):
         return None
     values = open_residual(residual, original.shape) if len(residual) else None
     return draw(original, values, grid, head, dtype, dither, spread)

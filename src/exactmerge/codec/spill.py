@@ -5,7 +5,7 @@ import struct
 
 import numpy as np
 
-from exactmerge.arithmetic.types import Array, Spill
+from exactmerge.arithmetic.types import BFLOAT16, Array, Spill
 from exactmerge.codec.framing import as_columns, split_header
 from exactmerge.codec.head import decode_components, encode_components
 from exactmerge.errors import Damaged
@@ -44,9 +44,17 @@ def decode_spill(data: Buffer, rows: int, basis: Array) -> Spill | None:
     return Spill(as_columns(_decode_counts(stream, components, rows, Spill.LARGEST_B)), basis, step)
 
 
+def reach_of_spill(data: Buffer) -> float:
+    """No less than the size of any of a tile's values, by its header alone."""
+    if not len(data):
+        return 0.0
+    (components, _, step), _ = split_header(data, _SPILL, VERSION, "spill")
+    return float(components * step * Spill.LARGEST_A * Spill.LARGEST_B)
+
+
 def _encode_counts(components: Array) -> bytes:
     """As a head's factor, whose code finds the scale of each component and of each position."""
-    return encode_components((components.astype(np.float32, order="C").view(np.uint32) >> 16).astype(np.uint16))
+    return encode_components(np.ascontiguousarray(components).astype(np.float32).astype(BFLOAT16))
 
 
 def _decode_counts(stream: memoryview, components: int, length: int, largest: int) -> Array:

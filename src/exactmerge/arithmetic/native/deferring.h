@@ -1,27 +1,46 @@
 /* The check of a start that has the last version's grid. spills/checking.py has the argument. Part of loops.h. */
 
-/* One row of a strip, whose head's product is in `merged`. */
-TARGET INLINE void OWN(weigh_line)(const Grid *grid, Weighing *job, Size row, Size first, double *restrict merged) {
+/* One row of a strip, whose head's product is in `units`. Entries are drawn at the points of a Poisson process. */
+TARGET INLINE void OWN(weigh_line)(const Grid *grid, Weighing *job, Size row, Size first, const int count,
+                                   double *restrict units) {
     double base[STRIP] __attribute__((aligned(64))), missed[STRIP] __attribute__((aligned(64)));
-    const int count = (int)least(STRIP, grid->columns - first);
-    const Size entry = row * grid->columns + first, bytes = ITEM_BYTES[job->kind];
+    double on_grid[STRIP] __attribute__((aligned(64))), bounds[STRIP] __attribute__((aligned(64)));
+    const Size entry = row * grid->columns + first, bytes = ITEM_BYTES[job->kind], length = padded(count, LANES);
     const AnyDouble *restrict residual = job->residual + entry;
-    double *restrict on_grid = job->on_grid + entry;
-    float *restrict units = job->units + entry, *restrict bounds = job->bounds + entry;
     const double unit = job->unit, least_normal = job->least_normal, scale = 1 / job->floor;
     prefetch(job->base + (entry + STRIP) * bytes, STRIP * bytes);
     prefetch((const char *)(residual + STRIP), STRIP * sizeof *residual);
     OWN(widen)(job->base + entry * bytes, job->kind, count, base);
-    memset(on_grid, 0, count * sizeof *on_grid);
+    for (int i = 0; i < count; i++) on_grid[i] = 0;
     if (grid->cells.values) OWN(add_grid)(grid, row, first, count, on_grid);
     for (int i = 0; i < count; i++) {
         missed[i] = on_grid[i] - residual[i];
-        units[i] = (float)(merged[i] = unit * power_of(merged[i] + base[i] + residual[i], least_normal));
+        units[i] = unit * power_of(units[i] + base[i] + residual[i], least_normal);
         const double reach = fabs(missed[i]) + unit * (fabs(base[i] + on_grid[i]) + least_normal);
-        bounds[i] = (float)((reach * reach + merged[i] * merged[i] / 2) * scale + 1);
+        bounds[i] = (reach * reach + units[i] * units[i] * 0.5) * scale + 1;
     }
-    job->errors += OWN(squares)((const char *)missed, F64, count);
-    job->squares += OWN(squares)((const char *)merged, F64, count);
+    for (int i = count; i < length; i++) missed[i] = units[i] = bounds[i] = 0;
+    Doubles errors = {0}, squares = {0}, by_lane = {0};
+    for (int i = 0; i < length; i += LANES) {
+        errors += AT(Doubles, missed + i) * AT(Doubles, missed + i);
+        squares += AT(Doubles, units + i) * AT(Doubles, units + i);
+        by_lane += AT(Doubles, bounds + i);
+    }
+    const double before = job->bounds;
+    job->errors += OWN(sum_of)(errors), job->squares += OWN(sum_of)(squares), job->bounds += OWN(sum_of)(by_lane);
+
+    for (int at = 0; job->drawn < job->room; at++) {
+        if (job->points) {
+            double left = job->points[job->drawn] - before;
+            if (!(job->points[job->drawn] < job->bounds)) return;
+            for (at = 0; at < least(LANES, count) - 1 && left >= by_lane[at]; at++) left -= by_lane[at];
+            for (; at + LANES < count && left >= bounds[at]; at += LANES) left -= bounds[at];
+        } else if (at == count) {
+            return;
+        }
+        job->entries[job->drawn++] = (Entry){on_grid[at], job->first + (uint32_t)(entry + at), (float)base[at],
+                                             (float)missed[at], (float)units[at], (float)bounds[at]};
+    }
 }
 
 TARGET static void OWN(weigh)(const Panels *head, const Grid *grid, Weighing *job) {
@@ -29,8 +48,13 @@ TARGET static void OWN(weigh)(const Panels *head, const Grid *grid, Weighing *jo
     for (Size row = 0; row < head->rows; row += PANEL_ROWS)
         for (Size first = 0; first < head->columns; first += STRIP) {
             OWN(head_strip)(head, 0, 0, row, first, product);
-            for (Size line = 0; line < least(PANEL_ROWS, head->rows - row); line++)
-                OWN(weigh_line)(grid, job, row + line, first, product + line * STRIP);
+            for (Size line = 0; line < least(PANEL_ROWS, head->rows - row); line++) {
+                if (first + STRIP <= head->columns) {
+                    OWN(weigh_line)(grid, job, row + line, first, STRIP, product + line * STRIP);
+                } else {
+                    OWN(weigh_line)(grid, job, row + line, first, (head->columns - first) % STRIP, product + line * STRIP);
+                }
+            }
         }
 }
 

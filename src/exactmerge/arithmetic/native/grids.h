@@ -79,19 +79,25 @@ TARGET static int OWN(fold_line)(const Grid *grid, const Narrowing *job, Size ro
 }
 
 /* Adds one panel of rows by one strip of columns of a spill. Its own sums are exact, whatever their order. */
-TARGET static void OWN(add_spill)(const Panels *spill, Size row, Size first, float lines[][STRIP]) {
+TARGET static void OWN(add_spill)(const Spill *spill, Size row, Size first, float lines[][STRIP]) {
+#if LANES == 8
+    if (spill->step) {
+        add_spill_vnni(spill, row, first, lines);
+        return;
+    }
+#endif
     float tile[PANEL_ROWS][PANEL_COLUMNS] __attribute__((aligned(64)));
-    const Size depth = spill->capacity;
-    for (Size column = 0; column < least(STRIP, spill->columns - first); column += PANEL_COLUMNS) {
-        const float *right = (float *)spill->right + (first + column) * depth;
-        OWN(tile)((float *)spill->left + row * depth, right, depth, (float *)tile, PANEL_COLUMNS);
+    const Size depth = spill->factors.capacity;
+    for (Size column = 0; column < least(STRIP, spill->factors.columns - first); column += PANEL_COLUMNS) {
+        const float *right = (float *)spill->factors.right + (first + column) * depth;
+        OWN(tile)((float *)spill->factors.left + row * depth, right, depth, (float *)tile, PANEL_COLUMNS);
         for (int i = 0; i < PANEL_ROWS; i++)
             for (int j = 0; j < PANEL_COLUMNS; j++) lines[i][column + j] += tile[i][j];
     }
 }
 
 /* One panel of rows by one full strip of columns, from bfloat16 to bfloat16. */
-TARGET static int OWN(fold_in_float32)(const Panels *tail, const Panels *spill, const Grid *grid, const Narrowing *job,
+TARGET static int OWN(fold_in_float32)(const Panels *tail, const Spill *spill, const Grid *grid, const Narrowing *job,
                                        Size row, Size first) {
     float lines[PANEL_ROWS][STRIP] __attribute__((aligned(64))), steps[STRIP] __attribute__((aligned(64))) = {0};
     const Size depth = tail->capacity;
@@ -99,13 +105,13 @@ TARGET static int OWN(fold_in_float32)(const Panels *tail, const Panels *spill, 
         const float *right = (float *)tail->right + (first + column) * depth;
         OWN(tile)((float *)tail->left + row * depth, right, depth, (float *)lines + column, STRIP);
     }
-    if (!depth) memset(lines, 0, spill->capacity ? sizeof lines : sizeof lines[0]);
-    if (spill->capacity) OWN(add_spill)(spill, row, first, lines);
+    if (!depth) memset(lines, 0, spill->factors.capacity ? sizeof lines : sizeof lines[0]);
+    if (spill->factors.capacity) OWN(add_spill)(spill, row, first, lines);
     if (grid->cells.values)
         for (int i = 0; i < STRIP; i++) steps[i] = (float)grid->column_steps[first + i];
     int clipped = 0;
     for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++) {
-        const float *line = lines[depth || spill->capacity ? i : 0];
+        const float *line = lines[depth || spill->factors.capacity ? i : 0];
         if (grid->centred && OWN(fold_bfloat16)(grid, job, line, steps, row + i, first, 1)) continue;
         if (!grid->centred && OWN(fold_bfloat16)(grid, job, line, steps, row + i, first, 0)) continue;
         double change[STRIP] __attribute__((aligned(64)));
@@ -115,14 +121,14 @@ TARGET static int OWN(fold_in_float32)(const Panels *tail, const Panels *spill, 
     return clipped;
 }
 
-TARGET static int OWN(fold_strip)(const Panels *tail, const Panels *spill, int precise, const Grid *grid,
+TARGET static int OWN(fold_strip)(const Panels *tail, const Spill *spill, int precise, const Grid *grid,
                                   const Narrowing *job, Size row, Size first) {
     if (job->kind == BF16 && job->out_kind == BF16 && first + STRIP <= tail->columns)
         return OWN(fold_in_float32)(tail, spill, grid, job, row, first);
     double product[PANEL_ROWS * STRIP] __attribute__((aligned(64)));
     int clipped = 0;
     OWN(head_strip)(tail, 0, precise, row, first, product);
-    if (spill->capacity) {
+    if (spill->factors.capacity) {
         float spilled[PANEL_ROWS][STRIP] __attribute__((aligned(64))) = {{0}};
         OWN(add_spill)(spill, row, first, spilled);
         for (Size i = 0; i < least(PANEL_ROWS, tail->rows - row); i++)
@@ -136,7 +142,7 @@ TARGET static int OWN(fold_strip)(const Panels *tail, const Panels *spill, int p
     return clipped;
 }
 
-TARGET static int OWN(fold)(const Panels *tail, const Panels *spill, int precise, const Grid *grid, const Narrowing *job) {
+TARGET static int OWN(fold)(const Panels *tail, const Spill *spill, int precise, const Grid *grid, const Narrowing *job) {
     const Size band = 8 * STRIP; /* of columns, whose part of the right factor stays in the second-level cache */
     int clipped = 0;
     for (Size left = 0; left < tail->columns; left += band)

@@ -59,6 +59,11 @@ typedef struct {
     Size rows, columns, capacity;
 } Panels;
 
+typedef struct {
+    Panels factors;
+    float step; /* of counts as spill_vnni.h has them, or 0 for float32 factors */
+} Spill;
+
 /* One site's factors, which may be unaligned, and all that they are added to. */
 typedef struct {
     const char *b, *a;
@@ -165,16 +170,25 @@ typedef struct {
     double *scratch; /* zeroed: 5 * sampling_room(ranks) */
 } Sampling;
 
-/* A version's dense weights, as the check of the next one's starts needs them. */
+/* ENTRY in spills/baseline.py. */
+typedef struct __attribute__((packed)) {
+    double on_grid;
+    uint32_t position;
+    float base, error, unit, bound;
+} Entry;
+
+/* Some rows of a version's dense weights, from which entries are drawn for the check of the next one's starts. */
 typedef struct {
     const char *base;
     Kind kind;
     const AnyDouble *residual;
+    uint32_t first;            /* the position of their first entry in its tile */
     double unit, least_normal; /* of the starts' kind */
     double floor;              /* is added to each bound, and is the bounds' unit */
-    double *on_grid;           /* for each entry, like the next two */
-    float *units, *bounds;
-    double errors, squares; /* the sums of the squares of the grid's errors, and of the units */
+    const AnyDouble *points;   /* rising, along all bounds. With none, every entry is drawn. */
+    Entry *entries;
+    Size room, drawn;
+    double errors, squares, bounds; /* sums: of the squares of the grid's errors and of the units, and of the bounds */
 } Weighing;
 
 typedef struct {
@@ -205,7 +219,7 @@ typedef struct {
     void (*stack)(const Panels *panels, const Site *site);
     void (*multiply)(const Panels *panels, Size depth, Size first_row, Size last_row, double *total, int keep);
     double (*add_product)(const Panels *factors, double *total, double scale, const char *plus, double step);
-    int (*fold)(const Panels *tail, const Panels *spill, int precise, const Grid *grid, const Narrowing *job);
+    int (*fold)(const Panels *tail, const Spill *spill, int precise, const Grid *grid, const Narrowing *job);
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);

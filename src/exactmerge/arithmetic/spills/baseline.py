@@ -5,14 +5,14 @@ It is made off the clock, and is a hundredth of the size of the weights that it 
 
 import math
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.grid import NO_GRID, Grid
+from exactmerge.arithmetic.grid import NO_GRID, Grid, felt_part
 from exactmerge.arithmetic.panels import KINDS, head_panels
 from exactmerge.arithmetic.sampling import uniform
 from exactmerge.arithmetic.strips import Residual, strips
@@ -25,19 +25,12 @@ LEAST_MARGIN = (
 BATCH = 8192  # draws, about
 LEAST_DRAWS, MOST_DRAWS = 1 << 16, 1 << 18  # A tile that has no more entries than it would have draws keeps them all.
 BOUND = 6.0  # about the mean bound, in squared units
-LOT = 16  # entries whose bounds are summed before one of them is picked
 WIDEST_UNIT = 2.0**50  # Beyond this or its inverse, float32 could not hold the draws.
 
-
-class Draws(NamedTuple):
-    """Entries of a tile, in order."""
-
-    positions: Array
-    base: Array
-    on_grid: Array
-    errors: Array  # of the grid
-    units: Array  # of the merged weights
-    bounds: Array  # in proportion to which they were drawn
+# The error is the grid's, and the unit is the merged weight's. Entries are drawn in proportion to their bounds.
+ENTRY = np.dtype(
+    [("on_grid", "f8"), ("position", "u4"), ("base", "f4"), ("error", "f4"), ("unit", "f4"), ("bound", "f4")]
+)
 
 
 @dataclass(frozen=True)
@@ -49,12 +42,12 @@ class Baseline:
     squares: float  # and of the merged weights' units
     bounds: float  # the sum of all entries' bounds
     floor: float  # the unit of the bounds
-    batches: list[Draws]  # of independent draws, or else one with each entry
+    batches: list[Array]  # of independent draws, or else one with each entry. Each is nearly in the order of the rows.
     is_whole: bool
 
     @property
     def nbytes(self) -> int:
-        return sum(column.nbytes for batch in self.batches for column in batch)
+        return sum(batch.nbytes for batch in self.batches)
 
     @property
     def lag(self) -> float:
@@ -73,7 +66,7 @@ def draw(
     spread: Spread = map,
 ) -> Baseline | None:
     """None for weights that are not finite, or absurdly large or small."""
-    info, panels = finfo(dtype), head_panels(head, 0, np.float32)  # type: ignore[no-untyped-call]
+    info, panels = finfo(dtype), head_panels(felt_part(head, original), 0, np.float32)  # type: ignore[no-untyped-call]
     unit, least, columns = float(info.eps), float(info.smallest_normal), original.shape[1]
     some = original[:: math.ceil(len(original) / 256), :: math.ceil(columns / 256)].astype(np.float64)
     of_head = unit**2 * float(np.square(head.b.astype(np.float32), dtype=np.float64).sum()) / original.size
@@ -81,57 +74,34 @@ def draw(
     if not floor <= WIDEST_UNIT**2:
         return None
     # A large head makes the terms scatter more. So does a grid from before spills, which leaves less room.
-    wanted = min(int(LEAST_DRAWS * (1.5 + 4 * of_head / floor)), MOST_DRAWS)
+    wanted = min(int(LEAST_DRAWS * (1.25 + 3 * of_head / floor)), MOST_DRAWS)
     is_whole, total = original.size <= wanted, BOUND * original.size
 
-    def of_strip(rows: slice) -> tuple[float, float, float, Draws]:
+    def of_strip(rows: slice) -> tuple[float, float, float, Array]:
         base = np.ascontiguousarray(original[rows])
         values = np.zeros(base.shape) if residual is None else np.ascontiguousarray(residual[rows])
-        on_grid, units, bounds = np.empty(base.size), np.empty(base.size, np.float32), _in_lots(base.size)
         steps, weights = grid.for_kernels(rows) if grid else NO_GRID, (base, KINDS[base.dtype], values)
-        out, first = (on_grid, units, bounds.reshape(-1)[: base.size]), rows.start * columns
-        errors, squares = _kernels.weigh(panels.of_rows(rows), steps, weights, (unit, least, floor), out, dither, first)
-        edges = np.cumsum(bounds @ np.ones(LOT, np.float32), dtype=np.float64)
-        # A strip that alone has twice the expected total is drawn again anyway.
-        at = np.arange(base.size) if is_whole else _pick(bounds, edges, wanted / total * (edges[-1] < 2 * total))
-        missed = (on_grid[at] - values.take(at)).astype(np.float32)
-        draws = Draws((first + at).astype(np.uint32), base.take(at), on_grid[at], missed, units[at], bounds.take(at))
-        return errors, squares, edges[-1], draws
+        weighing = panels.of_rows(rows), steps, weights, (unit, least, floor)
+        points, more = np.zeros(1), base.size if is_whole else 64 + int(1.25 * wanted * base.size / original.size)
+        while True:
+            points = np.append(points, points[-1] - np.log1p(-uniform(more)).cumsum() * (total / wanted))
+            entries = np.empty(len(points) - 1, ENTRY)
+            found = _kernels.weigh(*weighing, None if is_whole else points[1:], entries, dither, rows.start * columns)
+            # A strip that alone has twice the expected total is drawn again anyway.
+            if is_whole or found[3] < len(entries) or not found[2] < 2 * total:
+                return *found[:3], entries[: found[3]]
+            more = 64 + int(1.1 * wanted * (found[2] - points[-1]) / total)
 
     for _ in range(2):
-        with np.errstate(all="ignore"):
-            *sums, parts = zip(*spread(np.errstate(all="ignore")(of_strip), strips(original.shape)), strict=True)
-        (errors, squares, found), expected = map(sum, sums), total
-        if not (errors + squares + found < math.inf and squares <= WIDEST_UNIT**2):
+        *sums, parts = zip(*spread(of_strip, strips(original.shape)), strict=True)
+        (errors, squares, bounds), expected = map(sum, sums), total
+        if not (errors + squares + bounds < math.inf and squares <= WIDEST_UNIT**2):
             return None
-        if is_whole or 0.6 * expected < (total := found) < 1.6 * expected:
+        if is_whole or 0.7 * expected < (total := bounds) < 1.4 * expected:
             break
-    draws = Draws(*map(np.concatenate, zip(*parts, strict=True)))
-    batches = [draws] if is_whole else _in_batches(draws)
-    return Baseline((len(original), columns), dtype, dither, errors, squares, found, floor, batches, is_whole)
-
-
-def _in_lots(count: int) -> Array:
-    lots = np.empty((math.ceil(count / LOT), LOT), np.float32)
-    lots[-1] = 0
-    return lots
-
-
-def _pick(bounds: Array, edges: Array, rate: float) -> Array:
-    """The entries at the points of a Poisson process along all bounds. However many they are, they are independent."""
-    if not 0 < (mean := rate * edges[-1]) < math.inf:
-        return np.empty(0, np.intp)
-    points = np.zeros(1)
-    while points[-1] < mean:
-        points = np.append(points, points[-1] - np.log1p(-uniform(int(1.1 * mean) + 32)).cumsum())
-    lots = np.searchsorted(edges[:-1], points[1:][points[1:] < mean] / rate, "right")
-    within = bounds[lots].cumsum(axis=1, dtype=np.float64)
-    picked: Array = LOT * lots + (within <= uniform(len(lots))[:, None] * within[:, -1:]).sum(axis=1)
-    return picked
-
-
-def _in_batches(draws: Draws) -> list[Draws]:
-    """Each draw goes to a batch of its own choice, so every batch is a sample of the whole tile."""
-    count = max(len(draws.positions) // BATCH, 1)
-    labels = (uniform(len(draws.positions)) * count).astype(np.uint8)
-    return [Draws(*(column[at] for column in draws)) for at in (np.flatnonzero(labels == own) for own in range(count))]
+    entries = np.concatenate([part.view(f"V{ENTRY.itemsize}") for part in parts])  # Fields would be copied one by one.
+    count = 1 if is_whole else max(len(entries) // BATCH, 1)
+    # Each draw goes to a batch of its own choice, so every batch is a sample of the whole tile.
+    labels = (uniform(len(entries)) * count).astype(np.uint8)
+    batches = [entries.take(np.flatnonzero(labels == own)).view(ENTRY) for own in range(count)]
+    return Baseline((len(original), columns), dtype, dither, errors, squares, bounds, floor, batches, is_whole)

@@ -19,16 +19,25 @@ SHARE_OF_PATCH, TINY_BITS = 0.75, 1 << 18
 COMPONENT_BITS = 0.25  # for each value, are added to a component's price, since sites must multiply by it too
 WIDTHS = (128, 256, Spill.MOST_COMPONENTS)  # of the SVDs that are tried on a dense sum
 LEAST_SPREAD, LARGEST_SPREAD = 0.5, 24.0  # the RMS of a component's counts
+MOST_FOR_HEAD = 0.6  # of the squared lag. If the head's rounding takes more, the spill mends that too.
 FITS = 1.1  # times the squared lag. The check has room for so much more, which saves a spill of a few components.
 
 
-def basis_of_thin(move: Thin, shape: tuple[int, int], seed: int, shared_step: float, lag: float) -> Array:
-    if not FITS * lag**2 < move.products().sum() < math.inf:
+def basis_of_thin(target: Thin, move: Thin, shape: tuple[int, int], seed: int, shared_step: float, lag: float) -> Array:
+    """The move is the target less the next head. If that was rounded finely, the target's own SVD serves."""
+    if not FITS * lag**2 < (whole := float(move.products().sum())) < math.inf:
         return _none(shape)
-    squares, _, mixes = move.spectrum()
-    if (spreads := _spreads(squares, 0.0, shape, shared_step, lag)) is None:
-        return _none(shape)
-    return _counted(move.right.mixed(mixes[: len(spreads)] / squares[: len(spreads), None]), spreads, seed)
+    for thin, first in ((target, move.left.depth - target.left.depth), (move, 0)):
+        try:
+            squares = thin.spectrum().squares[first:]
+        except np.linalg.LinAlgError:
+            continue
+        rest = max(whole - squares.sum(), 0.0)
+        if rest < MOST_FOR_HEAD * lag**2 and (spreads := _spreads(squares, rest, shape, shared_step, lag)) is not None:
+            return _counted(thin.spectrum().rows(slice(first, first + len(spreads))), spreads, seed)
+        if rest < lag**2 / 4:
+            break
+    return _none(shape)
 
 
 def basis_of_dense(

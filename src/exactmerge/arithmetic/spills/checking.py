@@ -16,7 +16,7 @@ from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.panels import KINDS, LEAST_FACTOR
 from exactmerge.arithmetic.sampling import is_mean_below
-from exactmerge.arithmetic.spills.baseline import Baseline, Draws
+from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.spills.lag import Spilled
 from exactmerge.arithmetic.sums.grams import add_entries
 from exactmerge.arithmetic.types import BFLOAT16, Array, Head
@@ -51,7 +51,7 @@ class Claim(NamedTuple):
 
     limits: Array
     top: float
-    sums: Callable[[Draws, Array], Array]  # for each start: of the draws' weighted terms, and of their squares
+    sums: Callable[[Array, Array], Array]  # for each start: of the draws' weighted terms, and of their squares
 
 
 def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> Claim:
@@ -67,27 +67,27 @@ def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> C
     top, (of_lag, of_spill, of_tail) = multiples.top, (0.0, 0.0, 0.0) if baseline.is_whole else multiples
     known = baseline.errors + of_lag * spilled.lag_squares + of_spill * unit**2 * spilled.squares + of_tail * tails
 
-    *target, following = zip(thin.left.parts(), thin.right.parts(), strict=True)
+    *target, following = zip(thin.left.parts, thin.right.parts, strict=True)
     narrow = np.ascontiguousarray(head.b), np.ascontiguousarray(head.a.view(np.uint16).T), *baseline.shape, head.rank
     spill_a = np.ascontiguousarray(spill.a.T) if spill else None
 
-    def sums(draws: Draws, weights: Array) -> Array:
-        rows, across = np.divmod(draws.positions.astype(np.int64), columns)
-        places, base, errors = (rows, across), draws.base.astype(np.float64), draws.errors.astype(np.float64)
+    def sums(draws: Array, weights: Array) -> Array:
+        rows, across = np.divmod(draws["position"].astype(np.int64), columns)
+        places, base, errors = (rows, across), draws["base"].astype(np.float64), draws["error"].astype(np.float64)
         moved, spilt = np.zeros(len(base)) if dense is None else dense[places], np.zeros(len(base))
         for left, right in target:
             add_entries(left, right, places, moved)
-        merged = np.abs(base + draws.on_grid - errors + moved) - (move.step / 2 + FLOAT32_ROUNDING * np.abs(errors))
-        units = np.ldexp(unit / 2, np.frexp(np.maximum(merged, least))[1])
+        merged = np.abs(base + draws["on_grid"] - errors + moved) - (move.step / 2 + FLOAT32_ROUNDING * np.abs(errors))
+        units = unit * (np.maximum(merged, least).view(np.uint64) >> 52 << 52).view(np.float64)
         add_entries(*following, places, moved)
         if spill and spill_a is not None:
             add_entries(spill.b, spill_a, places, spilt)
             spilt *= spill.step
         lags = spilt - moved
-        rest = share * (draws.units.astype(np.float64) ** 2 - units**2) - errors**2
+        rest = share * (draws["unit"].astype(np.float64) ** 2 - units**2) - errors**2
         rest -= of_lag * lags**2 + of_spill * (unit * spilt) ** 2
         table, found = (
-            np.column_stack([base, draws.on_grid, spilt, errors + lags, rest, weights]),
+            np.column_stack([base, draws["on_grid"], spilt, errors + lags, rest, weights]),
             np.empty((2, len(tails))),
         )
         starts = KINDS[baseline.dtype], unit, least, baseline.dither
@@ -105,11 +105,11 @@ def keeps_promise(baseline: Baseline, move: Move, head: Head, spilled: Spilled) 
     limits, top, sums = claim_for(baseline, move, head, spilled)
     if baseline.is_whole:
         (draws,) = baseline.batches
-        return bool((sums(draws, np.ones(len(draws.positions)))[0] <= limits).all())
+        return bool((sums(draws, np.ones(len(draws)))[0] <= limits).all())
     room, drawn, totals = limits / (top * baseline.floor * baseline.bounds), 0, np.zeros((2, len(limits)))
     for draws in baseline.batches:
-        totals += sums(draws, 1 / (top * baseline.floor * draws.bounds.astype(np.float64)))
-        drawn += len(draws.positions)
+        totals += sums(draws, 1 / (top * baseline.floor * draws["bound"].astype(np.float64)))
+        drawn += len(draws)
         if is_mean_below(room, drawn, totals[0], totals[1]).all():
             return True
         if not (totals[0] - drawn * room <= HOPELESS * np.sqrt(totals[1])).all():

@@ -22,10 +22,10 @@ class Spilled(NamedTuple):
 def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spilled:
     """The spill on this basis that leaves about so large a lag, by least squares. It is None if the move fits."""
     thin, dense, dense_norm = move.terms()
-    squares, lefts, rights = thin.products().sum() + dense_norm**2, thin.left.parts(), thin.right.parts()
+    squares, lefts, columns = thin.products().sum() + dense_norm**2, thin.left.parts, basis.T.astype(np.float64)
     if dense is not None:
-        overlaps = (np.vdot(left, _times(dense, right, spread)) for left, right in zip(lefts, rights, strict=True))
-        squares += 2 * math.fsum(overlaps)
+        of_dense = _times(dense, np.hstack([*thin.right.parts, columns]), spread)
+        squares += 2 * float(np.einsum("ik,ik", np.hstack(lefts), of_dense[:, : thin.left.depth]))
     # Float64 sums over the rows and columns lose no more than this share of the square of their terms' norms.
     rounding = 2.0**-50 * (len(lefts[0]) + basis.shape[1] + thin.left.depth + len(basis))
     reach = thin.reach() + dense_norm
@@ -33,22 +33,30 @@ def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spi
     if not (len(basis) and FITS * lag**2 < squares < math.inf):
         return without
 
-    columns = basis.T.astype(np.float64)
-    images, gram = thin.left.mixed(thin.right.against(columns).T), columns.T @ columns
+    images, gram = thin.left.mixed(thin.right.against(columns).T), _gram(basis)
     if dense is not None:
-        images += _times(dense, columns, spread).T
+        images += of_dense[:, thin.left.depth :].T
     fitted = np.linalg.inv(gram + 1e-6 * np.eye(len(gram))) @ images
     error = max(lag**2 - (squares - float(np.vdot(fitted, images))), LEAST_ROUNDING * lag**2)
     step = _step_below(math.sqrt(12 * FITS * error / (images.shape[1] * max(gram.trace(), 1))))
     if not Spill.LEAST_STEP <= step <= Spill.LARGEST_STEP:
         return without
     fitted *= 1 / step
-    counts = np.clip(np.rint(fitted, out=fitted), -Spill.LARGEST_B, Spill.LARGEST_B, out=fitted)
-    products = step**2 * (counts @ counts.T) * gram
-    left = squares - 2 * step * float(np.vdot(counts, images)) + products.sum()
+    counts = np.clip(np.rint(fitted, out=fitted), -Spill.LARGEST_B, Spill.LARGEST_B, out=fitted).astype(np.int8)
+    products = step**2 * _gram(counts) * gram
+    left = squares - 2 * step * float(np.vdot(fitted, images)) + products.sum()
     reach += math.fsum(np.sqrt(products.diagonal()))
-    spill = Spill(np.ascontiguousarray(counts.astype(np.int8).T), basis, step)
+    spill = Spill(np.ascontiguousarray(counts.T), basis, step)
     return Spilled(spill, products.sum() + rounding * reach**2, left + rounding * reach**2)
+
+
+def _gram(counts: Array) -> Float64Matrix:
+    """Exactly, since float32 holds the sum of 1,024 products of counts."""
+    total = np.zeros((len(counts), len(counts)))
+    for first in range(0, counts.shape[1], 1024):
+        some = counts[:, first : first + 1024].astype(np.float32)
+        total += some @ some.T
+    return total
 
 
 def _times(dense: Float64Matrix, columns: Float64Matrix, spread: Spread) -> Float64Matrix:

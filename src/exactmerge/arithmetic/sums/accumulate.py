@@ -37,6 +37,12 @@ def few(rows: int, columns: int) -> int:
     return min(FLOAT_COMPONENTS, rows * columns // (4 * (rows + columns)))
 
 
+def _most_stacked(rows: int, columns: int) -> int:
+    """A large matrix keeps more than `few`, in memory that its dense sums would take, since that is quicker."""
+    most = few(rows, columns)
+    return 2 * most if most >= 3 * FLOAT_COMPONENTS // 4 and _stacks_integers(rows, columns) else most
+
+
 def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
     if kind is IntegerBatch:
         # Beside a small sum the stacks are most of the memory, and the integers give way to the floats.
@@ -79,7 +85,7 @@ class Accumulator:
         self._outline: Outline | None = None
         self._pulls = Pulls()
         self._batches: dict[type[Batch], Batch] = {}
-        self._components = 0
+        self._components, self._most_stacked = 0, _most_stacked(*self._shape)
         self._closed: Closed | None = None  # until the head is made
         self._next_head, self._basis = Once[Head](), Once[Array]()
         self._scales = 0.0, 0.0  # the shared step and the lag for which the head was made
@@ -98,7 +104,7 @@ class Accumulator:
             for factors, weight in run:
                 if factors.rank > room:
                     self._stack(batch, fitting)
-                    self._empty(batch, spread)
+                    self._make_room(batch, factors.rank, spread)
                     fitting, room = [], batch.capacity - batch.depth
                 fitting.append((factors, weight))
                 room -= factors.rank
@@ -131,10 +137,16 @@ class Accumulator:
         rows = slice(self._span.start, self._span.stop)
         return replace(factors, b=factors.b[:, rows].copy() if isinstance(factors, Counts) else factors.b[rows])
 
-    def _empty(self, batch: Batch, spread: Spread) -> None:
+    def _make_room(self, batch: Batch, rank: int, spread: Spread) -> None:
+        if isinstance(batch, FloatBatch) and self._components + rank <= self._most_stacked:
+            batch.resize(self._most_stacked)
+            return
+        self._most_stacked = -1
         add_products = partial(multiply, batch.products_for_room(), list(self._tiles.values()), spread)
         list(spread(operator.call, [add_products, batch.finish]))
         batch.clear()
+        if isinstance(batch, FloatBatch) and batch.capacity > FLOAT_COMPONENTS:
+            batch.resize(FLOAT_COMPONENTS)
 
     def drop(self, tile: range) -> None:
         self._tiles.pop(tile, None)
@@ -144,7 +156,7 @@ class Accumulator:
 
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
-        is_stacked = self._components <= few(*self._shape)
+        is_stacked = self._components <= self._most_stacked
         sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
         closed, self._batches = Closed(*sums, is_stacked), {}
         self._outline = None if is_stacked else self._outline

@@ -70,8 +70,8 @@ class Batch(ABC):
         self.depth = 0
 
     @abstractmethod
-    def factors(self) -> Pair:
-        """Of all that is stacked."""
+    def factors(self, scale: float) -> Pair:
+        """Of all that is stacked, times the scale."""
 
     @abstractmethod
     def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
@@ -109,12 +109,18 @@ class FloatBatch(Batch):
 
         return _by_rows(multiply)
 
-    def factors(self) -> Pair:
-        left, right = (side[:, : self.depth] for side in self._panels[:2])
-        return (
-            left.transpose(0, 2, 1).reshape(-1, self.depth)[: self._panels.rows],
-            right.transpose(1, 0, 2).reshape(self.depth, -1)[:, : self._panels.columns],
-        )
+    def factors(self, scale: float) -> Pair:
+        left, right = (side[:, : self.depth].transpose(0, 2, 1).copy() for side in self._panels[:2])
+        left *= scale
+        return left.reshape(-1, self.depth)[: self._panels.rows], right.reshape(-1, self.depth)[
+            : self._panels.columns
+        ].T
+
+    def resize(self, capacity: int) -> None:
+        """What is stacked stays, and must fit."""
+        old, self._panels, self.capacity = self._panels, empty_panels(*self._panels[2:4], capacity), capacity
+        for side, before in zip(self._panels[:2], old[:2], strict=True):
+            side[:, : self.depth] = before[:, : self.depth]
 
     def add_sums(self, b_change: Float64Matrix, a_change: Float64Matrix, images: Float64Matrix) -> None:
         a_change += self._drift[:, : self._panels.columns]
@@ -184,9 +190,9 @@ class IntegerBatch(Batch):
         parts = [even_parts(length, most, 2 * LINE) for length, most in zip(total.shape, INTEGER_TASK, strict=True)]
         return [partial(multiply, down, across) for down in parts[0] for across in parts[1]]
 
-    def factors(self) -> Pair:
+    def factors(self, scale: float) -> Pair:
         b, a = (stacked[1:][: self.depth] for stacked in (self._b, self._a))
-        return np.multiply(b.T, np.ldexp(1.0, self._exponents[: self.depth]), order="C"), a.astype(np.float32)
+        return np.multiply(b.T, np.ldexp(scale, self._exponents[: self.depth]), order="C"), a
 
     def finish(self) -> None:
         new, self._sealed = slice(self._sealed, self.depth), self.depth

@@ -102,10 +102,10 @@ class Closed:
         """From the stacked sites, or else from an outline of them, which gives way to the tiles where it lacks much."""
         head, update = self.head, self.update()
         of_head = Factored(update.factors.shape, [(head.b, head.a)]).times(self.probes)
-        probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target
+        probed, exact = Probed(self.probes, of_head + update.images, update.images), update.turns.target.factored()
         if settled := probed.without_svd(head):
             return settled
-        if self.is_stacked and (found := leading_by_grams(update.turns.thin, head)):
+        if self.is_stacked and (found := leading_by_grams(update.turns.target, head)):
             return found.published(probed, shared_step, lag)
         factors = exact
         if outline:
@@ -135,8 +135,9 @@ class Closed:
         """From the stacked sites, or else from the dense sums of these tiles. An outline would give its sites away."""
         update = self.update()
         if self.is_stacked:
-            return basis_of_thin(update.turns.to(following).thin, update.factors.shape, seed, shared_step, lag)
-        turn = update.turns.target.plus([(-following.b, following.a)])
+            target, move = update.turns.target, update.turns.to(following).thin
+            return basis_of_thin(target, move, update.factors.shape, seed, shared_step, lag)
+        turn = update.turns.to(following).thin.factored()
 
         def dense() -> Dense:
             return list(spread(lambda tile: (tile.rows, tile.mean(spread).dense), tiles))

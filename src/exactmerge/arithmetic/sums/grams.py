@@ -2,32 +2,28 @@
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Once
-from exactmerge.arithmetic.sums.factored import Pair
+from exactmerge.arithmetic.sums.factored import Factored, Pair
 from exactmerge.arithmetic.types import Array, Float64Matrix
 
 JITTER = 1e-13  # of the right Gram matrix's diagonal. Sites' rows repeat each other, so it may be singular.
 # Some columns count for up to so much more. Components of equal strength then get a basis that follows from the
 # product, where they would keep the one in which the sites sent them.
-TIE_BREAK, TIE_COLUMNS = 1e-2, 512
+TIE_BREAK, TIE_COLUMNS = 1e-2, 256
 
 
 class Side:
     """One factor as (length, components), in parts. Its Gram matrix is made once, from that of the earlier parts."""
 
     def __init__(self, part: Array, earlier: "Side | None" = None) -> None:
-        self._earlier, self._part, self._gram = earlier, part, Once[Float64Matrix]()
-        self.depth: int = part.shape[1] + (earlier.depth if earlier else 0)
+        self._earlier, self._part, self._gram = earlier, np.ascontiguousarray(part, np.float64), Once[Float64Matrix]()
+        self.parts: list[Float64Matrix] = [*(earlier.parts if earlier else []), self._part]
+        self.depth = sum(part.shape[1] for part in self.parts)
         self._of_rows: dict[range, Side] = {}
-
-    def parts(self) -> list[Float64Matrix]:
-        own = np.ascontiguousarray(self._part, np.float64)
-        return [*(self._earlier.parts() if self._earlier else []), own]
 
     def of_rows(self, rows: range) -> "Side":
         if len(rows) == len(self._part):
@@ -40,7 +36,7 @@ class Side:
         return self._gram.get(self._make_gram)
 
     def _make_gram(self) -> Float64Matrix:
-        *others, own = self.parts()
+        *others, own = self.parts
         if not self._earlier:
             return own.T @ own
         across = np.vstack([other.T @ own for other in others])
@@ -48,11 +44,11 @@ class Side:
 
     def against(self, columns: Float64Matrix) -> Float64Matrix:
         """The transposed factor times these."""
-        return np.vstack([part.T @ columns for part in self.parts()])
+        return np.vstack([part.T @ columns for part in self.parts])
 
     def mixed(self, mixes: Float64Matrix) -> Float64Matrix:
         """(mixes, length): each row of `mixes` has a weight for each component."""
-        first, *others = self.parts()
+        first, *others = self.parts
         total, done = mixes[:, : first.shape[1]] @ first.T, first.shape[1]
         for part in others:
             total += mixes[:, done : done + part.shape[1]] @ part.T
@@ -60,24 +56,39 @@ class Side:
         return total
 
 
-class Spectrum(NamedTuple):
-    """A product's singular values, and the mixes of its components that give its singular vectors."""
+class Spectrum:
+    """A thin product's SVD. Raises LinAlgError for values that are not finite."""
 
-    squares: Array  # falling
-    left: Float64Matrix  # give the left vectors times their values
-    right: Float64Matrix  # give the right vectors times their squared values
+    def __init__(self, left: Side, right: Side) -> None:
+        some = np.hstack([part[:: max(len(part) // TIE_COLUMNS, 1)] for part in right.parts])
+        some *= np.linspace(0, math.sqrt(TIE_BREAK), len(some))[:, None]
+        gram = some.T @ some + right.gram
+        gram[np.diag_indices(len(gram))] *= 1 + JITTER
+        gram[np.diag_indices(len(gram))] += 1e-200
+        self._left, self._right, self._root = left, right, np.linalg.cholesky(gram).T
+        self._pulled = self._root @ left.gram
+        squares, vectors = np.linalg.eigh(self._pulled @ self._root.T)
+        self.squares, self._mixes = np.maximum(squares[::-1], 0), vectors.T[::-1]  # of the singular values, falling
+
+    def rows(self, components: slice) -> Float64Matrix:
+        """Right singular vectors."""
+        return self._right.mixed((self._mixes[components] / self.squares[components, None]) @ self._pulled)
+
+    def columns(self, components: slice, signs: Array) -> Float64Matrix:
+        """Left singular vectors, times their values and these signs."""
+        return self._left.mixed((self._mixes[components] * signs[:, None]) @ self._root).T
 
 
-class Thin(NamedTuple):
-    left: Side
-    right: Side
+class Thin:
+    def __init__(self, left: Side, right: Side) -> None:
+        self.left, self.right, self._spectrum = left, right, Once[Spectrum]()
 
     @classmethod
     def of(cls, shape: tuple[int, int], pairs: Iterable[Pair]) -> "Thin":
         return cls(Side(np.empty((shape[0], 0))), Side(np.empty((shape[1], 0)))).plus(pairs)
 
     def plus(self, pairs: Iterable[Pair]) -> "Thin":
-        left, right = self
+        left, right = self.left, self.right
         for b, a in pairs:
             if len(a):
                 left, right = Side(b, left if left.depth else None), Side(a.T, right if right.depth else None)
@@ -85,6 +96,11 @@ class Thin(NamedTuple):
 
     def of_rows(self, rows: range) -> "Thin":
         return Thin(self.left.of_rows(rows), self.right)
+
+    def factored(self) -> Factored:
+        """The same product, in the same memory."""
+        pairs = [(b, a.T) for b, a in zip(self.left.parts, self.right.parts, strict=True)]
+        return Factored((len(self.left.parts[0]), len(self.right.parts[0])), pairs)
 
     def products(self) -> Float64Matrix:
         """The inner products of the components. Their sum is the squared norm."""
@@ -95,16 +111,7 @@ class Thin(NamedTuple):
         return math.fsum(np.sqrt(self.left.gram.diagonal() * self.right.gram.diagonal()))
 
     def spectrum(self) -> Spectrum:
-        """Raises LinAlgError for values that are not finite."""
-        some = np.hstack([part[:: max(len(part) // TIE_COLUMNS, 1)] for part in self.right.parts()])
-        some *= np.linspace(0, math.sqrt(TIE_BREAK), len(some))[:, None]
-        gram = self.right.gram + some.T @ some
-        gram += np.diag(JITTER * gram.diagonal() + (gram.diagonal() == 0) * 1e-200)
-        root = np.linalg.cholesky(gram)
-        pulled = root.T @ self.left.gram
-        squares, vectors = np.linalg.eigh(pulled @ root)
-        mixes = np.ascontiguousarray(vectors.T[::-1])
-        return Spectrum(np.maximum(squares[::-1], 0), mixes @ root.T, mixes @ pulled)
+        return self._spectrum.get(lambda: Spectrum(self.left, self.right))
 
 
 def add_entries(left: Array, right: Array, places: tuple[Array, Array], out: Array) -> None:

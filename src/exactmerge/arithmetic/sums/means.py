@@ -22,9 +22,9 @@ LEAST_LEFT = 1e-6
 class Turns:
     """The `Turn` to each next head that a matrix's tiles are given. There are two if the first is given up."""
 
-    def __init__(self, head: Head, target: Factored, thin: Thin) -> None:
-        """`target` is the head plus the update, but for what a tile has in dense form. `thin` is the same."""
-        self.head, self.target, self.thin = head, target, thin
+    def __init__(self, head: Head, target: Thin) -> None:
+        """`target` is the head plus the update, but for what a tile has in dense form."""
+        self.head, self.target = head, target
         self._made: list[Turn] = []
 
     def to(self, following: Head) -> Turn:
@@ -35,7 +35,7 @@ class Turns:
             )
 
         if not any(map(is_it, self._made)):
-            self._made.append(Turn(self.target, self.thin, following))
+            self._made.append(Turn(self.target, following))
         return next(filter(is_it, self._made))  # If two threads have added it, both take the first.
 
 
@@ -65,17 +65,16 @@ class Update:
         by_b = trimmed(b_change, head_a)
         linear = Factored(shape, [by_b, trimmed(head_b, a_change)])
         self.images = self._images + linear.times(probes)
-        stacks = [(b * (1 / total_weight), a) for b, a in (batch.factors() for batch in batches if is_stacked)]
+        stacks = [batch.factors(1 / total_weight) for batch in batches if is_stacked]
         if len(span) < shape[0]:
             stacks = [(np.pad(b, ((span.start, shape[0] - span.stop), (0, 0))), a) for b, a in stacks]
-        stacks = [(b, np.ascontiguousarray(a.T, np.float64).T) for b, a in stacks]
-        self._stacked, thin = Factored(shape, stacks), Thin.of(shape, stacks)
-        self.factors, self._thin = self._stacked.plus(linear.pairs), thin.plus(linear.pairs)
+        thin = Thin.of(shape, stacks)
+        self.factors, self._thin = thin.factored().plus(linear.pairs), thin.plus(linear.pairs if is_stacked else [])
         moved = (
             [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
         )
-        self.turns = Turns(head, self._stacked.plus(moved), thin.plus(moved))
-        self._panelled, self._stacked_images = Panelled(self.factors), self._stacked.times(probes)
+        self.turns = Turns(head, thin.plus(moved))
+        self._panelled, self._stacked_images = Panelled(self.factors), thin.factored().times(probes)
 
     def measure_dense(self, rows: range, total: Float64Matrix, spread: Spread) -> Measured:
         """Turns the tile's sum of products into its whole mean, in place."""
