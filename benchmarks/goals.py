@@ -25,11 +25,13 @@ OLD_RETENTION = "--keep-uploads 0 --keep-versions 2"
 SLICE = "--preset national --layers 2"
 LAYER_70B = f"{shapes_option(LLAMA_70B[0])} --sites 3 --pulls 0 --full-checks 0 --node-cores 6"
 TINY = "--matrices 4 --width 128 --upload-tolerance 0.1 --ledger etcd --rounds 1 --pulls 0 --code-ahead"
-PILOT = "--preset pilot --matrices 56 --width 4096 --links none --no-tls --node-cores 6 --site-cores 3"
+BILLION = "--preset pilot --matrices 56 --width 4096 --links none --no-tls"
+PILOT = f"{BILLION} --node-cores 6 --site-cores 3"
 GOALS = {
     "national": f"{SLICE} --lose-node never --rounds 2",
     "national-loss": SLICE,
     "pilot": PILOT,
+    "pilot-shared": f"{BILLION} --site-cores 0",  # Under `taskset`, to compare with nvflare_round.py.
     "no-pause": f"{PILOT} --no-pause --rounds 5",
     "pilot-8b": "--preset pilot --node-cores 8 --node-gib 32 --site-cores 3 --keep-versions 2",
     "large-node": "--sites 1000 --matrices 28 --width 1024 --nodes 1 --node-cores 8 --pulls 0 --code-ahead",
