@@ -4,6 +4,7 @@ import asyncio
 import gc
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import lru_cache, partial
@@ -15,7 +16,7 @@ from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.bench import oracle
 from exactmerge.bench.cores import Cores, held_to
 from exactmerge.bench.load.pacing import pacing
-from exactmerge.bench.load.sites import LoadSite, Mishaps
+from exactmerge.bench.load.sites import Fetched, LoadSite, Mishaps
 from exactmerge.bench.load.uploads import Upload, code, code_ahead
 from exactmerge.bench.load.workload import CONFIG, Training, blank_uploads, share_out
 from exactmerge.bench.meeting import Link, sleep_until
@@ -25,7 +26,7 @@ from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, Versi
 from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import HOLD_S, Body
-from exactmerge.client.http.versions import Version, get_version
+from exactmerge.client.http.versions import Version, get_exact, get_version
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.upload import Cover
 
@@ -58,6 +59,7 @@ class Loader:
         self._matrices = [matrix for shard in self._shards for matrix in shard.heads]
         self._blank_uploads = lru_cache(maxsize=1)(blank_uploads)
         self._longest_stall_s = self._behind_s = 0.0
+        self._fetched = defaultdict[int, Fetched](Fetched)  # by site
 
     async def attend(self, link: Link) -> None:
         if self._setup.draft:
@@ -97,14 +99,17 @@ class Loader:
     async def _probed(self, one: Published) -> dict[int, Float64Matrix]:
         """For this loader's matrices."""
         if one.probed is None:
-            probes, residuals = oracle.Probes(self._work), Residuals(self._admin, one.version, self._layout)
+            probes, residuals = oracle.Probes(self._work), await self._residuals(one.version)
             one.probed = {at: probes.of_product(one.heads[at].b, one.heads[at].a) for at in self._matrices}
             for tile in (tile for shard in self._shards for tile in shard.tiles):
                 one.probed[tile.matrix] += probes.of_rows(await residuals.of_tile(tile), tile.slice)
         return one.probed
 
+    async def _residuals(self, version: Version) -> Residuals:
+        return Residuals(self._admin, await get_exact(self._admin, version), self._layout)
+
     async def _residual(self, version: Version, matrix: int, rows: slice) -> Float64Matrix:
-        return await Residuals(self._admin, version, self._layout).of_rows(matrix, rows)
+        return await (await self._residuals(version)).of_rows(matrix, rows)
 
     async def _round(self, link: Link, plan: Plan, training: Training, start: Published) -> None:
         version, work, seed = start.version, training.workload, self._setup.seed
@@ -126,7 +131,8 @@ class Loader:
                 paced = replace(own, up_mbit=own.up_mbit / plan.scale) if plan.late_uploads else own
                 transport.traces.append(pacing(paced, others_done if own.rare else None))
             run, mishaps = SiteRun(site, plan.is_dense(site), own), Mishaps(cuts.get(site), site in repeats)
-            sites.append(LoadSite(plan, self._setup.model, transport, covers[site], run, mishaps))
+            sites.append(LoadSite(plan, self._setup.model, transport, covers[site], run, mishaps, self._fetched[site]))
+            sites[-1].keep_fetching_ahead(version)
         if not plan.ordered:
             # Real sites code their uploads side by side. Here they take turns, so those with the longest way go first.
             sites.sort(key=lambda one: -work.ranks[one.run.site] / (one.run.link.up_mbit if one.run.link else 1))
@@ -169,7 +175,7 @@ class Loader:
             runs = sorted((site.run for site in sites), key=lambda run: run.site)
             link.send(Load(runs, time.process_time() - began_cpu_s, self._longest_stall_s, self._behind_s))
             if not self._plan.no_pause:
-                link.send([])
+                link.send(list(filter(None, await asyncio.gather(*(site.fetch_ahead() for site in sites)))))
 
         try:
             if self._plan.ordered:

@@ -19,7 +19,7 @@ from exactmerge.bench.load.workload import SCALE, Training, site_name
 from exactmerge.bench.meeting import Link, sleep_until
 from exactmerge.bench.plan import Access, Plan
 from exactmerge.bench.readback import read_heads
-from exactmerge.bench.records import Call, Pull, Setup, SiteRun, VersionId
+from exactmerge.bench.records import Ahead, Call, Pull, Setup, SiteRun, VersionId
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.http.download import Progress, together
 from exactmerge.client.http.versions import get_version, wait_for_version
@@ -64,6 +64,7 @@ class RealSite:
     async def attend(self, link: Link) -> None:
         version = await link.receive(VersionId)
         await asyncio.to_thread(self._take)  # The first pull is not timed, and so not paced.
+        await asyncio.to_thread(self._site.fetch_ahead)
         for _ in range(self._plan.rounds):
             await self._play(link, self._plan.of_round(version.number + 1), version)
             version = await link.receive(VersionId)
@@ -130,7 +131,9 @@ class RealSite:
             run.holds, run.received_bytes = holds, site.received_bytes
         link.send(Pull(self._rank, began, ended, holds, cpu_s, peak_bytes, site.last_byte_at, own, run))
         if not self._plan.no_pause:
-            link.send([])
+            size = await asyncio.to_thread(site.fetch_ahead)
+            cpu_s = time.process_time() - began_cpu_s - cpu_s
+            link.send([Ahead(self._number, size, cpu_s, time.time())] if size else [])
 
     def _take(self) -> None:
         if self._plan.site_weights == "folders":

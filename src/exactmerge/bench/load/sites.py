@@ -1,18 +1,21 @@
 """One site's round, through the same client core as `Site`. It checks what it downloads and keeps none of it."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
 from exactmerge.bench.load.uploads import Upload
 from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
-from exactmerge.bench.records import Call, CallKind, Outcome, SiteRun, VersionId
-from exactmerge.client.http.download import download
+from exactmerge.bench.records import Ahead, Call, CallKind, Outcome, SiteRun, VersionId
+from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
-from exactmerge.client.http.versions import get_latest, get_version, wait_for_version
+from exactmerge.client.http.versions import Version, get_expected, get_latest, get_version, wait_for_version
 from exactmerge.client.site.scoring import new_score, send_score
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
@@ -28,6 +31,14 @@ RESEND_PAUSE_S = 1.0
 class Mishaps(NamedTuple):
     cut_after: float | None  # a share of the upload
     sends_twice: bool
+
+
+@dataclass
+class Fetched:
+    """What a site's workspace would have of the next version. It lasts from one round to the next."""
+
+    after: str = ""  # the manifest of the version after which all has been fetched ahead
+    hashes: set[str] = field(default_factory=set)
 
 
 async def recorded(run: SiteRun, kind: CallKind, call: Callable[[], Awaitable[T]]) -> T | None:
@@ -48,13 +59,47 @@ async def recorded(run: SiteRun, kind: CallKind, call: Callable[[], Awaitable[T]
 
 class LoadSite:
     def __init__(
-        self, plan: Plan, model: str, transport: Transport, cover: Cover, run: SiteRun, mishaps: Mishaps
+        self,
+        plan: Plan,
+        model: str,
+        transport: Transport,
+        cover: Cover,
+        run: SiteRun,
+        mishaps: Mishaps,
+        fetched: Fetched,
     ) -> None:
-        self.run = run
+        self.run, self._fetched = run, fetched
+        self._ahead: asyncio.Task[object] | None = None
+        self._holds: Version | None = None
         self._plan, self._model, self._transport, self._cover, self._mishaps = plan, model, transport, cover, mishaps
         self._buffers: list[Buffer] = []
         self._tried = False
         self._offered_bytes = 0
+
+    def keep_fetching_ahead(self, start: Version) -> None:
+        """Beside the upload, if the time for training was too short."""
+        if start.manifest.deferred and self._fetched.after != start.digest:
+            self._ahead = asyncio.create_task(self._fetch_ahead(start))
+
+    async def fetch_ahead(self) -> Ahead | None:
+        """After the round, as a site does while it trains."""
+        async with self._transport:
+            size = await self._fetch_ahead(self._holds) if self._holds else 0
+        return Ahead(self.run.site, size, None, time.time()) if size else None
+
+    async def _fetch_ahead(self, start: Version) -> int:
+        size = 0
+
+        async def receive(span: Span, _: list[Buffer]) -> None:
+            nonlocal size
+            size += span.size
+            self._fetched.hashes.add(sys.intern(span.hash))
+
+        with suppress(ExactMergeError):  # The next download then has the rest.
+            if not self.run.dense and (expected := await get_expected(self._transport, start)):
+                await download(self._transport, expected.update_spans(), receive, self._plan.lanes)
+            self._fetched.after = start.digest
+        return size
 
     async def upload(self, upload: Upload | Callable[[], Upload], coding: asyncio.Lock) -> None:
         """Takes an upload that was coded ahead, or the function that codes it."""
@@ -131,10 +176,13 @@ class LoadSite:
         return await wait_for_version(self._transport, self._model, self._cover.version, self._cover.version)
 
     async def _fetch(self, latest: Latest) -> None:
+        if self._ahead:
+            self._ahead.cancel()
         version = await get_version(self._transport, self._model, latest.version, latest.manifest)
-        spans = version.update_spans()
+        spans = [span for span in version.update_spans() if span.hash not in self._fetched.hashes]
         if self.run.dense:
-            spans = [span for kind in ("head", "base", "grid") for span in version.spans(kind)]
+            spans = [span for kind in ("head", "base", "grid", "spill") for span in version.spans(kind)]
         await download(self._transport, spans, lanes=self._plan.lanes)
         self.run.received_bytes = sum(span.size for span in spans)
-        self.run.holds = VersionId(version.number, version.digest)
+        self.run.holds, self._holds = VersionId(version.number, version.digest), version
+        self._fetched.hashes.clear()

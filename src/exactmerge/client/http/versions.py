@@ -200,10 +200,8 @@ async def get_expected(transport: Transport, version: Version) -> Version | None
     exact = await get_version(transport, version.manifest.model, version.number, latest.fold)
     pairs = enumerate(zip(version.manifest.shards, exact.manifest.shards, strict=True))
     sources = {at: exact if start.deferred and folded.grid.size else version for at, (start, folded) in pairs}
-    shards = tuple(
-        source.manifest.shards[at] if source is exact else replace(source.manifest.shards[at], update=())
-        for at, source in sources.items()
-    )
+    rows = ((source.manifest.shards[at], source is exact) for at, source in sources.items())
+    shards = tuple(replace(row, update=("patch" if row.patch.size else "grid",) * is_new) for row, is_new in rows)
     kinds: list[Kind] = [kind for kind in KINDS if kind != "residual"]
     spans = {kind: [source.spans(kind)[at] for at, source in sources.items()] for kind in kinds}
     manifest = replace(version.manifest, version=version.number + 1, parent=version.digest, shards=shards)
