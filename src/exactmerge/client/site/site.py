@@ -123,17 +123,17 @@ class Site(Client):
         super().close()
 
     def fetch_ahead(self) -> int:
-        """Wait until the workspace has all that can be had of the next version, and return the bytes that this took.
+        """Wait until the workspace has all that can be had of the next version, and return the bytes fetched for it.
 
         A site does that unasked from each pull on, and beside each push and wait, for as long as its process lives.
         """
-        self._begin_ahead()
-        return self._ahead.finish()
+        return self._begin_ahead(wait=True)
 
-    def _begin_ahead(self) -> None:
+    def _begin_ahead(self, wait: bool = False) -> int:
         with contextlib.suppress(OSError):  # The call itself says what is wrong with the folder.
             if stamp := self._last_taken or self.workspace.stamp():
-                self._ahead.begin(self, self.model, stamp.version, stamp.manifest)
+                return self._ahead.begin(self, self.model, stamp, wait)
+        return 0
 
     def follow(self) -> bool:
         """Turn to the model that has taken this site over, and say whether there is one. Then pull and load afresh."""
@@ -241,17 +241,17 @@ class Site(Client):
 
         `each` gets every matrix as soon as it has arrived, with its change from the version `since`.
         """
-        held = [since]
+        held, ready = [since], Ready()
 
         def update(version: Unfolded, latest: Latest) -> Unfolded:
             # A second try follows one that handed on some matrices of another version.
             earlier = held.pop() if held else None
             known = self._ahead.ready.take(version, earlier) if self._ahead.ready and earlier else {}
-            self._update(version, latest.kept, Changes(version, earlier, each, known) if each else None)
+            self._update(version, latest.kept, each and Changes(version, earlier, ready.learning_from(each), known))
             return version
 
         latest = self._wait(None, timeout, has_turn) if wait else self.latest()
-        return self._take(update, None, latest, Ready(self.workspace.folder) if each else None)
+        return self._take(update, None, latest, ready if each else None)
 
     def push(
         self,
@@ -437,8 +437,7 @@ class Site(Client):
 
     def _sender(self) -> Sender:
         self._has_begun = True
-        self._begin_ahead()
-        return Sender(self, self.workspace, self.model, self.latest)
+        return Sender(self, self.workspace, self.model, self.latest, self._begin_ahead)
 
     def _take(
         self, use: Callable[[Unfolded, Latest], T], rank: int | None, latest: Latest, ready: Ready | None = None

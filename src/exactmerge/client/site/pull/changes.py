@@ -25,18 +25,28 @@ class Change:
         """`tiles` are those that differ."""
         self.changed = bool(tiles)
         self._version, self._matrix, self._tiles = version, matrix, tiles
+        self.calls: set[str] = set()  # by the trainer
 
     def whole(self, head: Head | None = None, start_rank: int = 0) -> Array:
         """As (out, in), in the dtype that sites get. With `head`, its components past `start_rank` are folded in."""
-        return self._version.assemble(self._matrix, self._grid, head, start_rank)
+        self.calls.add("whole")
+        return self._whole(head, start_rank)
 
     def sparse(self) -> tuple[Array, Array] | None:
         """The positions in the flattened whole that have changed, and their values. None if it is best copied whole."""
+        self.calls.add("sparse")
+        return self.entries(DENSE_SHARE)
+
+    def _whole(self, head: Head | None, start_rank: int) -> Array:
+        return self._version.assemble(self._matrix, self._grid, head, start_rank)
+
+    def entries(self, most_share: float) -> tuple[Array, Array] | None:
+        """As `sparse`, with None if more than this share of them have changed."""
         layout = self._version.layout
         spec, dtype = layout.matrices[self._matrix], FLOATS[layout.start_dtype(self._matrix)]
         moves = {tile: moved for tile, (_, moved) in self._tiles.items() if moved is not None}
         count, done = sum(map(len, moves.values())), 0
-        if not self.changed or len(moves) < len(self._tiles) or count > DENSE_SHARE * spec.rows * spec.columns:
+        if not self.changed or len(moves) < len(self._tiles) or count > most_share * spec.rows * spec.columns:
             return None
         positions, values = np.empty(count, np.int32), np.empty(count, dtype)
         for tile, moved in moves.items():

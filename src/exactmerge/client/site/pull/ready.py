@@ -1,70 +1,77 @@
 """The changes of a trainer's weights that were worked out before their version was published."""
 
-import tempfile
-import weakref
-from functools import cached_property
-from pathlib import Path
+import threading
 from typing import NamedTuple
 
 from exactmerge.arithmetic.types import Array, Head
-from exactmerge.client.shelf import Shelf, Shelved
-from exactmerge.client.site.pull.changes import Change, Changes
+from exactmerge.client.site.pull.changes import DENSE_SHARE, Change, Changes, Each
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.workers import memory_bytes
+
+SPARING_SHARE = 1 / 4  # of the entries, up to which they take less memory than their whole matrix
 
 
 class _Kept(NamedTuple):
     """A matrix's change: nothing, its whole, or some of its entries."""
 
-    values: Array | Shelved | None = None
-    positions: Array | Shelved | None = None
+    values: Array | None = None
+    positions: Array | None = None
 
 
 class _KeptChange(Change):
     """What was not kept is made from the workspace's pieces."""
 
-    def __init__(self, version: Unfolded, matrix: int, kept: _Kept, shelf: Shelf) -> None:
+    def __init__(self, version: Unfolded, matrix: int, kept: _Kept) -> None:
         super().__init__(version, matrix, {})
-        self.changed, self._kept, self._shelf = kept.values is not None, kept, shelf
+        self.changed, self._kept = kept.values is not None, kept
 
-    def whole(self, head: Head | None = None, start_rank: int = 0) -> Array:
+    def _whole(self, head: Head | None, start_rank: int) -> Array:
         values, positions = self._kept
         if values is None or positions is not None or head is not None:
-            return super().whole(head, start_rank)
+            return super()._whole(head, start_rank)
         self._kept = _Kept()  # The caller may write to it.
-        return self._shelf.take(values)
+        return values
 
-    def sparse(self) -> tuple[Array, Array] | None:
+    def entries(self, most_share: float) -> tuple[Array, Array] | None:
         values, positions = self._kept
-        return None if values is None or positions is None else (self._shelf.take(positions), self._shelf.take(values))
+        return None if values is None or positions is None else (positions, values)
 
 
 class Ready:
-    """Each change serves only between the very bases that it was made for. What does not fit in memory is in a file."""
+    """As many as fit in memory. Each serves only between the very bases that it was made for."""
 
-    def __init__(self, folder: Path) -> None:
-        self._folder = folder
+    def __init__(self) -> None:
         self._kept: dict[object, _Kept] = {}
+        self._bytes_left, self._lock = memory_bytes(), threading.Lock()
+        self._unwanted: set[int] = set()
 
-    @cached_property
-    def _shelf(self) -> Shelf:
-        file = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
-        weakref.finalize(shelf := Shelf(file, memory_bytes() // 2), file.close)
-        return shelf
+    def learning_from(self, each: Each) -> Each:
+        """Nothing is kept for a matrix that the trainer takes in another form, such as quantized or with its tail."""
+
+        def hand_on(matrix: int, change: Change, head: Head) -> None:
+            each(matrix, change, head)
+            if change.calls == {"whole"}:
+                self._unwanted.add(matrix)
+
+        return hand_on
 
     def filling(self, expected: Unfolded, since: Unfolded) -> Changes:
         """The output of a fetch ahead. It goes on where an earlier one stopped."""
-        put, known = self._shelf.put, self._changes(expected, since)
-        done = set(known)
+        specs, known = expected.layout.matrices, self._changes(expected, since)
+        most_share = DENSE_SHARE if sum(spec.size for spec in specs) <= memory_bytes() else SPARING_SHARE
+        done = self._unwanted.union(known)
 
         def keep(matrix: int, change: Change, _: Head) -> None:
-            if matrix in done:
+            if matrix in done or self._bytes_left <= 0:
                 return
-            if entries := change.sparse():
-                kept = _Kept(put(entries[1]), put(entries[0]))
+            if entries := change.entries(most_share):
+                kept = _Kept(entries[1], entries[0])
             else:
-                kept = _Kept(put(change.whole()) if change.changed else None)
-            self._kept[_step(expected, since, matrix)] = kept
+                kept = _Kept(change.whole() if change.changed else None)
+            with self._lock:
+                self._bytes_left -= sum(array.nbytes for array in kept if array is not None)
+                if self._bytes_left >= 0:
+                    self._kept[_step(expected, since, matrix)] = kept
 
         return Changes(expected, since, keep, known)
 
@@ -77,7 +84,7 @@ class Ready:
         if not self._kept or version.origin.model_id != since.origin.model_id:
             return {}
         found = {at: self._kept.get(_step(version, since, at)) for at in range(len(version.layout.matrices))}
-        return {at: _KeptChange(version, at, kept, self._shelf) for at, kept in found.items() if kept is not None}
+        return {at: _KeptChange(version, at, kept) for at, kept in found.items() if kept is not None}
 
 
 def _step(version: Unfolded, since: Unfolded, matrix: int) -> object:

@@ -117,8 +117,17 @@ class _Offer:
 
 
 class Sender:
-    def __init__(self, client: Client, workspace: Workspace, model: str, latest: Callable[[], Latest]) -> None:
+    def __init__(
+        self,
+        client: Client,
+        workspace: Workspace,
+        model: str,
+        latest: Callable[[], Latest],
+        beside: Callable[[], object],
+    ) -> None:
+        """`beside` begins work for the cores and the downlink, which an upload leaves idle once it is coded."""
         self._client, self._workspace, self._model, self._latest = client, workspace, model, latest
+        self._beside = beside
 
     @contextlib.contextmanager
     def _pushing(self, stamp: Stamp) -> Iterator[None]:
@@ -315,6 +324,7 @@ class Sender:
         workspace, cover, round = self._workspace, offer.draft.cover, offer.round
         try:
             workspace.pushes.add(offer.pushed, cover.vouched)
+            self._beside()
             receipt = send_pack(
                 self._client, self._model, round, name, buffers, is_repeat, offer.metrics, offer.adapter
             )
