@@ -20,6 +20,7 @@ from exactmerge.server.store.peers import NoneLeft
 from exactmerge.server.store.transfers import Transfer
 
 BATCH_BLOBS = 64  # Their names take 5.6 kB of the request's line.
+AT_ONCE_BYTES = 256 << 10  # So few are hashed in less of the loop's time than a trip to a thread takes.
 
 Slices = list[list[memoryview]]
 Read = Callable[[], Awaitable[None]]
@@ -45,11 +46,21 @@ def _checked_spans(data: memoryview, blobs: Sequence[BlobId], parts: Sequence[in
     return spans
 
 
+def _cut(view: memoryview, spans: Iterable[Iterable[tuple[int, int]]]) -> Slices:
+    return [[view[start:end] for start, end in own] for own in spans]
+
+
 def _unpack(disk: Disk, data: Buffer, blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
     view = memoryview(data)
     calls = min(len(blobs) * len(parts), len(view) // SMALL_BYTES)  # A smaller part is hashed without letting go.
-    spans = disk.in_short_calls(partial(_checked_spans, view, blobs, parts), calls, len(view))
-    return [[view[start:end] for start, end in own] for own in spans]
+    return _cut(view, disk.in_short_calls(partial(_checked_spans, view, blobs, parts), calls, len(view)))
+
+
+async def _unpacked(disk: Disk, chunks: Sequence[Buffer], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
+    if sum(map(len, chunks)) > AT_ONCE_BYTES:
+        return await disk.run(lambda: _unpack(disk, b"".join(chunks) if chunks[1:] else chunks[0], blobs, parts))
+    view = memoryview(b"".join(chunks))
+    return _cut(view, _checked_spans(view, blobs, parts))
 
 
 async def _each_to_its_end(reads: Iterable[Read]) -> None:
@@ -130,7 +141,7 @@ class _Reading:
         disk = self._store.disk
         try:
             data = await disk.slices(blobs, self._parts)
-            slices = await disk.run(partial(_unpack, disk, data, blobs, self._parts))
+            slices = await _unpacked(disk, [data], blobs, self._parts)
         except ExactMergeError as error:
             self._suspects.update(blobs)
             raise Damaged(str(error)) from error
@@ -141,7 +152,7 @@ class _Reading:
         try:
             async with self._store.reader.get(transfer, path) as source:
                 chunks = await source.take(transfer.size or 0)
-            slices = await self._store.disk.run(lambda: _unpack(self._store.disk, b"".join(chunks), blobs, self._parts))
+            slices = await _unpacked(self._store.disk, chunks, blobs, self._parts)
         except (Unreachable, Cut):
             raise
         except (Unavailable, Refused) as error:

@@ -1,6 +1,7 @@
 """Makes the copies that blobs lack. flow/copying.py says which, and when."""
 
 import asyncio
+import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -136,7 +137,7 @@ class Repair:
                 break
         live = view.live
         await self._mirror.milestone.until(lambda: view.live != live, look_again_at - host.now())
-        rest_s = min(LONGEST_REST_S, max(PLAN_S * self._mirror.is_in_a_rush, len(view.blobs) / PLANNED_BLOBS_PER_S))
+        rest_s = min(LONGEST_REST_S, math.inf if self._mirror.is_in_a_rush else len(view.blobs) / PLANNED_BLOBS_PER_S)
         await self._mirror.milestone.until(lambda: self._mirror.milestones != milestones, started + rest_s - host.now())
 
     def is_copying(self, blob: BlobId) -> bool:

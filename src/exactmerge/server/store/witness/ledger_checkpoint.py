@@ -26,6 +26,7 @@ from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.witness.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 
 LOOK_S = 0.25
+RUSH_LOOK_S = 1.0  # for the witness. Each receipt's own gateway saves it first, so other nodes need not keep pace.
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
 MISSED = (
     "the ledger lacks writes that this node has seen, since it was recovered while this node was away. "
@@ -167,7 +168,7 @@ class Memory:
         while True:
             if (self.witness, self._holdings.incarnation) != self._on_disk:  # Its folder may be emptied.
                 await asyncio.shield(self._keep())
-            await self._mirror.milestone.wait(LOOK_S)
+            await self._mirror.milestone.wait(RUSH_LOOK_S if self._mirror.is_in_a_rush else LOOK_S)
 
     async def keep_note(self) -> None:
         """Saves it whole, and then appends what changes until it is time for that again.
