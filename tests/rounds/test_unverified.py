@@ -32,11 +32,10 @@ def test_of_two_sites_that_push_one_training_at_once_only_one_is_accepted():
         toy.accepting("y", "uploady", training="7" * 16)
 
 
-def test_other_trainings_are_accepted_at_once_or_at_the_second_try():
-    toy, alike = Toy(), "7" * 15 + "8"
-    first, second, third = (
-        toy.accepting(site, f"upload{site}", training=training)
-        for site, training in zip("xyz", ("7" * 16, "8" * 16, alike), strict=True)
-    )
-    assert [toy.commit(first), toy.commit(second), toy.commit(third)] == [True, True, False]
-    assert toy.commit(toy.accepting("z", "uploadz", training=alike))
+def test_other_trainings_never_fail_each_other_and_leave_no_key_behind():
+    toy = Toy()
+    decided = [toy.accepting(site, f"upload{site}", training=f"{'7' * 15}{n}") for n, site in enumerate("xyz")]
+    assert all(map(toy.commit, decided))
+    assert toy.commit(toy.closing()) and toy.commit(toy.recording(0, "a")) and toy.commit(toy.recording(1, "b"))
+    assert toy.commit(toy.publishing())
+    assert not [key for key in toy.keys if key.startswith("training/")]

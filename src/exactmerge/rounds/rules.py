@@ -185,14 +185,6 @@ def _check_own_training(model: Model, cover: Cover) -> None:
             )
 
 
-def _training_key(training: str) -> str:
-    """Two uploads of one training share it, so the later is judged on a view that has the earlier.
-
-    Uploads that share it by chance only try again. There are 4,096 such keys, so none need be deleted.
-    """
-    return f"training/{training[:3]}"
-
-
 def check_proof(model: Model, offer: Offer) -> None:
     if not (offer.cover.verified or offer.cover.vouched or model.policy.allow_unverified):
         raise lack_of_proof(model.name, offer.why_unverified or "it came with none")
@@ -224,8 +216,8 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     relied_on = (key_of.model(model.name), key_of.policy(model.name), key_of.site(model.name, site), entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
     writes: tuple[Write, ...] = (Put(entry_key, encode(entry)), copies)
-    if entry.training:
-        turn = _training_key(entry.training)
+    if entry.training:  # Two uploads of one training share this key, so the later is judged on a view with the earlier.
+        turn = key_of.training(model.name, entry.training)
         guards += (view.unchanged(turn),)
         writes += (Put(turn, b"1"),)
     # The round tells only whether a site's latest upload is set aside, so the blob takes over that mark.
@@ -422,6 +414,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Put(key_of.version(name, current.number), encode(exposure.noted(model, version))),
         Delete(key_of.result(name, ""), prefix=True),
         Delete(key_of.held(name)),
+        Delete(key_of.training(name, ""), prefix=True),
         *filing.at_publish(model, version),
     ]
     if model.accepted:

@@ -65,7 +65,6 @@ _DECLARED = (
     Table("leaving-members", set[int], CLUSTER, KEEP),  # of etcd; see deploy/member/voters.py
     Table("stretch/ID", Marker, CLUSTER, KEEP),  # Its revision is how far the stretch has come; see lineage.py.
     Table("inherited/ID", int, CLUSTER, KEEP),  # how far one came in the ledger that this one was founded from
-    Table("training/PREFIX", Marker, CLUSTER, KEEP),  # written with each entry whose training's id begins so
     Table("sealing", "expiry.SigningKey", CLUSTER, KEEP),  # the cluster's own, for renewals; no backup has it
     Table("backed_up", float, CLUSTER, KEEP),  # the time of the newest snapshot that a backup is known to hold
     Table("last_snapshots", dict[str, str], CLUSTER, KEEP),  # by backup, the last snapshot that was stored in it
@@ -84,6 +83,8 @@ _DECLARED = (
     Table("policy/MODEL", Policy, MODEL, STRICTER, "policy"),
     Table("site/MODEL/SITE", facts.Enrolment, MODEL, STRICTER, "sites"),
     Table("entry/MODEL/SITE", facts.Entry, MODEL, ROLL_BACK, "entries"),
+    # Written with each entry of the round under way. Format 8 left up to 4,096 keys with no MODEL, which nothing reads.
+    Table("training/MODEL/ID", Marker, MODEL, ROLL_BACK, is_saved=False),
     Table("refusal/MODEL/SITE", facts.Refusals, MODEL, ROLL_BACK, "refusals", is_saved=False),
     Table("result/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "results", is_saved=False),  # until it is published
     Table("fold/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "folds", is_saved=False),  # of the newest version
