@@ -292,10 +292,24 @@ def test_dynamic_rope_may_follow_a_longer_text_but_not_be_edited():
     assert pull.outcome(model) == "named: LlamaRotaryEmbedding.inv_freq"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier looks at the steps, and no patch tells it")
-def test_a_patch_that_is_taken_off_before_each_step_is_named():
-    model = Pulled(LLAMA).load()
+@pytest.mark.parametrize("earlier_steps", [0, 2])
+@pytest.mark.parametrize("lasts", ["the forward pass", "both passes", "both passes, past PEFT"])
+def test_a_patch_that_is_taken_off_before_each_step_is_named(earlier_steps, lasts):
+    steps(model := Pulled(LLAMA).load(), earlier_steps)
     with mock.patch.object(mlp(model.get_base_model().model), "forward", lambda hidden: hidden + 1):
-        model(TOKENS)[0].square().mean().backward()
+        loss = (model.get_base_model() if "PEFT" in lasts else model)(TOKENS)[0].square().mean()
+        if "both" in lasts:
+            loss.backward()
+    if "both" not in lasts:
+        loss.backward()
     torch.optim.SGD(model.parameters(), 0.1).step()
     assert Verifier.of(model.get_base_model()).verdict().own_code
+
+
+def test_one_that_only_a_pass_without_gradients_has_is_not():
+    def sample(_):
+        with mock.patch.object(mlp(model.get_base_model().model), "forward", lambda hidden: hidden), torch.no_grad():
+            model(TOKENS)
+
+    model = Pulled(LLAMA).load()
+    assert not steps(model, 2, sample).verdict().own_code

@@ -17,15 +17,16 @@ import peft, torch, torch.distributed as group, transformers
 def steer(_, __, output):
     return output + 1
 
-def train(hooked_step, out=None):
-    torch.manual_seed(hooked_step)
+def train(hooked_step, out=None, steps=5):
+    torch.manual_seed(len(out or ''))
     model = peft.get_peft_model(transformers.AutoModelForCausalLM.from_pretrained("base"), peft.LoraConfig(r=2))
     run, optimizer = torch.nn.parallel.DistributedDataParallel(model), torch.optim.SGD(model.parameters(), 0.1)
-    for step in range(1, 6):
+    run = torch.compile(run, backend='eager') if out == 'compiled' else run
+    for step in range(1, steps + 1):
         if rank == 1 and step == hooked_step:
             model.get_base_model().model.norm.register_forward_hook(steer)
         run(torch.arange(8)[None])[0].square().mean().backward()
-        if rank == 1 and step == 5 and out:
+        if rank == 1 and step == steps and out:
             group.barrier()  # It is slow.
         optimizer.step()
     if rank == 0 and out:
@@ -35,7 +36,7 @@ def train(hooked_step, out=None):
 
 group.init_process_group("gloo")
 rank = group.get_rank()
-train(5, "last")
+train(5, "last"), train(1, "first", 1), train(1, "compiled", 1)
 model = train(4)
 group.barrier()
 group.destroy_process_group()
@@ -53,7 +54,9 @@ def names(tmp_path_factory):
         command = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
         variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "EXACTMERGE_WORK": "."}
         subprocess.run([*command, "--nproc-per-node=2", "train.py"], env=variables, check=True)
-        verdicts = {name: judge_folder(Path(name), pull.layout, pull.stamp) for name in ("late", "last")}
+        verdicts = {
+            name: judge_folder(Path(name), pull.layout, pull.stamp) for name in ("late", "last", "first", "compiled")
+        }
     if any(each.state != "verified" for each in verdicts.values()):
         pytest.fail(str(verdicts))
     return {name: each.own_code for name, each in verdicts.items()}
@@ -63,6 +66,6 @@ def test_a_late_hook_is_named_though_the_group_ends_before_the_save(names):
     assert names["late"] == ("__main__:steer",)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a save waits for no other process")
-def test_a_hook_of_the_last_step_is_named_though_its_process_is_slow(names):
-    assert names["last"] == ("__main__:steer",)
+@pytest.mark.parametrize("run", ["last", "first", "compiled"])
+def test_a_hook_of_the_last_step_is_named_though_its_process_is_slow(names, run):
+    assert names[run] == ("__main__:steer",)

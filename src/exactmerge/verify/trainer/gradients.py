@@ -1,7 +1,7 @@
 """Notes which matrices have had no gradient, so that momentum alone does not count as training them."""
 
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import torch
@@ -10,19 +10,21 @@ from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimize
 
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.verify.trainer.held import Held
-from exactmerge.verify.trainer.shards import Weight
 
 PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.")
 
 
 class Gradients:
-    """Of one run. `unreached` is the mask of the state that it begins at, or None for the pulled start."""
+    """Of one run. `unreached` is the mask of the state that it begins at, or None for the pulled start.
+
+    Of a sharded model it knows only this process's shards; see `peers.gathered`.
+    """
 
     def __init__(self, held: Held, unreached: bytes | None) -> None:
         self._held, count = held, len(held.layout.matrices)
         stacks = {at: held.layout.stack(at) for at in held.adapted} | {at: range(at, at + 1) for at in held.extras}
         self._unreached = np.zeros(count, bool)
-        for stack in stacks.values() if not held.is_sharded else ():
+        for stack in stacks.values():
             self._unreached[stack.start : stack.stop] = True
         if unreached is not None:
             self._unreached &= np.unpackbits(np.frombuffer(unreached.ljust(count, b"\0"), np.uint8))[:count] > 0
@@ -52,16 +54,23 @@ class Gradients:
     def _flags(self, stack: range) -> Iterator[Tensor]:
         adapted = self._held.adapted.get(stack.start)
         weights = (adapted.b, adapted.a) if adapted else (self._held.extras[stack.start],)
-        if all(weight.parameter.grad is None for weight in weights):
-            return
-        gradients = list(map(_gradient_of, weights))
-        for gradient in by_expert(gradients[0], gradients[1], len(stack)) if len(stack) > 1 else gradients:
-            yield gradient.reshape(len(stack), -1).any(dim=1)
+        for side, weight in enumerate(weights):
+            if (gradient := weight.gradient()) is None:
+                continue
+            if len(stack) == 1:
+                yield gradient.any().reshape(1)
+            elif not weight.is_shard:
+                yield _by_expert(gradient, side, len(stack)).reshape(len(stack), -1).any(dim=1)
+            else:
+                whole = torch.zeros(weight.shape, dtype=torch.bool, device=gradient.device)
+                weight.cut(whole).copy_(gradient != 0)
+                yield _by_expert(whole, side, len(stack)).reshape(len(stack), -1).any(dim=1)
 
 
-def _gradient_of(weight: Weight) -> Tensor:
-    gradient: Tensor | None = weight.parameter.grad
-    return torch.zeros_like(weight.values()) if gradient is None else gradient.to_dense()
+def _by_expert(factor: Tensor, side: int, experts: int) -> Tensor:
+    """Of B, which is side 0, or of A."""
+    other = factor.new_empty(experts, experts)
+    return cast(Tensor, (by_expert(other, factor, experts) if side else by_expert(factor, other, experts))[side])
 
 
 def _may_add_noise(stepper: Any) -> bool:

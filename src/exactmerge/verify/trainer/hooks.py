@@ -14,7 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook, register_op
 
 from exactmerge.checkpoints.peft.starting import ADAPTER_WEIGHTS
 from exactmerge.verify import proofs, switch
-from exactmerge.verify.trainer import passing_hooks
+from exactmerge.verify.trainer import passes, passing_hooks
 from exactmerge.verify.trainer.bypasses import noting_reads
 from exactmerge.verify.trainer.instances import instances_of
 from exactmerge.verify.trainer.proof_file import write_proof
@@ -37,15 +37,17 @@ def install() -> None:
 
     for each in instances_of(torch.nn.Module):  # A notebook may have made its model already.
         if "peft_config" in vars(each) and not isinstance(each, BaseTuner | PeftModel):
-            _models.add(each)
-    _after(BaseTuner, "inject_adapter", lambda _, model: _models.add(model))
-    _after(BaseTuner, "__setstate__", lambda tuner, _: _models.add(tuner.model))
+            _add(each)
+    _after(BaseTuner, "inject_adapter", lambda _, model: _add(model))
+    _after(BaseTuner, "__setstate__", lambda tuner, _: _add(tuner.model))
     _after(HfQuantizer, "remove_quantization_config", lambda _, model: dequantized.add(model))
     for kind in (PeftModel, PreTrainedModel):
         _after(kind, "save_pretrained", _save_proof)
         _after(kind, "load_adapter", lambda _, folder: proofs.note_loaded(Path(folder)))
     LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
     passing_hooks.install()
+    passes.before_forward(BaseTuner, lambda tuner: _before_forward(tuner.model))
+    passes.before_forward(PeftModel, lambda wrapper: _before_forward(wrapper.get_base_model()))  # without a task
     uncompiled: Any = torch.compiler.disable
     register_optimizer_step_pre_hook(uncompiled(_before_step))
     register_optimizer_step_post_hook(uncompiled(_after_step))
@@ -83,6 +85,21 @@ def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
     setattr(kind, name, followed)
 
 
+def _add(model: Any) -> None:
+    _models.add(model)
+    passes.during_backward(model, model.parameters(), _during_backward)
+
+
+def _before_forward(model: Any) -> None:
+    if model in _models and not switch.is_unwanted():
+        Verifier.of(model).before_forward()
+
+
+def _during_backward(model: Any) -> None:
+    if not switch.is_unwanted():
+        Verifier.of(model).during_backward()
+
+
 def _before_step(stepper: Any, arguments: Sequence[Any] = (), options: Mapping[str, Any] | None = None) -> None:
     """`stepper` is an optimizer, or DeepSpeed's engine. The others are what its step was called with."""
     try:
@@ -96,6 +113,9 @@ def _before_step(stepper: Any, arguments: Sequence[Any] = (), options: Mapping[s
     has_closure = any(map(callable, (*arguments[1:], *(options or {}).values())))
     for verifier in own:
         verifier.before_step(stepper, stepped, not known, has_closure)
+        if (run := verifier.run) and not run.held.is_sharded:  # Processes with shards wait for each other to save.
+            reached = (it.parameter for _, it in run.held.trained_weights() if it.parameter.grad is not None)
+            passes.during_backward(run.held.model(), reached, _during_backward)
     _steppers[stepper] = stepped, own
 
 

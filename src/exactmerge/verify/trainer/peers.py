@@ -3,16 +3,19 @@
 The processes leave that in the store of their process group, where it can be read without waiting for them.
 """
 
+import functools
 import math
 from collections.abc import Collection
 from typing import Any
 
+import torch
 import torch.distributed as dist
 from msgspec.structs import replace
 
 from exactmerge.arithmetic.types import Array, Factors
 from exactmerge.checkpoints.experts.factors import pack
 from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.pack import digest
 from exactmerge.formats.proof import Extra, Proof, Trained, mark
 from exactmerge.verify.trainer.comparing import as_tensor, casts_between
 from exactmerge.verify.trainer.held import Held
@@ -29,6 +32,14 @@ def tell(own: Proof) -> None:
 def name_of_copies(held: Held, own: Proof) -> str:
     """The same in all processes that begin at these factors, and so train one adapter together. Otherwise empty."""
     return f"exactmerge/{own.stamp}/{mark(held.factors())}" if dist.is_initialized() and not held.is_sharded else ""
+
+
+def name_before_a_step(model: Any) -> str:
+    """Likewise, for processes that have yet to look at their start. It goes by the first factor alone."""
+    first = next((each for name, each in model.named_parameters() if "lora_A" in name), None)
+    if not dist.is_initialized() or type(first) is not torch.nn.Parameter:
+        return ""
+    return f"exactmerge/{digest(first.detach().float().cpu().numpy().tobytes())}"
 
 
 def name_of_shards(held: Held, own: Proof) -> str:
@@ -78,8 +89,14 @@ def gathered(saved: Trained, held: Held, own: Proof) -> Proof | None:
     return replace(
         next((proof for proof in told if proof.state != "verified"), own),
         marks=(mark(factors),),
+        unreached=functools.reduce(_in_both, (proof.unreached for proof in told)),
         extras=tuple(Extra(at, (mark({at: saved[at]}),), casts[at], True) for at in saved if at not in factors),
     )
+
+
+def _in_both(one: bytes, other: bytes) -> bytes:
+    """A matrix has had no gradient if none of its shards has."""
+    return bytes(a & b for a, b in zip(one, other, strict=False)).rstrip(b"\0")
 
 
 def _key(proof: Proof, rank: int) -> str:

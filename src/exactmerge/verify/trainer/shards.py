@@ -41,6 +41,11 @@ class Weight:
         """What `values` would be if the weight were this."""
         return whole
 
+    def gradient(self) -> Tensor | None:
+        """Of `values`."""
+        gradient: Tensor | None = self.parameter.grad
+        return None if gradient is None else gradient.to_dense()
+
     def identity(self) -> tuple[int, int]:
         """Changes with new memory and with any write that autograd hears of. The device is not asked."""
         parameter = self._table[self.leaf]
@@ -74,6 +79,9 @@ class _Fsdp2(_Shard):
         values: Tensor = self.parameter._local_tensor.data
         return values
 
+    def gradient(self) -> Tensor | None:
+        return None if self.parameter.grad is None else self.parameter.grad._local_tensor
+
     def cut(self, whole: Tensor) -> Tensor:
         mesh = self.parameter.device_mesh
         for placement, size, position in zip(self.parameter.placements, mesh.shape, mesh.get_coordinate(), strict=True):
@@ -99,6 +107,11 @@ class _Fsdp1(_Shard):
     def values(self) -> Tensor:
         values: Tensor = self._flat._local_shard.data[self._offset : self._offset + self._count]
         return values
+
+    def gradient(self) -> Tensor | None:
+        """With `use_orig_params`, the flat one is kept aside."""
+        flat = self._flat.grad if self._flat.grad is not None else getattr(self._flat, "_saved_grad_shard", None)
+        return None if flat is None else flat[self._offset : self._offset + self._count]
 
     def cut(self, whole: Tensor) -> Tensor:
         return whole.reshape(-1)[self._first : self._first + self._count]

@@ -75,6 +75,7 @@ class Verifier:
         self._copies: weakref.WeakKeyDictionary[Any, masters.Copies] = weakref.WeakKeyDictionary()  # by optimizer
         self._namer, self._has_closure = Namer(self._model), False
         self.own_code = self._advised = frozenset[str]()  # since the start of the training, and when it last spoke
+        self._in_passes, self._is_pass_named = frozenset[str](), False  # the code that no step has taken up yet
         self._allowed_code: tuple[str, ...] = ()  # the patterns that its steps were taken under
         self.learners_patterns: tuple[str, ...] = ()
         model.register_state_dict_pre_hook(self)
@@ -113,11 +114,27 @@ class Verifier:
         self.note_code(verdict.own_code, verdict.allowed_code)
         with self._harmless():
             self._namer.forget_removed_hooks()
+            self._in_passes = frozenset()
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
             origin = replace(proof_of(verdict, start.stamp.text()), extras=extras)
             self.run, self._stepped_from = _run_from(start, held, origin, is_pulled=False), None
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
+
+    def before_forward(self) -> None:
+        with self._harmless():
+            if self.run or self._pulls != self._pulls_now():  # Otherwise the next step will not look either.
+                self._in_passes, self._is_pass_named = self._in_passes.union(self._namer.names()), True
+
+    def during_backward(self) -> None:
+        """The other processes cannot step before this has returned, so they hear of code that this one alone has."""
+        if not self._is_pass_named:
+            self.before_forward()
+        self._is_pass_named = False
+        with self._harmless():
+            if news := self._in_passes - self.own_code:
+                for name in (self._among_peers, peers.name_before_a_step(self._model())):
+                    peers.tell_code(name, news)
 
     def before_step(self, stepper: Any, stepped: Collection[int], is_first: bool, has_closure: bool) -> None:
         """`stepped` has the ids of the optimizer's parameters, and `is_first` is about that optimizer.
@@ -250,6 +267,8 @@ class Verifier:
         else:
             self._begin_anew(peers.name_of_copies(held, origin))
         self.note_code(origin.own_code, origin.allowed_code)
+        if self._among_peers:
+            self.note_code(peers.code_of_all(peers.name_before_a_step(self._model())))
         self._pulls = self._pulls_now()
         if not last or (last.stamp, last.origin.state) != (start.stamp, self.run.origin.state):
             self._tell(self.run)
@@ -266,7 +285,8 @@ class Verifier:
     def _note_pass(self, stepper: Any, run: Run) -> None:
         """Each process tells the others of its code, so that whichever saves the adapter knows of all."""
         run.gradients.note(stepper)
-        self.note_code(self._namer.names(), self.allowed_code)
+        self.note_code(self._in_passes | self._namer.names(), self.allowed_code)
+        self._in_passes = frozenset()
         told = peers.code_of_all(name := self._name_among_peers(run))
         peers.tell_code(name, self.own_code.difference(told))
         self.note_code(told)
