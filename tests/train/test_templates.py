@@ -193,13 +193,20 @@ def test_a_learner_and_each_export_of_a_base_model_stop_at_the_end_of_a_turn(clu
         assert (model.generation_config.bos_token_id, model.generation_config.eos_token_id) == (0, [1, 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model's files never change after it is created")
-def test_so_does_the_export_of_a_model_that_an_earlier_release_created(cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_file", [True, False])
+def test_so_does_the_export_of_a_model_that_an_earlier_release_created(cluster, tmp_path, monkeypatch, has_file):
+    base = base_in(tmp_path / "base")
+    if not has_file:
+        (base / "generation_config.json").unlink()
     with monkeypatch.context() as earlier:
         earlier.setattr("exactmerge.checkpoints.text.stops.settle_stops", lambda *_: ({}, []))
-        federation = Federation(cluster, tmp_path, base_in(tmp_path / "base"))
-    federation.admin.export(federation.model, tmp_path / "whole")
-    assert transformers.GenerationConfig.from_pretrained(tmp_path / "whole").eos_token_id == [1, 3]
+        federation = Federation(cluster, tmp_path, base)
+    for name, options in {"whole": {}, "lora": {"lora": 2}, "both": {"adapter": True}}.items():
+        for _ in ("once", "in its own place"):
+            federation.admin.export(federation.model, tmp_path / name, **options)
+    for folder in (tmp_path / "whole", tmp_path / "both/base"):
+        assert transformers.GenerationConfig.from_pretrained(folder).eos_token_id == [1, 3]
+    assert as_the_card_says(tmp_path / "lora", base).generation_config.eos_token_id == [1, 3]
 
 
 def test_a_sentencepiece_model_that_is_cut_short_makes_no_model(tmp_path):

@@ -23,7 +23,7 @@ Fp8Dequantize._dequantize_one = in_whole_blocks
 """
 
 
-def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWriter | None) -> str:
+def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWriter | None, has_stops: bool) -> str:
     """`merged` is the version whose round made these weights, which after a rollback is an earlier one."""
     manifest, base = version.manifest, f"`{layout.source}`" if layout.source else "not recorded"
     # The hub refuses a card whose `base_model` is not one of its own.
@@ -46,15 +46,14 @@ def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWri
         *(f"# {manifest.model}", "", "Trained by a federation, and merged by exactmerge.", ""),
         *("| | |", "|---|---|", *(f"| {name} | {value} |" for name, value in rows.items())),
     ]
-    return "\n".join(lines) + "\n" + (_loading(layout) if lora and layout.model_class else "")
+    return "\n".join(lines) + "\n" + (_loading(layout, has_stops) if lora and layout.model_class else "")
 
 
-def _loading(layout: Layout) -> str:
+def _loading(layout: Layout, has_stops: bool) -> str:
     # The adapter brings the head, in place of any that the base has for other labels.
     resized = ", ignore_mismatched_sizes=True" if layout.extras else ""
     block = layout.quantization and uneven_block(layout.quantization, (tensor.shape for tensor in layout.tensors))
     # The base's own may lack the token that ends a turn.
-    has_stops = layout.task_type == "CAUSAL_LM" and any(file.name == "generation_config.json" for file in layout.files)
     stops = f'model.generation_config = GenerationConfig.from_pretrained(f"{{ADAPTER}}/{CONFIGS}")\n' * has_stops
     return f"""
 With `BASE` the original base and `ADAPTER` this folder, whose `{CONFIGS}/` has the config and the tokenizer:

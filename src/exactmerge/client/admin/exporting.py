@@ -18,8 +18,9 @@ from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.admin.card import model_card
 from exactmerge.client.admin.exported import Exported
-from exactmerge.client.admin.lora import MOST_RANK, LoraWriter
+from exactmerge.client.admin.lora import CONFIGS, MOST_RANK, LoraWriter
 from exactmerge.client.admin.reading import Exact, Spread, pulled_spans, read_into, shard_spans
+from exactmerge.client.admin.stopping import add_missing_stops
 from exactmerge.client.files import Listing
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
@@ -134,7 +135,11 @@ def export(
         )
         with replacing(folder, wanted) as draft, client.progress_bar("export", job.download_bytes) as bar:
             client.run(job.write(client.transport, draft, folder, bar))
-            (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer), encoding="utf-8")
+            configs = draft / (CONFIGS if writer else BASE if adapter else "")
+            if generates := origin.layout.task_type == "CAUSAL_LM":
+                add_missing_stops(configs)
+            has_stops = generates and (configs / "generation_config.json").exists()
+            (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer, has_stops), encoding="utf-8")
     return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
 
 
