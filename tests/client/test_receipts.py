@@ -150,8 +150,30 @@ def test_what_counted_at_a_model_that_the_site_has_left_is_never_called_refused(
     assert answers(brief, "a", trained) == answers(brief, "a", unstamped) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/receipts.md")
-def test_a_form_that_counted_is_not_refused_at_the_model_that_the_site_has_left(brief):
-    trained, _ = pushed(brief, "a")
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_a_form_that_counted_is_not_refused_at_the_model_that_the_site_has_left(brief, has_expired):
+    unsent = brief.train(brief.site("a").pull(rank=4))
+    (trained, receipt), (excluded, _) = pushed(brief, "a"), pushed(brief, "b")
+    unstamp(unstamped := shutil.copytree(trained, brief.folder / "unstamped"))
+    idle = brief.train(brief.site("idle").pull(rank=4))
+    brief.admin.exclude(brief.model, ["b"])
+    if has_expired:
+        brief.close()
+        let_expire(brief, receipt.round, "a")
     brief.model = moved(brief)
-    assert curl(brief, trained).get("outcome") != "refused"
+    assert curl(brief, trained)["upload"] == curl(brief, unstamped)["upload"] == receipt.upload
+    assert curl(brief, excluded, site="b")["code"] == "set_aside"
+    assert curl(brief, unsent)["code"] == curl(brief, idle, site="idle")["code"] == "moved"
+    assert brief.admin.model_status(brief.model).accepted == (0 if has_expired else 2)
+    brief.admin.delete_model(brief.model, brief.admin.model_status(brief.model).id)
+    assert curl(brief, trained)["outcome"] == "unknown"
+
+
+def test_nor_is_it_given_the_receipt_of_a_namesake_there(brief):
+    trained, _ = pushed(brief, "a")
+    stranger, brief.tokens = brief.model, {}
+    brief.model = f"{stranger}-other"
+    brief.admin.create_model(brief.model, base=brief.base)
+    brief.site("a"), moved(brief)
+    brief.model = stranger
+    assert curl(brief, trained)["code"] == "moved"

@@ -2,12 +2,12 @@
 
 import weakref
 
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Role
 from exactmerge.formats.names import SiteName, admin_named_in, named_in, token_hash, token_matches
 from exactmerge.formats.people import ROOT
 from exactmerge.rounds import admin
-from exactmerge.rounds.identity import takeover, tokens
+from exactmerge.rounds.identity import identities, takeover, tokens
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.rounds.state.view import View
@@ -117,6 +117,18 @@ async def _admit_admin(call: Call, route: Route) -> None:
     require(call, route.access)
 
 
+def _check_may_repeat(view: View, claimed: SiteName, name: str) -> None:
+    """Whether a site that has moved may send a form to this model. There it can get a receipt, and can never count."""
+    own, left = view.models[claimed.model], view.models.get(name)
+    site_id, record = identities.of(view, own, claimed.site)
+    enrolment = left.sites.get(claimed.site) if left and left.version >= 0 else None
+    if enrolment and enrolment.id == site_id and enrolment.moved_to:
+        return
+    if name in record.models.values():
+        raise ExactMergeError(f"{takeover.moved_to(own.name)}. Ask that model if an earlier push counted", "forgotten")
+    raise takeover.moved_to(own.name)
+
+
 async def admit(call: Call, route: Route) -> None:
     """Refuses a caller who may not use the route. A site's name is left in the call."""
     services = call.services
@@ -136,13 +148,18 @@ async def admit(call: Call, route: Route) -> None:
 
     def check(view: View) -> None:
         nonlocal claimed
+        call.moved_to = None
         call.caller = claimed = takeover.holder(view, named, call.token)
         check_site_token(view, claimed, call.token)
         is_elsewhere = claimed.model != call.request.match_info.get("model", claimed.model)
         if Access.SITE not in route.access:
             return
         if is_elsewhere and view.models[claimed.model].sites[claimed.site].moved:
-            raise takeover.moved_to(claimed.model)
+            if route.body != "multipart/form-data":
+                raise takeover.moved_to(claimed.model)
+            _check_may_repeat(view, claimed, call.path("model"))  # curl has no other way to ask for its receipt.
+            call.moved_to = claimed.model
+            return
         if is_elsewhere:  # A view that is behind may lack a takeover.
             raise Refused(f"the token is for model {claimed.model} only", "forbidden")
 
@@ -159,4 +176,6 @@ async def admit(call: Call, route: Route) -> None:
         check_site_token(services.view, claimed, token)
 
     call.site, call.check_access = claimed.site, check_again
-    call.generation = services.view.generation(services.view.models[claimed.model])
+    call.generation = services.view.generation(
+        services.view.model(call.path("model") if call.moved_to else claimed.model, unfinished=True)
+    )

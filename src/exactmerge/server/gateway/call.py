@@ -87,6 +87,7 @@ class Call:
         self.began = host.wall()
         self.time: Reading | None = None  # by the nodes' clocks, if its token can expire
         self.site: str | None = None  # once its token is checked; None for the admin
+        self.moved_to: str | None = None  # the model that has taken its site over from the one in the path
         self.admin: str | None = None  # its name, once its token is checked
         self.role: Role | None = None  # likewise
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw

@@ -4,6 +4,7 @@ import logging
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import refusals
+from exactmerge.rounds.identity import takeover
 from exactmerge.server import host
 from exactmerge.server.gateway.call import Call, Handler
 
@@ -15,6 +16,8 @@ async def final(call: Call, handler: Handler) -> object:
     try:
         return await handler(call)
     except Refused as refusal:
+        if call.moved_to:  # The model takes no upload of this site, so there is nothing to record.
+            raise (refusal if refusal.code == "set_aside" else takeover.moved_to(call.moved_to)) from None
         raise await _record(call, call.site or "", refusal) from None
 
 
