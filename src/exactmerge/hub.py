@@ -9,6 +9,10 @@ import logging
 import os
 import sys
 
+# Off by default. With 1, transformers and bitsandbytes fetch fused kernels from the Hub, which can speed up a step,
+# by an amount that we have not measured. It is off since that runs downloaded code beside a site's records, and fails
+# or hangs without the internet. Turn it on if the site reaches the Hub and trusts those kernels.
+# See journal/hub-kernels.md.
 KERNELS_VARIABLE = "USE_HUB_KERNELS"
 # bitsandbytes has no switch. It fetches the first as it is imported, and uses its own code if one fails to load.
 BITSANDBYTES_KERNELS = ("kernels-community/quantization-bitsandbytes", "kernels-community/bitsandbytes-mps")
