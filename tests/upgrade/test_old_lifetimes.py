@@ -59,9 +59,24 @@ def test_a_later_restore_leaves_the_lifetime_that_an_earlier_releases_restore_le
         assert fleet.place_of(token, None, NOW) == place
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deletion took the key of its renewals along")
-def test_a_token_that_expired_at_a_model_which_an_earlier_release_deleted_stays_expired():
-    fleet, token, (without_lifetime, _) = after("delete(view, 'first', 7)", None, DAY)
-    fleet.restore(without_lifetime, "first", [], NOW)
-    fleet.confirm("first", NOW)
-    assert fleet.place_of(token, None, NOW) == "expired"
+LIFT = "commit(view, admin.set_policy(view, 'first', {'token_lifetime_s': None}, 6))"
+
+
+@pytest.mark.parametrize(
+    ("saved", "last", "then", "place"),
+    [
+        (None, DAY, "pass", "expired"),
+        (9 * DAY, DAY, "pass", "expired"),
+        (9 * DAY, 6 * DAY, "pass", "first"),
+        (9 * DAY, 20 * DAY, "pass", "first"),
+        (None, DAY, LIFT, "first"),
+    ],
+)
+def test_a_model_which_an_earlier_release_deleted_keeps_its_last_lifetime(saved, last, then, place):
+    fleet, token, (earlier, _) = after(f"{then}; delete(view, 'first', 7)", saved, last)
+    for _ in range(2):
+        fleet.restore(earlier, "first", [], NOW)
+        fleet.confirm("first", NOW)
+        assert fleet.place_of(token, None, NOW) == place
+        assert fleet.view.models["first"].policy.token_lifetime_s == (None if then == LIFT else last)
+        fleet.delete("first", NOW)

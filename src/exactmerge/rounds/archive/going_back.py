@@ -61,6 +61,11 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
     `restored` is the unfinished model whose sites are to be written, and is the only model of the last of the others.
     """
     known, ids = united([Lasting.of(view), *others])
+    if restored:
+        ends = [each.expires_at for each in known.records.values() if each.home == restored.id and each.token_hash]
+        known.dates[restored.id] = expiry.as_deleted_by_format_7(
+            view, restored.id, known.dates.get(restored.id, {}), ends
+        )
     enrolled = ids[0] | (ids[-1] if restored else {})
     models: list[Roster] = [model for model in view.models.values() if model.version >= 0]
     names = {

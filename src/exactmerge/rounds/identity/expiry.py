@@ -320,6 +320,29 @@ def merged(own: Mapping[str, bytes], other: Mapping[str, bytes]) -> dict[str, by
     return kept | {item: max(own[item], other[item], key=lambda value: (len(value), value)) for item in both}
 
 
+def as_deleted_by_format_7(
+    view: View, model_id: str, items: Mapping[str, bytes], ends: Iterable[float]
+) -> dict[str, bytes]:
+    """A snapshot's items, with the last lifetime that its model was given, if that format deleted the model since.
+
+    The deletion took the renewals' key and the earlier changes along, so no token gains time or a grace by this.
+    `ends` are those of the model's tokens.
+    """
+    fact, policy = (view.raw.get(f"{table}/{model_id}") for table in ("lifetime", "safeguards"))
+    terms = decode_terms(items[TERMS]) if TERMS in items else Terms(secrets.token_hex(32))
+    if not fact or terms.set_at >= (last := msgspec.json.decode(fact.value or b"", type=Lifetime)).at:
+        return dict(items)
+    if policy and not msgspec.json.decode(policy.value or b"", type=Policy).token_lifetime_s:
+        return dict(items)  # It was lifted again.
+    changes = _decoded(items.get(CHANGES, b"{}"))
+    if last.seconds < (terms.lifetime_s or 0):
+        met = {end: changes.ends.get(end, len(changes.lifetimes)) for end in ends}
+        changes = Changes((*changes.lifetimes, last), met)
+    grace_until = min(terms.grace_until, last.at + last.seconds)
+    terms = replace(terms, lifetime_s=last.seconds, set_at=last.at, grace_until=grace_until)
+    return {**items, TERMS: encode(terms), CHANGES: msgspec.json.encode(changes)}
+
+
 def from_format_7(current: Round, policy: Policy, items: Mapping[str, bytes]) -> dict[str, bytes]:
     """By their keys, the facts that it had under `expiry/MODEL/`. Its restores and recoveries set the lifetime too."""
     facts = {key(current.model_id, item): value for item, value in items.items()}
