@@ -13,6 +13,7 @@ LEAST_SCALE = 1e-20  # but for zero. With the least float32 factors, a mean's sq
 FACTOR_NORM = 1e15  # Keeps every product far inside float64's range.
 CANCELLATION = 1e4  # How far |s| |B| |A| may exceed the largest update allowed.
 RECENT_ADAPTERS = 8  # Of each site, the last so many are refused if they come again.
+ALL_ROUNDS = 1 << 31  # stands in an approval for the round under way and every later one
 SAMPLE = 10_000  # sites that a round draws. They are listed in one value of the ledger.
 CARRIED_VERSIONS = 4  # Work is dropped once it began more versions ago. See journal/carrying-rule.md.
 

@@ -166,7 +166,7 @@ def test_a_form_that_counted_is_not_refused_at_the_model_that_the_site_has_left(
     assert curl(brief, unsent)["code"] == curl(brief, idle, site="idle")["code"] == "moved"
     assert brief.admin.model_status(brief.model).accepted == (0 if has_expired else 2)
     brief.admin.delete_model(brief.model, brief.admin.model_status(brief.model).id)
-    assert curl(brief, trained)["outcome"] == "unknown"
+    assert curl(brief, trained)["code"] == "forgotten"
 
 
 def test_nor_is_it_given_the_receipt_of_a_namesake_there(brief):

@@ -1,7 +1,6 @@
 """Real clusters whose ledgers are lost, rolled back and recovered with the real command."""
 
 import json
-import re
 import shutil
 import sqlite3
 import subprocess
@@ -95,8 +94,7 @@ class Scene(Federation):
     def unlock(self):
         self.admin.confirm_sites(self.model)
         if (status := self.admin.model_status(self.model)).returned and status.open:
-            last = re.search(r"--round (\d+)", status.waiting_for)
-            self.admin.approve(self.model, last and int(last[1]), accept_exposure=True)
+            self.admin.approve(self.model, "all", accept_exposure=True)
         shutil.rmtree(self.folder / "other", ignore_errors=True)  # `advance` then begins in a new folder.
 
     def state(self):

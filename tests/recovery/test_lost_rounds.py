@@ -29,15 +29,9 @@ def held_rounds(scene, last):
     ("seems_lossless", "accepts", "is_back", "held"),
     [
         (True, False, True, [1, 2, 3]),
-        (False, False, True, [1, 2, 3]),
+        (False, False, True, [1, 2, 3, 4]),
+        (False, False, False, [1, 2, 3, 4]),
         (False, True, True, []),
-        pytest.param(
-            False,
-            False,
-            False,
-            [1, 2, 3],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the absent node knows of them"),
-        ),
     ],
 )
 def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, is_back, held):
@@ -66,3 +60,5 @@ def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, see
         scene.urls = scene.urls[:2]
         scene.admin = Admin(scene.urls, scene.cluster.admin_token)
         assert held_rounds(scene, 4) == held
+        scene.admin.approve(scene.model, "all", accept_exposure=True)
+        assert held_rounds(scene, 6) == []

@@ -190,10 +190,7 @@ def test_a_command_that_accepts_the_exposure_lets_the_round_go_on_unattended(sce
     assert sum("exposure is accepted" in line.detail for line in scene.admin.log()) == 1
 
 
-UNRECORDED = pytest.mark.xfail(strict=True, reason="nothing records how far the lost history came")
-
-
-@pytest.mark.parametrize("way", [*WAYS, pytest.param("empty disks", marks=UNRECORDED)])
+@pytest.mark.parametrize("way", [*WAYS, "empty disks"])
 def test_the_round_after_it_is_held_if_that_was_published_too(scene, start_cluster, way):
     past = Past(scene, start_cluster)
     scene.close()
@@ -203,7 +200,12 @@ def test_the_round_after_it_is_held_if_that_was_published_too(scene, start_clust
     if way == "empty disks":
         scene.admin = Admin((cluster := start_cluster(nodes=1)).url, cluster.admin_token)
     past.go_back(way)
+    scene.urls = scene.admin.transport.nodes.urls
     decide_and_publish(scene, missing=())
     assert scene.admin.model_status(scene.model).returned
     assert not scene.admin.approve(scene.model, accept_exposure=True).published
     assert not scene.admin.model_status(scene.model).returned
+    for site in (scene.site(name, folder=f"{name} again") for name in "abc"):
+        site.push(scene.train(site.pull(rank=4)), 1)
+    assert scene.close().published
+    assert scene.admin.model_status(scene.model).returned == ("cluster" in way or way == "empty disks")

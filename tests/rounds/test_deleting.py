@@ -57,7 +57,10 @@ def test_no_write_that_was_decided_before_the_deletion_lands_after_it(toy):
     late.append(toy.publishing())
     assert toy.commit(deleting(toy))
     assert not any(map(toy.commit, late))
-    assert keys_of_models(toy) == {"deleted/m1", "safeguards/m1", "reached/m1", *map(key_of.identity, view.identities)}
+    assert keys_of_models(toy) == {
+        *(f"{table}/m1" for table in ("deleted", "safeguards", "reached", "followed")),
+        *map(key_of.identity, view.identities),
+    }
     assert toy.commit(creating(toy, "m2"))
     assert not any(map(toy.commit, late))
 

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactmerge.errors import Refused
+from exactmerge.limits import ALL_ROUNDS
 from exactmerge.rounds import admin, rules
 from exactmerge.rounds.archive import backup, migration
 from exactmerge.rounds.reports import status
@@ -211,23 +212,77 @@ def test_later_news_of_a_history_holds_its_rounds_but_not_those_that_were_accept
     assert toy.model().version == 3
 
 
-@pytest.mark.parametrize(
-    "is_in_the_ledger",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log's files are not read")
-        ),
-    ],
-)
-def test_the_log_tells_how_far_a_model_came_that_an_earlier_release_deleted(is_in_the_ledger):
-    toy = Toy()
-    (saved,) = backup.snapshot(toy.view(), 0).models
+def held_of(toy, rounds):
+    """Runs that many rounds, and approves those that are held."""
+    held = []
+    for _ in range(rounds):
+        toy.round()
+        if toy.model().held:
+            held.append(toy.model().round.number)
+            assert toy.commit(approve(toy))
+    return held
+
+
+def accept_all(toy):
+    return admin.approve(toy.view(), "m", ALL_ROUNDS, None, 0, accepts_exposure=True)
+
+
+def saved_of(toy):
+    return backup.snapshot(toy.view(), 0).models[0]
+
+
+def restored_unknowing():
+    """After a deletion by an earlier release, which did not record how far the model had come."""
+    saved = saved_of(toy := Toy())
     toy.round(), toy.round(), toy.delete()
-    del toy.keys["reached/m1"]
-    for key in [key for key in toy.keys if key.startswith("log/") and not is_in_the_ledger]:
-        del toy.keys[key]
-    while transaction := migration.next_write(toy.view()):
-        assert toy.commit(transaction)
+    del toy.keys["reached/m1"], toy.keys["followed/m1"]
     toy.restore(saved, accepts_exposure=False)
-    assert toy.model().round.last_returned == 2
+    return toy, saved
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_every_round_is_held_until_the_admin_ends_that_if_nothing_tells_how_far_the_model_came(is_merged):
+    toy, _ = restored_unknowing()
+    assert held_of(toy, 3) == [1, 2, 3]
+    assert "--round all" in status.model_status(toy.view(), toy.model(), LAYOUT, 0).waiting_for
+    if is_merged:
+        toy.round()
+    assert toy.commit(accept_all(toy)) and accept_all(toy) is None
+    if is_merged:
+        assert toy.commit(toy.publishing())
+    assert held_of(toy, 2) == [] and toy.model().version == 5 + is_merged
+
+
+def test_accepting_some_of_them_leaves_the_later_ones_held():
+    toy, _ = restored_unknowing()
+    assert toy.commit(admin.approve(toy.view(), "m", 2, None, 0, accepts_exposure=True))
+    assert held_of(toy, 4) == [3, 4]
+
+
+def test_a_deletion_does_not_vouch_for_what_its_own_history_did_not_know():
+    toy, saved = restored_unknowing()
+    toy.delete(), toy.restore(saved, accepts_exposure=False)
+    assert held_of(toy, 3) == [1, 2, 3]
+
+
+def test_nor_for_a_standby_that_went_on_from_a_snapshot():
+    saved = saved_of(toy := Toy())
+    toy.delete()
+    toy.restore(replace(saved, round=lineage.forked(saved.round, 5, accepts_exposure=True)), accepts_exposure=False)
+    assert held_of(toy, 3) == [1, 2, 3]
+
+
+def test_all_is_also_the_last_round_of_a_hold_whose_end_is_known():
+    toy, restore = restored_after(3)
+    assert accept_all(toy) is None
+    restore()
+    assert toy.commit(accept_all(toy)) and accept_all(toy) is None and held_of(toy, 4) == []
+
+
+def test_an_exposure_that_was_accepted_before_the_lost_rounds_does_not_cover_them():
+    toy, lost = Toy(), Toy()
+    for each in (toy, lost):
+        each.put("model/m", lineage.forked(each.model().round, 0, accepts_exposure=True))
+    lost.round(), lost.round()
+    assert toy.commit(returning.hold_further(toy.view(), lost.view()))
+    assert held_of(toy, 3) == [1, 2]

@@ -72,6 +72,7 @@ def live_on(toy, n):
         "source/m1": NOWHERE._replace(revision=n),
         "sealed/m1": 1,
         "reached/m1": n,
+        "followed/m1": (),
         "lifetime/m1": expiry.Lifetime(n, n),
         "safeguards/m1": Policy(),
         tokens.ended("m1", f"{n}" * 64).key: 1,

@@ -37,6 +37,7 @@ def register(commands: Commands) -> None:
     approve.add_argument(
         "--accept-exposure", action="store_true", help="even though sites may have another version of this round"
     )
+    approve.add_argument("--round", type=_round_or_all, help="by default the current one; `all` ends a restore's hold")
     discard = add_model_command(rounds, "discard", "set all of a round's uploads aside, and open the next", _discard)
     rollback = add_model_command(rounds, "rollback", "publish an earlier version's weights as the next", _rollback)
     rollback.add_argument("--to", type=int, required=True, metavar="VERSION", help="whose weights to restore")
@@ -44,7 +45,7 @@ def register(commands: Commands) -> None:
     clear = add_model_command(
         rounds, "clear-precedent", "stop refusing claims and updates for being larger than the last round's", _clear
     )
-    for parser in (close, exclude, drop, approve, discard, rollback, clear):
+    for parser in (close, exclude, drop, discard, rollback, clear):
         parser.add_argument("--round", type=int, help="by default the current one; name it to make a repeat harmless")
 
     models = add_group(commands, "model", "")
@@ -117,10 +118,14 @@ def _close(args: argparse.Namespace) -> None:
     _show_closed(args, closed, f"Round {closed.round} of {args.model} is closed{count}.")
 
 
+def _round_or_all(text: str) -> int | str:
+    return int(text) if text.isdecimal() else text
+
+
 def _approve(args: argparse.Namespace) -> None:
     closed = open_admin(args).approve(args.model, args.round, args.manifest, accept_exposure=args.accept_exposure)
     state = f"Version {closed.round} is published" if closed.published else f"Round {closed.round} goes on as usual"
-    show(args, closed, f"Approved. {state}.")
+    show(args, closed, f"Approved. {'The rounds go on as usual' if args.round == 'all' else state}.")
 
 
 def _discard(args: argparse.Namespace) -> None:

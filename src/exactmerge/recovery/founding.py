@@ -74,6 +74,10 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
     views = [candidate.view for candidate in furthest_first]
     for step in going_back.steps(view, list(map(Lasting.of, views)), now):
         apply(step(view))
+    if not is_lossless:
+        _delete(view, [Delete(key_of.followed(""), prefix=True)])
+        for fact in _followed(survey):
+            put(fact)
     for model in [model for model in view.models.values() if model.version >= 0]:
         seen = tokens.all_ended(old, model.id)
         # An open round gets its whole time again, or the outage would have used it up.
@@ -106,6 +110,15 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
     deleted = tuple(sorted(retention.deleted_for_good(old) - living))
     put(Put("founding", encode(replace(founding, known=survey.known_beside(view), deleted_for_good=deleted))))
     return view
+
+
+def _followed(survey: Survey) -> Iterator[Put]:
+    """Only a candidate that lacks no write can tell where each model's history has ended."""
+    if whole := next((each.view for each in survey.candidates if survey.is_lossless(each)), None):
+        ends = {key: fact.value for key, fact in whole.raw.items() if key.startswith(key_of.followed(""))}
+        for end in (returning.note_end(model) for model in whole.models.values() if model.version >= 0):
+            ends[end.key] = end.value if isinstance(end, Put) else None
+        yield from (Put(key, value) for key, value in ends.items() if value)
 
 
 def _safeguards(survey: Survey, chosen: Candidate) -> list[Put]:

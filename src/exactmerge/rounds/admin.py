@@ -12,6 +12,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
+from exactmerge.limits import ALL_ROUNDS
 from exactmerge.rounds import participation, rules, sampling, settings
 from exactmerge.rounds.archive import safeguards
 from exactmerge.rounds.cluster import disk_room, last_copies, placement, retention
@@ -126,7 +127,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
         Put(key_of.deleted(model_id), encode(view.deletions.get(model_id, 0) + 1)),
     )
     if model.version >= 0:
-        writes += (safeguards.at_deletion(model),)
+        writes += (safeguards.at_deletion(model), returning.note_end(model))
     state = f"at version {model.version}" if model.version >= 0 else "unfinished"
     deletion = Transaction((view.unchanged(key_of.model(name)), view.unchanged(key_of.asked(name))), writes)
     transaction = joined([deletion, returning.note_reached(view, model_id, returning.seen(model))])
@@ -384,8 +385,10 @@ def approve(
     `answering` are the nodes that were just heard from: one that has died keeps its lease for some seconds.
     """
     model = view.model(name)
-    if model.round.number < number <= model.round.last_returned and accepts_exposure and manifest is None:
-        detail = f"{name}: rounds {model.round.number} to {number}{returning.ACCEPTED}"
+    is_held_later = number == ALL_ROUNDS or (model.round.number < number and model.round.may_be_out(number))
+    if is_held_later and accepts_exposure and manifest is None:
+        detail = f"{name}: rounds {model.round.number} to {'the last' if number == ALL_ROUNDS else number}"
+        detail += returning.ACCEPTED
         return logged(returning.release(view, model, number), now, "approve", detail)
     rules.check_round(model, number)
     published = number < model.round.number

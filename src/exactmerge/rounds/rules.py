@@ -406,6 +406,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         forks=current.forks,
         returned=current.returned,
         released=current.released,
+        open_ended=current.open_ended,
         sealed_until=current.sealed_until,
         draw=sampling.next_draw(model) if current.number else None,
     )

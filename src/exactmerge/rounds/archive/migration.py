@@ -12,7 +12,6 @@ from exactmerge.rounds.archive.backup import SavedModel
 from exactmerge.rounds.archive.saved_view import as_view
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.identity import erasure, tokens
-from exactmerge.rounds.review import returning
 from exactmerge.rounds.state import key_of, lineage
 from exactmerge.rounds.state.audit_log import CHAINED
 from exactmerge.rounds.state.facts import Founding
@@ -21,7 +20,6 @@ from exactmerge.rounds.state.view import Model, View
 
 LOG_LINES = 10_000  # that they kept
 GOING_BACK = ("restore", "accept_ledger")  # in their admin log
-DELETION = re.compile(r".*: id (\w+), at version (\d+)")  # Before 0.8.0, only this line told how far the model came.
 
 
 class _Seen(Struct, frozen=True):
@@ -142,9 +140,7 @@ def next_write(view: View) -> Transaction | None:
             return admin.redirect(view, model, current)
         for fact in _unrecorded(view, model) if model.version >= 0 else ():
             return Transaction((view.unchanged(key_of.model(model.name)),), (fact,))
-    deletions = (DELETION.fullmatch(line.detail) for line in view.log.values() if line.action == "delete_model")
-    notes = (returning.note_reached(view, found[1], int(found[2])) for found in deletions if found)
-    return next(filter(None, notes), None)
+    return None
 
 
 def _unrecorded(view: View, model: Model) -> Iterator[Put]:

@@ -3,15 +3,20 @@
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import decode, encode
+from exactmerge.limits import ALL_ROUNDS
 from exactmerge.rounds import sampling
 from exactmerge.rounds.review import obstacles
-from exactmerge.rounds.state import key_of
+from exactmerge.rounds.state import key_of, lineage
 from exactmerge.rounds.state.facts import Round
 from exactmerge.rounds.state.lasting import Roster
-from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.ledger import Delete, Put, Transaction
 from exactmerge.rounds.state.view import Model, View
 
 UNLISTED = "Sites that are erased, or were enrolled in the history that was given up, cannot be listed."
+UNKNOWN_END = (
+    "Nothing here tells how far the lost history came, so every later round is held too. To end that, once the "
+    "rounds are past the last version that sites have, or to accept them all, add --round all"
+)
 ACCEPTED = "; the exposure is accepted"  # ends a line of the log
 
 
@@ -20,26 +25,37 @@ def seen(model: Roster) -> int:
     return max(model.version, model.asked.shown)
 
 
-def reached(view: View, model_id: str) -> int:
+def reached(view: View, model_id: str) -> lineage.Reach:
     """The same for all histories that the ledger knows to have been given up."""
-    fact = view.raw.get(key_of.reached(model_id))
-    return decode(fact.value or b"", int, "a version's number") if fact else 0
+    version, followed = view.raw.get(key_of.reached(model_id)), view.raw.get(key_of.followed(model_id))
+    return lineage.Reach(
+        decode(version.value or b"", int, "a version's number") if version else 0,
+        decode(followed.value or b"", lineage.Forks, "a model's forks") if followed else None,
+    )
 
 
 def note_reached(view: View, model_id: str, version: int) -> Transaction | None:
-    if version <= reached(view, model_id):
+    if version <= reached(view, model_id).version:
         return None
     key = key_of.reached(model_id)
     return Transaction((view.unchanged(key),), (Put(key, encode(version)),))
 
 
+def note_end(model: Model) -> Put | Delete:
+    """For a history that is given up where it stands. It vouches for `reached`, unless it could not itself."""
+    key = key_of.followed(model.id)
+    return Delete(key) if model.round.open_ended else Put(key, encode(model.round.forks))
+
+
 def hold_further(view: View, left: View) -> Transaction | None:
     """Up to the last round of a history that a recovery missed, for one model, unless that accepted the exposure."""
-    lost = {model.id: seen(model) for model in left.models.values()}
+    lost = {model.id: model for model in left.models.values()}
     for model in view.models.values():
-        last = max(lost.get(model.id, 0), reached(left, model.id))
-        if model.round.returned != 0 and 0 <= model.version < last and model.round.last_returned < last:
-            return _change(view, model, replace(model.round, returned=last))
+        current, twin = model.round, lost.get(model.id)
+        last = max(seen(twin) if twin else 0, reached(left, model.id).version)
+        is_accepted = current.returned == 0 and not (twin and twin.round.forks == current.forks)
+        if not is_accepted and 0 <= model.version < last and current.last_returned < last:
+            return _change(view, model, replace(current, returned=last))
     return None
 
 
@@ -63,6 +79,8 @@ def decision(model: Model) -> str:
     wait = "Wait for the same sites to push again, discard the round," if model.awaited else "Discard the round,"
     last = model.round.last_returned
     later = f". Each round up to {last} is held so; add --round {last} to accept them all" if last > number else ""
+    if model.round.open_ended:
+        later = f". Sites may have version {last}" * (last > number) + f". {UNKNOWN_END}"
     return (
         f"round {number} has come back with a restore or a recovery. If sites already have a version {number}, a new "
         f"one with a site more or less gives that site's update away. {lacks}. {UNLISTED} {wait} or run "
@@ -72,9 +90,14 @@ def decision(model: Model) -> str:
 
 def release(view: View, model: Model, number: int) -> Transaction | None:
     """Ends the hold on each round up to this one."""
-    if not model.round.released < number <= model.round.last_returned:
+    current = model.round
+    if number == ALL_ROUNDS and current.open_ended:
+        last = max(current.released, current.last_returned, current.number)
+        return _change(view, model, replace(current, released=last, open_ended=False))
+    number = current.last_returned if number == ALL_ROUNDS else number
+    if number < current.number or number <= current.released or not current.may_be_out(number):
         return None
-    return _change(view, model, replace(model.round, released=number))
+    return _change(view, model, replace(current, released=number))
 
 
 def _change(view: View, model: Model, current: Round) -> Transaction:

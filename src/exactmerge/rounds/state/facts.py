@@ -156,11 +156,16 @@ class Round(Struct, frozen=True):
     erased: tuple[str, ...] = ()  # hashes of its blobs that went with a site, and that no write may name again
     returned: int | None = None  # the last round that is held since the model was put back, or 0; see lineage.forked
     released: int = 0  # the last round whose hold an admin has ended ahead of its merge
+    open_ended: bool = False  # A lost history may have gone past `returned`, so every later round is held.
 
     @property
     def has_returned(self) -> bool:
         """Whether sites may have another version of this round, so that only an admin may publish it."""
-        return self.restores is None and self.released < self.number <= self.last_returned
+        return self.restores is None and self.released < self.number and self.may_be_out(self.number)
+
+    def may_be_out(self, number: int) -> bool:
+        """Whether a history that was given up may have come as far as that round."""
+        return self.open_ended or number <= self.last_returned
 
     @property
     def last_returned(self) -> int:

@@ -73,12 +73,29 @@ def following(seen: Position, stretch: str, transaction: Transaction, written: P
     return Transaction((*transaction.guards, *reached(seen, written)), (*transaction.writes, *markers))
 
 
-def forked(current: Round, now: float, accepts_exposure: bool = False, reached: int = 0) -> Round:
+Forks = tuple[tuple[int, float], ...]  # which name one history of a model; see Round.forks
+
+
+class Reach(NamedTuple):
+    """What a ledger knows of how far a model's lost histories came."""
+
+    version: int = 0  # the highest that sites are known to have
+    followed: Forks | None = None  # the history that it has seen to its end, if any
+
+    def covers(self, current: Round) -> bool:
+        """Whether no history that went on from this round can have passed `version`."""
+        is_followed = self.followed is not None and self.followed[: len(current.forks)] == current.forks
+        return is_followed and not current.open_ended
+
+
+def forked(current: Round, now: float, accepts_exposure: bool = False, reach: Reach | None = None) -> Round:
     """The round as a restore or a recovery puts it back. A site that saw a later version can tell by `forks`.
 
     Two versions of one round that differ by a site give its update away, so the round is held for an admin, and so is
-    each up to the version that any history is known to have `reached`. A rollback merges no uploads, and passes the
-    hold on to the next round. See journal/rounds-that-come-back.md.
+    each later one within the `reach` of the lost histories, or every later one if that is not known. A rollback merges
+    no uploads, and passes the hold on to the next round. See journal/rounds-that-come-back.md.
     """
-    last = 0 if accepts_exposure else max(current.number + (current.restores is not None), reached)
-    return replace(current, forks=(*current.forks, (current.number - 1, now)), returned=last, released=0)
+    reach = reach or Reach(0, current.forks)
+    last = 0 if accepts_exposure else max(current.number + (current.restores is not None), reach.version)
+    forks, is_open_ended = (*current.forks, (current.number - 1, now)), not (accepts_exposure or reach.covers(current))
+    return replace(current, forks=forks, returned=last, released=0, open_ended=is_open_ended)

@@ -110,6 +110,7 @@ _DECLARED = (
     Table("token/MODELID/ended/DIGEST", Marker, MODEL_ID, MERGE),  # of a token that has ended, or an erased name
     Table("dates/MODELID/ITEM", "expiry.Terms | expiry.Changes | list[expiry.Lifetime] | int", MODEL_ID, MERGE),
     Table("reached/MODELID", int, MODEL_ID, MERGE),  # the highest version that sites may have of a history given up
+    Table("followed/MODELID", "lineage.Forks", MODEL_ID, KEEP),  # of a history whose end `reached` is known to cover
     Table("identity/ID", facts.Identity, CLUSTER, MERGE, "identities"),
     Table(
         "locked/MODELID", "Marker | str | list[str]", MODEL_ID, UNITE, "locked"

@@ -35,6 +35,7 @@ from exactmerge.rounds.archive.backup import (
 from exactmerge.rounds.archive.safeguards import Limits
 from exactmerge.rounds.archive.snapshots import Snapshot
 from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.review import returning
 from exactmerge.rounds.review.obstacles import listed
 
 log = logging.getLogger(__name__)
@@ -104,11 +105,12 @@ def _warn_of_hold(restored: SavedModel) -> None:
         log.warning(
             "round %d of %s is held%s. If sites have already pulled its version, making it anew with one site more or "
             "less will give away that site's update to them. `exactmerge status` lists who is missing. Wait for the "
-            "same sites to push again, discard the round, or run `exactmerge round approve %s --accept-exposure`",
+            "same sites to push again, discard the round, or run `exactmerge round approve %s --accept-exposure`%s",
             first,
             restored.name,
             f", and so is each up to {last}" if last > first else "",
             restored.name,
+            f". {returning.UNKNOWN_END}" if restored.round.open_ended else "",
         )
 
 
