@@ -14,7 +14,7 @@
 | Begin every unverified round again | Not built. Momentum would count as cover at all those sites, and one that starts anew for each round would always train twice. |
 | Compare the held values between steps | Not built. A switch of version and a cast change them too, and noise after the last step is missed once every matrix is reached. |
 
-The verifier stops following a run that has no proof, so a loop that had none before its first noise must still push `epsilon`. That case is expected to fail.
+The verifier at first stopped following a run that had no proof, and so missed its noise. For a Learner it now goes on summing the weights between steps, at the cost that a verified run has.
 
 **Test:** `tests/train/test_noise_stays.py`. It replaces a test that asked a step to foresee the noise.
 

@@ -76,7 +76,9 @@ def test_a_round_without_noise_is_held_still_and_sent(federation):
     assert passes_of(federation.learner("site", rank=2), "never", {}) == [(False, True)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verifier no longer follows a run that has no proof")
-def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation, monkeypatch):
+@pytest.mark.parametrize(
+    ("when", "passes"), [("after", [(False, False), (True, True)]), ("never", [(False, True)])], ids=["noise", "none"]
+)
+def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation, monkeypatch, when, passes):
     monkeypatch.setattr(Examination, "_of_casts", lambda _: [Verdict("unverified", "for another reason")])
-    assert passes_of(federation.learner("site", rank=2), "after", {})[-1] == (True, True)
+    assert passes_of(federation.learner("site", rank=2), when, {}) == passes

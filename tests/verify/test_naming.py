@@ -313,3 +313,15 @@ def test_one_that_only_a_pass_without_gradients_has_is_not():
 
     model = Pulled(LLAMA).load()
     assert not steps(model, 2, sample).verdict().own_code
+
+
+@pytest.mark.parametrize("holder", [llama.LlamaMLP, llama, torch.nn.functional], ids=["class", "file", "torch"])
+def test_a_patch_that_only_a_later_pass_of_a_step_has_is_named(holder):
+    name = {llama.LlamaMLP: "forward", llama: "rotate_half"}.get(holder, "silu")
+    steps(model := Pulled(LLAMA).load(), 2)
+    model(TOKENS)[0].square().mean().backward()
+    with mock.patch.object(holder, name, lambda *given, **_: given[-1] + 1):
+        loss = model(TOKENS)[0].square().mean()
+    loss.backward()
+    torch.optim.SGD(model.parameters(), 0.1).step()
+    assert Verifier.of(model.get_base_model()).verdict().own_code

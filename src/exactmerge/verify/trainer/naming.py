@@ -4,7 +4,9 @@ import copy
 import functools
 import inspect
 import re
+import sys
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
 
@@ -49,9 +51,19 @@ class Namer:
         self._built: dict[str, Module] = {}  # by path; none for a model that comes with code of its own
         self._tables: object = None  # when they were last compared
         self._edited_tables: list[str] = []
+        self._last: tuple[int, frozenset[str]] = 0, frozenset()  # the model's outline, and the names that it had then
 
     def forget_removed_hooks(self) -> None:
         passing_hooks.take(self, self._model().modules())
+
+    def names_in_a_pass(self) -> frozenset[str]:
+        """The same at a glance, for as long as nothing has been put on the model or taken off."""
+        modules = list(self._model().modules())
+        if (outline := _outline(modules)) != self._last[0]:
+            passing = passing_hooks.take(self, modules)
+            self._last = outline, frozenset(self.names())
+            return self._last[1].union(passing)
+        return self._last[1].union(passing_hooks.take(self, modules))
 
     def names(self) -> set[str]:
         """Of what is on the model now, and of the hooks that it has had since the last call."""
@@ -89,6 +101,20 @@ class Namer:
                 if (own := computed.get(_unwrapped(path))) is not None and not _may_come_from(module, leaf, own)
             ]
         return self._edited_tables
+
+
+def _outline(modules: list[Module]) -> int:
+    """Changes with any attribute of the modules, their classes and files, and the libraries' tables."""
+    states = [vars(module) for module in modules]
+    kinds = dict.fromkeys(base for kind in dict.fromkeys(map(type, modules)) for base in kind.__mro__)
+    files = filter(None, map(sys.modules.get, dict.fromkeys(kind.__module__ for kind in kinds)))
+    configs = (state["config"] for state in states if isinstance(state.get("config"), transformers.PretrainedConfig))
+    holders = (*kinds, *files, *configs, torch, torch.Tensor, torch.nn.functional)
+    hooks = (state[table] for state in states for table in HOOKS if state[table])
+    of_all = (vars(torch.nn.modules.module)[f"_global{table}"] for table in HOOKS)
+    functions = (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS, ROPE_INIT_FUNCTIONS)
+    tables: Iterable[Any] = (*states, *map(vars, holders), *hooks, *of_all, *functions)
+    return hash(tuple(map(id, [*modules, *chain.from_iterable(table.values() for table in tables)])))
 
 
 def _may_come_from(module: Module, leaf: str, computed: torch.Tensor) -> bool:

@@ -50,6 +50,7 @@ class Run:
     origin: Proof  # of the state that the chain begins at
     chain: Chain | None  # None if the run is unverified, since no step changes that
     gradients: Gradients
+    watch: Chain | None = None  # in place of `chain`, for a Learner, which must know of writes between its steps
     has_stepped: bool = False
     has_heard_peers: bool = False
     has_moved: bool = False  # by steps before the model was last looked at whole
@@ -119,12 +120,13 @@ class Verifier:
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
             origin = replace(proof_of(verdict, start.stamp.text()), extras=extras)
             self.run, self._stepped_from = _run_from(start, held, origin, is_pulled=False), None
+            self.run.watch = None if self.run.chain else Chain(held)
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
     def before_forward(self) -> None:
         with self._harmless():
             if self.run or self._pulls != self._pulls_now():  # Otherwise the next step will not look either.
-                self._in_passes, self._is_pass_named = self._in_passes.union(self._namer.names()), True
+                self._in_passes, self._is_pass_named = self._in_passes | self._namer.names_in_a_pass(), True
 
     def during_backward(self) -> None:
         """The other processes cannot step before this has returned, so they hear of code that this one alone has."""
@@ -156,6 +158,11 @@ class Verifier:
                 if not self.run.has_heard_peers:  # They have judged the first step, or this one had no gradients.
                     self.run.has_heard_peers = self.run.has_stepped
                     self._hear_peers(self.run)
+            elif self.run and (watch := self.run.watch):
+                if watch.looks_undisturbed():
+                    watch.before_step()
+                else:
+                    self.run.was_set, self.run.watch = _was_set(self.run, self.run.held), Chain(self.run.held)
             if self.run:
                 self._stepped_from = self.run.stamp
                 self._meet(stepper, self.run)
@@ -171,6 +178,8 @@ class Verifier:
                     self._stop(self.run, masters.STALE)
                 if copies.are_in_doubt:
                     self._copies[stepper] = copies
+            if self.run and self.run.watch:
+                self.run.watch.after_step()
             if not (run := self.run) or not run.chain:
                 return
             run.chain.after_step()
@@ -184,7 +193,8 @@ class Verifier:
                     "kernel, and so trains without what earlier rounds taught that layer. Switch the kernel off, or "
                     "pull with --targets that leave the layer out"
                 )
-                run.origin, run.chain = replace(run.origin, state="unverified", reason=reason), None
+                run.origin = replace(run.origin, state="unverified", reason=reason)
+                run.watch, run.chain = run.chain if self._declared else None, None
                 self._tell(run)
 
     def verdict(self) -> Verdict:
@@ -202,7 +212,7 @@ class Verifier:
 
     def was_set(self) -> bool:
         """Whether more than steps has changed the adapter since `declare`, as when a checkpoint was loaded."""
-        return bool(self.run and (self.run.was_set or not _reached(self.run, self.run.held)))
+        return bool(self.run and _was_set(self.run, self.run.held))
 
     def prove(self) -> None:
         """Record what is known of the adapter as it is now."""
@@ -260,8 +270,9 @@ class Verifier:
             origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
         is_pulled = not (origin.marks or (last and last.stamp == start.stamp and last.chain and _reached(last, held)))
         self.run = _run_from(start, held, origin, is_pulled)
+        self.run.watch = Chain(held) if self._declared and not self.run.chain else None
         if last and last.stamp == start.stamp:
-            self.run.was_set = last.was_set or not _reached(last, held)
+            self.run.was_set = _was_set(last, held)
             self.run.has_moved = last.has_moved or last.has_stepped
             self.run.proven = last.proven if last.proven and last.chain and _reached(last, held) else None
         else:
@@ -392,6 +403,11 @@ def _run_from(start: Start, held: Held, origin: Proof, is_pulled: bool) -> Run:
         origin = replace(origin, training=new_training(), site=start.site)
     chain = None if origin.state == "unverified" else Chain(held)
     return Run(start.stamp, start.work, held, origin, chain, Gradients(held, None if is_pulled else origin.unreached))
+
+
+def _was_set(run: Run, held: Held) -> bool:
+    chain = run.chain or run.watch
+    return run.was_set or (chain is not None and chain.casts_into(held) is None)
 
 
 def _disturbed(origin: Proof) -> Proof:
