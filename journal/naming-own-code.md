@@ -13,7 +13,7 @@ A steering hook in a `with` block was verified. Right scripts hung on their own 
 | 332 architectures as they are built | | No name |
 | A logging hook | Verified | Named |
 | A steering hook in a `with` block | **Verified** | Named |
-| A patch in a `with` block | **Verified** | **Verified** |
+| A patch in a `with` block | **Verified** | Named, since the verifier looks in the pass too |
 
 | Option | Outcome |
 |---|---|
@@ -40,7 +40,12 @@ At first only `overlap` saved it. Stopping a Learner at its first step was weigh
 **A limit must not reward silence.** A push with no proof or an older one names nothing, and so passed every policy. It now counts as the name `unseen`. That needs no second switch, and the refusal prints the pattern to add.
 
 **Other processes** were asked at the first two steps and at the save, so a later hook was lost if the group ended first. All names are now under one key, which each step reads.
-Code that a slow process adds in the last step can still miss the save. Waiting for it would hold up each save of a script whose processes do not step together.
+Code that a slow process added in the last step still missed the save. Waiting for it would hold up each save of a script whose processes do not step together.
+But no process can step before all have given their gradients. So each now tells its names from a hook on one parameter's gradient, and nobody waits. Before the first step, the key is a hash of the first factor.
+
+**A patch that comes and goes** between two steps is named because the verifier also looks as PEFT's wrapper begins a pass with gradients. A hook on a module would have covered every way of calling the model, but copies and pickles would take it along, and it would run inside checkpointed layers.
+A look inside a compiled pass would break its graph. There, and past the wrapper, only the backward pass is seen.
+A whole look takes 47 to 58 ms at 32 layers, which would have been added to each of a step's passes. So a pass first hashes the identities of all attributes, in 16 ms, and looks only if that has changed.
 
 **The cost.** A script with a hook needs one option. A wrong hook that a site allows is merged, where the probe caught most large ones. Unsloth, CUDA and real hub kernels were not run.
 The probe's last state is in the history, at the release 0.7.0.

@@ -68,4 +68,4 @@ The script `lost_upload_gets_receipt_after_upgrade` makes its model on 0.4.0 wit
 - Without a stamp, or with extras, an upload of 0.7.0 is found only by the folder that sent it. Others get `unknown`. So does a saved copy of extras that were pushed from memory.
 - `recover --list` reads only the pages that are still in the ledger, which are the last 100 rounds or more of a small model, and the last round of one with thousands of sites. It names an earlier upload as given up even if a rebuilt ledger has counted it.
   It works without running nodes, and would have to read the book's volumes from their disks.
-- A form that is sent to a model which the site has left gets `moved` before it is read, as it would get `unauthorized` after a revocation.
+- A form that is sent to a model which the site has left is read there, since that model takes no upload of the site and can only give a receipt or `moved`. If the model is deleted, or has revoked or erased the site, the answer is `forgotten`.

@@ -38,20 +38,32 @@ At first only one round was held. But the careful admin, who waits for the same 
 The table `reached` now has the highest version that sites may have of each model. A deletion writes it, and so does `going_back.steps`, from every ledger, note and snapshot that it unites. Each round up to that version is held.
 A node that the recovery did not reach can bring a higher number later. At first that was only noted, and the lost rounds were published unasked. The node now holds them, unless the recovery accepted the exposure.
 A restore does not do so for the other models of its snapshot, since a snapshot takes a held version as fetched once a site may fetch it.
-For a model that 0.7.0 deleted, a node reads the number from the deletion's line in the admin log.
 A discard does not end this, since the rounds after it start from much the same weights as lost ones.
 
 | Option, judged by reading | Why not |
 |---|---|
 | Stop holding once a version differs from its twin | A start that differs by one upload still gives a close estimate, and the twin's hash may be lost |
-| Hold every later round until the admin ends it | It needs no fact, but it stops each restore that lost nothing for a second decision, which the admin has nothing to base on |
 | Let an approval of the open round cover them all | The same command, run twice, would accept fifty rounds. They take `--round` with the last one's number |
 | Let sites report what they have seen | One site could then hold any number of rounds, and a read would write |
 
-## What it does not cover
+## When nothing tells how far it came
 
-A new cluster knows only the backup. Rounds that were published after its newest snapshot are not held, but for the first. That is a known issue, with a test.
-Nor is a round held that is published before the one node that knows of it returns, or a later one of a model that 0.7.0 deleted if that line had left the ledger for the log's files by the upgrade.
+Three leaks were left: a new cluster, a recovery while the one node that had seen the rounds was away, and a model that 0.7.0 had deleted. We had added a source of evidence for two of them, a returning node's note and a line of the log, and each left a case.
+All three took "no later version is known" for "there is none". The missing fact was whether `reached` is a bound at all.
+
+The table `followed` now says so. A deletion writes the model's `forks` there, which name its history, and so does a recovery that finds some candidate with every write. Any other recovery with a loss clears the table, and no snapshot has it.
+A round whose forks do not begin that list is put back `open_ended`, and every later round is held until an admin approves `--round all`. A history that is still open-ended vouches for nothing when it is deleted. The reading of the old log is gone.
+
+| Option | Outcome |
+|---|---|
+| Sites report the newest version that they have seen | Not built. It gives only another lower bound. A site is told to pull into a new folder after a restore, curl keeps no state, and the site that wants the difference need not speak. |
+| End the hold once every enrolled site has reported | Not built. Of thousands some never answer, and sites that were enrolled in the lost history are not on the list. |
+| Bound the lost rounds by the time since the snapshot | Not built. A round can close at any moment, and no promise rests on a clock. |
+| **Hold without end, unless the end is on record** | Chosen. We had rejected it as a second decision. But the admin must approve the first round anyway, and one more option on that command settles it. |
+
+Testing the earlier fix found one more leak. `returned` is 0 after `--accept-exposure`, and stayed 0 for the model's life, so a node that returned from a much later recovery held nothing. An acceptance now counts only if its fork is not in the lost history too.
+
+What no cluster can know is that a standby went on from the same snapshot and left none of its own. The promises state that assumption. If it did leave one, its fork gives it away.
 
 ## Tests
 

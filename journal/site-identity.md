@@ -61,7 +61,8 @@ A mark by name cannot be decoded, and does not say whose token it means. [old_si
 [A test](../tests/upgrade/test_old_walks.py) has the last release make 300 random ledgers, and restore each model of each snapshot. The upgrade changed no token. A restore revived none of the 1,530 that the last release keeps ended.
 
 It first lost 70 of the 1,138 that the last release keeps. 21 were rotated sites, which a restore of too old a snapshot had listed as revoked. 36 met a namesake's mark at a model that they had never come from.
-Both are mended, and 13 remain, which `site rotate` lets back in. A lifetime that was set on a model that was deleted before the upgrade is still lost. Such snapshots come back locked.
+Both are mended, and 13 remain, which `site rotate` lets back in. Such snapshots come back locked.
+A deletion by 0.7.0 left only the last change of the lifetime, and took the renewals' key along. A restore now applies that change, but gives no grace and lengthens no end, since an unknown change before it may have ended a token. So the tokens of a snapshot from before any lifetime come back expired.
 
 The walks also asked only about tokens that still worked after the deletion which precedes a restore. In 900 of them, 124 restores lost a token that had worked at the upgrade and that the snapshot listed.
 The proof that a token had outlived a mark was its enrolment, which the deletion removes. Its record now counts too. None is lost, and none revives.

@@ -19,4 +19,4 @@ Data that had been through Arrow also had every other tool's arguments as null, 
 | Look for equal keys across the file | Not built. A record's meaning would change when another is added, and so would its hash. |
 | Drop a null unless the schema requires that argument | Chosen. An optional argument that is null says what leaving it out says. Strict schemas require every argument, so theirs stay. |
 
-Arrow never pads JSON within a string, so that is taken as it is. A deliberate null in an object, with no schema beside it, is dropped.
+Arrow never pads JSON within a string, so that is taken as it is. A deliberate null in an object, with no schema beside it, is dropped. No rule on the record can keep it: Arrow turns the calls `{"a": 1}` and `{"a": 1, "b": null}` into the same bytes, once any other call has `b`.

@@ -28,4 +28,5 @@ A script under `exactmerge run` is only watched, and never changed. For these th
 The verifier sees the gradients too, so its proof now has a mask of the matrices that had none, and the cover carries it.
 The first design left those matrices out of the upload's changes. But then a site that alone moves a matrix by momentum raises no obstacle, and the version shows that site's earlier gradients.
 So such a move still needs cover, and gives none to a site that trained the matrix. Dropping the move at the push was not built, since the version would no longer be the mean of the saved adapters.
-The bug stays open without a proof, for sharded models, for optimizers that may add noise, and for Nesterov's `foreach` step with a closure, which writes its momentum into the gradients.
+Under FSDP each process notes its own shards, and the proof has the matrices that all of them name (`tests/verify/test_sharded_gradients.py`).
+The bug stays open without a proof, since saved files show no gradients, for DeepSpeed and other optimizers that may add noise, since the note would show what the noise hides, and for Nesterov's `foreach` step with a closure, which writes its momentum into the gradients.
