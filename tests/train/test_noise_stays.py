@@ -81,4 +81,5 @@ def test_a_round_without_noise_is_held_still_and_sent(federation):
 )
 def test_noise_between_steps_is_noticed_in_a_run_that_had_no_proof_before(federation, monkeypatch, when, passes):
     monkeypatch.setattr(Examination, "_of_casts", lambda _: [Verdict("unverified", "for another reason")])
-    assert passes_of(federation.learner("site", rank=2), when, {}) == passes
+    learner = federation.learner("site", rank=3)  # This process has a proof of what the same steps give at rank 2.
+    assert passes_of(learner, when, {}) == passes

@@ -36,5 +36,6 @@ def during_backward(model: Any, parameters: Iterable[Any], call: Callable[[Any],
     if handle:
         handle.remove()
     held = weakref.ref(model)
-    hook: Any = torch.compiler.disable(lambda _: None if (alive := held()) is None else call(alive))
+    uncompiled: Any = torch.compiler.disable
+    hook = uncompiled(lambda _: None if (alive := held()) is None else call(alive))
     _watched[model] = weakref.ref(trained[-1]), trained[-1].register_hook(unserializable_hook(hook))  # type: ignore[no-untyped-call]
