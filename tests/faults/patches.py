@@ -22,7 +22,7 @@ from exactmerge.rounds.state.view import Model, View
 from exactmerge.server.asyncio_tools import Budget, spawn
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.gateway.upload import upload_batches
-from exactmerge.server.merger import job, keeping, results, summing
+from exactmerge.server.merger import deferring, job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.writing import Writer
 
@@ -208,6 +208,11 @@ def one_merger() -> None:
         self.results = Budget(1, "results")
 
     Assigner.shards_in, Pace.to_repeat, Tools.__init__ = all_or_none, lambda *_: [], with_one_result_in_flight
+
+
+def fold_small_matrices() -> None:
+    """Each shard is deferred if its starts then keep promise 6."""
+    deferring.is_large = lambda shard: True
 
 
 def every_upload_in_a_batch() -> None:

@@ -211,9 +211,10 @@ class Urgency(IntEnum):
     """Of work that holds memory, from the least. Whatever gives way can be done again later."""
 
     EARLY = auto()  # the previous version, read ahead
-    HEADS = auto()  # beyond their own share
+    HEADS = auto()  # beyond their own share, and baselines
     OPEN_REPEAT = auto()
-    OPEN = auto()  # The round is open, or waits for lost data.
+    OPEN = auto()  # The round is open, or waits for a fold or for lost data.
+    FOLD = auto()
     LACKS_HEADS = auto()  # Tiles of a closed round wait for heads, which they must not keep out of the memory.
     REPEAT = auto()
     CLOSED = auto()

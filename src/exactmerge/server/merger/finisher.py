@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from exactmerge import failpoints
+from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import RETURN_S
 from exactmerge.flow.memory import finishing_bytes, sum_bytes
@@ -17,14 +18,12 @@ from exactmerge.rounds import rules
 from exactmerge.rounds.cluster import gaps
 from exactmerge.rounds.state.facts import Recorded
 from exactmerge.server.asyncio_tools import persist
-from exactmerge.server.merger import results
+from exactmerge.server.merger import deferring, results
+from exactmerge.server.merger.deferring import SMALL_WEIGHTS
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.keeping import worth_keeping
 from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.tools import Tools
-
-# Up to this, a matrix is finished in a worker process. Beyond it, its calls are long enough for threads.
-SMALL_WEIGHTS = 1 << 21
 
 log = logging.getLogger(__name__)
 
@@ -45,16 +44,19 @@ class Finisher:
         self._name, self._round, self._made_of = model.name, model.round, model.inputs_of(uploads)
         self._heads: dict[range, results.RecordedHead] = {}  # by the tiles' matrix
         self._reading_a_head = asyncio.Lock()
+        self.deferred: dict[int, list[Accumulator]] = {}  # the sums that folds will want, by shard
 
     async def finish(self, number: int, totals: list[Accumulator]) -> None:
-        """Uses up the sums of the shard's matrices. The shard stays wanted if they are wasted."""
+        """Uses up the sums of the shard's matrices, or defers them. The shard stays wanted if they are wasted."""
         shard = self._layout.shards[number]
         if totals and not shard.heads:
             # Other matrices' last uploads come first, since their heads wait for those.
             await self._tools.summers.run(self._name, partial(self._complete_sum, shard, *totals), priority=-1)
         head = None if shard.heads else await persist(partial(self._head_of, shard), "reading a new head", self._note)
         # Between attempts the room is free, so a model whose data is lost holds up no other.
-        await persist(partial(self._attempt, shard, totals, head), "reading the previous version", self._note)
+        what = "reading the previous version"
+        if not await persist(partial(self._defer, shard, totals, head), what, self._note):
+            await persist(partial(self._attempt, shard, totals, head), what, self._note)
         totals.clear()
 
     def _complete_sum(self, shard: Shard, total: Accumulator) -> None:
@@ -73,6 +75,33 @@ class Finisher:
                     head = await results.recorded_head(self._tools.catalog, self._inputs.model, shard.number)
                     self._heads |= {shard.matrices: head} if head else {}
         return self._heads.get(shard.matrices)
+
+    async def _defer(self, shard: Shard, totals: list[Accumulator], head: results.RecordedHead | None) -> bool:
+        """False if the shard needs its dense work now."""
+        tools, inputs, name, priority = self._tools, self._inputs, self._name, not shard.tiles
+        if not (totals and shard.number in self._wanted and inputs.may_defer(shard)):
+            return False
+        previous = await inputs.previous(shard)
+        known = await inputs.baselines(previous) if shard.tiles else await self._baselines_at_hand(shard)
+        if shard.tiles and not known:
+            return False
+        size = finishing_bytes(shard, stored=0)
+        async with tools.results.claim(1, None, priority, name):
+            async with tools.finishing.claim(size, None, priority, name):
+                work = partial(deferring.make, previous, totals, known, head, tools.finishers.spread)
+                made = await tools.finishers.run(name, work, priority) if shard.number in self._wanted else None
+            if made is None:
+                return False
+            self.deferred |= {shard.number: totals.copy()} if shard.tiles else {}
+            await self._store_and_record(shard, shard.number, made)
+        self._wanted.discard(shard.number)
+        return True
+
+    async def _baselines_at_hand(self, shard: Shard) -> list[Baseline]:
+        """Of the tiles that wait for this head."""
+        tiles = (self._layout.shards[tile.shard] for tile in self._layout.tiles_of(shard.heads.start))
+        each = [self._inputs.kept_baselines(await self._inputs.previous(tile)) for tile in tiles]
+        return [baseline for kept in each for baseline in kept or ()]
 
     async def _attempt(self, shard: Shard, totals: list[Accumulator], head: results.RecordedHead | None) -> None:
         tools, name, priority = self._tools, self._name, not shard.tiles  # Tiles wait for their head.

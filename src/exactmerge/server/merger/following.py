@@ -12,8 +12,9 @@ import numpy as np
 from exactmerge.arithmetic.types import Array
 from exactmerge.flow.constants import GATHER_BYTES, GATHER_S, WAVE_LOOK_S, WAVES
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import ROW
+from exactmerge.formats.review import Measures
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
@@ -54,8 +55,11 @@ class Shares:
         return _Changed(float(own.sum() / max(1, sides.sum())), int(own[ranks == 0].sum()), int(own @ ranks))
 
     def bytes_of(self, view: View, model: Model, receipt: Receipt) -> float:
+        """For an upload to the round under way."""
+        return self.of(model.entries[receipt.site].measures, view.upload_copies(model.blob(receipt.upload)).size)
+
+    def of(self, measures: Measures, size: int) -> float:
         """Its bytes lie in the matrices that it changes, or in all if it has sent the others too."""
-        measures, size = model.entries[receipt.site].measures, view.upload_copies(model.blob(receipt.upload)).size
         if (changes := measures.changes) is not None and changes not in self._by_changes:
             bits = np.unpackbits(np.frombuffer(changes, np.uint8), count=len(self._sides))
             self._by_changes[changes] = self._changed(self._sides * bits)
@@ -63,6 +67,44 @@ class Shares:
         evenly = max(self._by_changes[None].share, changed.share) * size
         by_rank = (1 if measures.rounding_error else 4) * rank * changed.adapted_sides + 4 * changed.whole_values
         return min(size, max(evenly, by_rank))
+
+
+async def _read_wave(
+    store: Store, receipts: list[Receipt], sizes: dict[BlobId, float], parts: list[int], note: Callable[[str], object]
+) -> list[Slice]:
+    pairs = zip(receipts, await read_slices(store, sizes, parts, note), strict=True)
+    return [Slice(receipt, dict(zip(parts, records, strict=True))) for receipt, records in pairs]
+
+
+async def replay(
+    store: Store,
+    model: Model,
+    receipts: Receipts,
+    parts: Collection[int],
+    shares: Shares,
+    window_bytes: Callable[[], int],
+    note: Callable[[str], object],
+) -> AsyncGenerator[list[Slice], None]:
+    """Like `follow`, for a round that is published. One wave is read ahead."""
+    left = deque(receipts.counted)
+
+    async def read_next() -> list[Slice]:
+        gathered, sizes, room = list[Receipt](), dict[BlobId, float](), window_bytes() / (WAVES + 1)
+        while left and len(gathered) < WAVE_UPLOADS and (room > 0 or not gathered):
+            gathered.append(receipt := left.popleft())
+            size = store.mirror.view.upload_copies(blob := model.blob(receipt.upload, receipt.round)).size
+            sizes[blob] = shares.header_bytes + shares.of(receipts.measures[receipt.site], size)
+            room -= sizes[blob]
+        return await _read_wave(store, gathered, sizes, sorted(parts), note) if gathered else []
+
+    reading = spawn(read_next())
+    try:
+        while wave := await reading:
+            reading = spawn(read_next())
+            yield wave
+            wave.clear()
+    finally:
+        reading.cancel()
 
 
 async def follow(
@@ -82,11 +124,9 @@ async def follow(
     gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
-        wanted = sorted(parts)
-        found = await read_slices(store, sizes, wanted, note)
-        store.meters.for_sites.bytes += sum(len(record) for records in found for record in records)
-        pairs = zip(receipts, found, strict=True)
-        return [Slice(receipt, dict(zip(wanted, records, strict=True))) for receipt, records in pairs]
+        wave = await _read_wave(store, receipts, sizes, sorted(parts), note)
+        store.meters.for_sites.bytes += sum(len(record) for item in wave for record in item.records.values())
+        return wave
 
     def has_room() -> bool:
         return len(waves) < WAVES and sum(held_bytes) < window_bytes()

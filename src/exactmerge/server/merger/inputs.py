@@ -1,16 +1,29 @@
 """Reads what a job's shards need of published versions, before the close if there is room for that."""
 
 import asyncio
-from collections.abc import Callable, Collection, Iterable
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 
+from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.types import Head
-from exactmerge.flow.memory import Urgency
+from exactmerge.flow.memory import Urgency, finishing_bytes
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.shards import Shard
+from exactmerge.rounds import rules
 from exactmerge.rounds.state.view import Model
 from exactmerge.server.asyncio_tools import all_of, persist, spawn
-from exactmerge.server.merger import results
+from exactmerge.server.merger import deferring, results
+from exactmerge.server.merger.keeping import baselines_label
 from exactmerge.server.merger.tools import Tools
+from exactmerge.server.store.catalog import Catalog
+
+
+async def stored_bytes(catalog: Catalog, model: Model, version: int, shard: Shard) -> int:
+    """About the size of the shard as an `Earlier`."""
+    result = (await catalog.exact(model, version)).shards[shard.number]
+    pieces = (result.packed_bytes or result.residual.size) + result.grid.size + result.head.size
+    return (await catalog.layout(model)).base_bytes(shard) + pieces
 
 
 class Inputs:
@@ -19,6 +32,7 @@ class Inputs:
         self._version = model.version if model.round.restores is None else model.round.restores
         self._ahead: dict[int, asyncio.Task[results.Earlier]] = {}
         self._taken: set[int] = set()
+        self._measuring: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # a shard's baselines
 
     @property
     def model(self) -> Model:
@@ -39,9 +53,49 @@ class Inputs:
 
     async def size(self, shard: int) -> int:
         """About the bytes that `earlier` gives."""
-        result = (await self._tools.catalog.manifest(self.model, self._version)).shards[shard]
-        pieces = (result.packed_bytes or result.residual.size) + result.grid.size + result.head.size
-        return self._layout.base_bytes(self._layout.shards[shard]) + pieces
+        return await stored_bytes(self._tools.catalog, self.model, self._version, self._layout.shards[shard])
+
+    def may_defer(self, shard: Shard) -> bool:
+        return deferring.is_large(shard) and rules.may_defer(self._tools.store.mirror.view, self.model)
+
+    async def previous(self, shard: Shard) -> deferring.Previous:
+        catalog, model, version = self._tools.catalog, self.model, self._version
+        norms = (await catalog.origin(model)).norms[shard.matrices.start : shard.matrices.stop]
+        parent = await results.parent_of(catalog, model, version + 1, shard.number)
+        published, exact = await catalog.manifest(model, version), await catalog.exact(model, version)
+        return deferring.Previous(
+            shard, version + 1, parent, norms, published.shards[shard.number], exact.shards[shard.number]
+        )
+
+    def _label(self, previous: deferring.Previous) -> str:
+        return baselines_label(self.model.kept(self._version).manifest, previous.exact)
+
+    def kept_baselines(self, previous: deferring.Previous) -> Sequence[Baseline] | None:
+        return self._tools.baselines.get((self._name, previous.shard.number), self._label(previous))
+
+    async def baselines(self, previous: deferring.Previous, priority: int = 0) -> Sequence[Baseline]:
+        """One for each of the shard's tiles, or none if it cannot be deferred. To make them takes a dense read."""
+        tools, name, shard = self._tools, self._name, previous.shard
+        async with self._measuring[shard.number]:
+            if (kept := self.kept_baselines(previous)) is not None or not deferring.has_a_grid_to_lend(previous):
+                return kept or ()
+            key, heads = (name, shard.number), await self.heads([shard.number])
+            async with tools.finishing.claim(
+                finishing_bytes(shard, await self.size(shard.number)), None, priority, name
+            ):
+                at_hand = tools.kept.peek(key)
+                earlier = await results.read_earlier(tools.catalog, self.model, shard.number, self._version, at_hand)
+                work = partial(deferring.baselines, earlier, heads, tools.summers.spread)
+                made = await tools.summers.run(name, work, priority)
+            tools.baselines.keep(key, self._label(previous), made, sum(baseline.nbytes for baseline in made))
+            return made
+
+    async def _expects_to_defer(self, shard: Shard) -> bool:
+        """It has the baselines made. A shard that could not be deferred the last time is expected to fail again."""
+        if not (shard.tiles and self.may_defer(shard)):
+            return False
+        previous = await self.previous(shard)
+        return bool(await self.baselines(previous, priority=-1)) and (previous.published.deferred or not self._version)
 
     async def earlier(self, shard: int) -> results.Earlier:
         self._taken.add(shard)
@@ -50,7 +104,12 @@ class Inputs:
     async def read_ahead(self, shards: Collection[int]) -> None:
         """As many as fit in memory that no sum wants. They are kept until this is cancelled, as it is if one does."""
         what, sums = "reading the previous version", self._tools.sums
-        unkept = sorted(shard for shard in shards if (self._name, shard) not in self._tools.kept)
+        await self._tools.catalog.folded(self._name)
+        unkept = []
+        for shard in sorted(shards):
+            expects = partial(self._expects_to_defer, self._layout.shards[shard])
+            if shard in shards and not await persist(expects, what, self._note):
+                unkept += [] if (self._name, shard) in self._tools.kept else [shard]
         sizes = {shard: await persist(partial(self.size, shard), what, self._note) for shard in unkept}
         total = sum(sizes.values())
         while sizes and total > sums.free:

@@ -5,12 +5,11 @@ import logging
 import statistics
 from collections.abc import AsyncIterator, Collection
 from contextlib import aclosing, asynccontextmanager
-from functools import partial
 
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.errors import ExactMergeError
 from exactmerge.flow.constants import LONGEST_PAUSE_S, SAMPLES, TICK_S
-from exactmerge.flow.memory import Urgency, few_components, record_bytes
+from exactmerge.flow.memory import Urgency, few_components, record_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
@@ -21,12 +20,18 @@ from exactmerge.server.asyncio_tools import all_of, spawn
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.following import Shares, follow
 from exactmerge.server.merger.inputs import Inputs
+from exactmerge.server.merger.keeping import sums_label
 from exactmerge.server.merger.summing import Sums
 from exactmerge.server.merger.tools import Tools
 
 OUT_OF_MEMORY = "the node runs out of memory: raise its limit, or set memory_bytes well below that"
 
 log = logging.getLogger(__name__)
+
+
+def cause_of(error: Exception) -> str:
+    """For `status`, after the word "because"."""
+    return OUT_OF_MEMORY if isinstance(error, MemoryError) else f"of an error: {error!r}"
 
 
 class Job:
@@ -38,6 +43,8 @@ class Job:
         self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
         self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
+        self._parent = model.versions[model.version].manifest
+        self._deferred: dict[int, list[Accumulator]] = {}  # the sums that folds will want, by shard
         self._inputs = Inputs(tools, model, layout, self._note)
         self._shares = Shares(layout, {matrix for shard in self._specs() for matrix in shard.matrices})
 
@@ -73,7 +80,7 @@ class Job:
             raise
         except Exception as error:
             log.exception("the merge of model %s failed, and will be begun again", self.name)
-            self._note(OUT_OF_MEMORY if isinstance(error, MemoryError) else f"of an error: {error!r}")
+            self._note(cause_of(error))
         else:
             return
         await asyncio.sleep(LONGEST_PAUSE_S)  # without its sums
@@ -112,17 +119,28 @@ class Job:
     async def _room(self, is_dense: bool) -> AsyncIterator[None]:
         tools = self._tools
         need = tools.memory.need(self._specs(), is_dense) + record_bytes(self._layout, self._specs())
-        async with tools.sums.reserve(min(need, tools.memory.sums), self._urgency):
-            tools.summing[self] = None
-            try:
+        try:
+            async with tools.sums.reserve(min(need, tools.memory.sums), self._urgency):
+                tools.summing[self] = None
                 yield
-            finally:
-                del tools.summing[self]
+        finally:
+            tools.summing.pop(self, None)
+            self._hand_over(is_dense)
+
+    def _hand_over(self, is_dense: bool) -> None:
+        """The sums of deferred shards take the memory that the job has just given back."""
+        deferred, self._deferred = self._deferred, {}
+        specs = [self._layout.shards[number] for number in deferred]
+        size, weights = sum_bytes(specs, is_dense), sum(shard.weights for shard in specs)
+        label = sums_label(self._parent, self.summed) if specs else ""
+        for shard in specs:
+            totals = deferred.pop(shard.number)
+            self._tools.kept_sums.keep((self.name, shard.number), label, totals, size * shard.weights // weights)
 
     def _urgency(self) -> Urgency:
         view = self._mirror.view
         model = view.models.get(self.name)
-        if model is None or model.round.open or placement.unreachable_inputs(view, model):
+        if model is None or model.round.open or model.is_folding or placement.unreachable_inputs(view, model):
             return Urgency.OPEN_REPEAT if self.is_repeat else Urgency.OPEN
         return Urgency.LACKS_HEADS if self.lacks_heads() else Urgency.REPEAT if self.is_repeat else Urgency.CLOSED
 
@@ -132,9 +150,11 @@ class Job:
         totals = {number: [] for number in self.shards} if is_rollback else await self._sum(is_dense)
         if totals is None:
             return
+        await tools.catalog.folded(self.name)
         if self._model.round.restores != self.round.restores:  # Results would name that, and not what this job makes.
             self.shards.clear()
         finisher = Finisher(tools, layout, self._inputs, self.summed, self.shards, self._note)
+        self._deferred = finisher.deferred
 
         async def finish(number: int, sums: list[Accumulator]) -> None:
             await finisher.finish(number, sums)
@@ -154,10 +174,8 @@ class Job:
                 if not (is_dense or self._has_few_components()):
                     return None
                 sums.keep(self.shards)
-                parts, lanes = sorted(sums.parts), min(len(sums.parts), tools.cores)
-                work = (partial(sums.add, wave, parts[lane::lanes], tools.summers) for lane in range(lanes))
                 began = host.now()
-                await all_of(*(tools.summers.run(self.name, one) for one in work))
+                await sums.add_wave(wave, tools.summers, self.name)
                 self.busy_s += host.now() - began
                 self.summed += [item.receipt for item in wave]
         self._store.meters.note_end("sum")

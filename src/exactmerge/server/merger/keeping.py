@@ -1,19 +1,21 @@
-"""Keeps the shards that a node has made for the next round, in which it will be assigned the same ones."""
+"""Keeps what a node has made of its shards for their folds and the next round, in which it will have the same ones."""
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 from exactmerge.arithmetic.grid import Grid
 from exactmerge.flow.memory import Urgency
-from exactmerge.formats.manifest import KINDS
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import KINDS, Receipt, Result
+from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.reserving import SumMemory
 
 LEAST_BYTES = 8 * MIB  # A smaller shard is read again in no time.
 
+T = TypeVar("T")
 Key = tuple[str, int]  # a model and a shard
 
 
@@ -30,40 +32,80 @@ class AtHand(NamedTuple):
 
 
 def worth_keeping(made: PackedResult, original: Buffer) -> AtHand:
-    pieces = {made.result.piece(kind).hash: part for kind, part in zip(KINDS, made.parts, strict=True)}
-    if pieces[made.result.base.hash]:  # No round goes on from a grid on a dense base.
+    pieces = {made.header.hash_of(at): made.parts[at] for at in range(len(KINDS))}
+    if pieces.get(made.result.base.hash):  # No round goes on from a grid on a dense base.
         return AtHand(pieces)
     return AtHand(pieces | {made.result.base.hash: original}, {made.result.grid.hash: made.grids})
 
 
-class _Entry(NamedTuple):
-    version: int
-    at_hand: AtHand
+def sums_label(parent: str, uploads: Sequence[Receipt]) -> str:
+    return digest(encode([parent, [(receipt.upload, receipt.examples) for receipt in uploads]]))
+
+
+def baselines_label(manifest: str, exact: Result) -> str:
+    """A fold that lost its race may differ from the recorded one."""
+    return f"{manifest} {exact.residual.hash} {exact.grid.hash}"
+
+
+class _Entry(NamedTuple, Generic[T]):
+    label: object
+    value: T
+    size: int
     give_back: Callable[[], object]
 
 
-class Kept:
-    """In memory that no sum wants."""
+class Loans(Generic[T]):
+    """By shard, a value and a label that says what it was made of. More urgent work may take its memory."""
 
-    def __init__(self, memory: SumMemory) -> None:
-        self._memory, self._entries = memory, dict[Key, _Entry]()
+    def __init__(self, memory: SumMemory, urgency: Urgency) -> None:
+        self._memory, self._urgency, self._entries = memory, urgency, dict[Key, _Entry[T]]()
 
     def __contains__(self, key: Key) -> bool:
         return key in self._entries
 
+    def keep(self, key: Key, label: object, value: T, size: int) -> bool:
+        self.drop(key)
+        if loan := self._memory.lend(self._urgency, size, partial(self.drop, key)):
+            self._entries[key] = _Entry(label, value, size, loan)
+        return loan is not None
+
+    def get(self, key: Key, label: object = None) -> T | None:
+        """Without a label, whatever it was made of."""
+        entry = self._entries.get(key)
+        return entry.value if entry and label in (None, entry.label) else None
+
+    def size_of(self, key: Key) -> int:
+        return self._entries[key].size if key in self._entries else 0
+
+    def drop(self, key: Key) -> None:
+        if entry := self._entries.pop(key, None):
+            entry.give_back()
+
+    def forget(self, model: str, but_for: object = None) -> None:
+        """All of the model's shards that do not have that label."""
+        for key in [key for key, entry in self._entries.items() if key[0] == model and entry.label != but_for]:
+            self.drop(key)
+
+
+class Kept:
+    """The stored pieces of shards, by version, in memory that no sum wants."""
+
+    def __init__(self, memory: SumMemory) -> None:
+        self._loans = Loans[AtHand](memory, Urgency.EARLY)
+        self.forget = self._loans.forget
+
+    def __contains__(self, key: Key) -> bool:
+        return key in self._loans
+
     def keep(self, key: Key, version: int, at_hand: AtHand) -> None:
-        self.take(key)
-        size = at_hand.size
-        if size >= LEAST_BYTES and (loan := self._memory.lend(Urgency.EARLY, size, partial(self.take, key))):
-            self._entries[key] = _Entry(version, at_hand, loan)
+        self._loans.drop(key)
+        if at_hand.size >= LEAST_BYTES:
+            self._loans.keep(key, version, at_hand, at_hand.size)
+
+    def peek(self, key: Key) -> AtHand:
+        return self._loans.get(key) or AtHand()
 
     def take(self, key: Key) -> AtHand:
-        if (entry := self._entries.pop(key, None)) is None:
-            return AtHand()
-        entry.give_back()
-        return entry.at_hand
-
-    def forget(self, model: str, but_for: int | None = None) -> None:
-        """All of the model's shards that are not of that version."""
-        for key in [key for key, entry in self._entries.items() if key[0] == model and entry.version != but_for]:
-            self.take(key)
+        at_hand = self.peek(key)
+        self._loans.drop(key)
+        return at_hand

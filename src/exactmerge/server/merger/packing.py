@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from exactmerge.arithmetic.grid import Grid
 from exactmerge.arithmetic.head import norm_bound
+from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.types import Array, Head, raw_bytes
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.formats import bundle
-from exactmerge.formats.manifest import KINDS, Against, Kind, Piece, Result
+from exactmerge.formats.manifest import EMPTY, KINDS, Against, Kind, Piece, Result
 from exactmerge.formats.pack import Buffer, Header, digest
 
 
@@ -26,6 +27,7 @@ class PackedResult:
     header: Header
     parts: list[Buffer]
     grids: Sequence[Grid | None] = ()  # of its tiles, decoded
+    baselines: Sequence[Baseline] = ()  # of a fold's tiles, if all of them can be deferred again
 
 
 class CodedHead(NamedTuple):
@@ -57,10 +59,10 @@ def coded_head(head: Head, held: Head | None) -> CodedHead:
     return CodedHead(whole, patch if patch and len(patch) < len(whole) else b"", norm_bound(head))
 
 
-def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead]) -> PackedResult:
+def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead], further: Sequence[Buffer] = ()) -> PackedResult:
     wholes, norms = [head.whole for head in heads], tuple(head.norm for head in heads)
     stored |= {"head": bundle.join(wholes), "head_patch": bundle.join_steps([head.patch for head in heads], wholes)}
-    parts = [stored.get(kind, b"") for kind in KINDS]
+    parts = [*(stored.get(kind, b"") for kind in KINDS), *further]
     header = Header.of(parts)
     pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
     result = Result(header.name, head_norm=max(norms, default=0.0), head_norms=norms * (len(norms) > 1), **pieces)
@@ -82,8 +84,9 @@ def pack(
     parent: Parent,
     against: Against | None = None,
     merged: bool = True,
+    further: Sequence[Buffer] = (),
 ) -> PackedResult:
-    """A rollback is not `merged`."""
+    """A rollback is not `merged`. The `further` parts end the pack."""
 
     def items(kind: Kind) -> list[Buffer]:
         return [tile.pieces.get(kind, b"") for tile in tiles]
@@ -95,7 +98,7 @@ def pack(
     }
     if has_own_base := any(items("base")):
         stored["base"] = _end_to_end([tile.pieces.get("base") or raw_bytes(tile.original) for tile in tiles])
-    made = _pack(stored, heads)
+    made = _pack(stored, heads, further)
     result = replace(
         made.result,
         base=made.result.base if has_own_base else parent.original,
@@ -107,8 +110,49 @@ def pack(
     )
     if parent.serves_raw:
         result = _served_raw(result, *tiles)
-    result = replace(result, update=_update(result, parent))
+    result = replace(result, update=_update(result, parent.base))
     return PackedResult(result, made.header, made.parts, [tile.grid for tile in tiles])
+
+
+def pack_deferred(
+    heads: Sequence[CodedHead],
+    spill: Buffer,
+    figures: Sequence[tuple[float, float]],
+    published: Result,
+    exact: Result,
+    against: Against | None,
+) -> PackedResult:
+    """`figures` has each tile's update norm and error. `published` and `exact` are the shard in the parent."""
+    made, has_new_grid = _pack({"spill": spill}, heads), exact.grid_hash != published.grid_hash
+    result = replace(
+        made.result,
+        deferred=bool(figures),
+        base=exact.base,
+        grid=exact.grid,
+        grid_hash=exact.grid_hash,
+        patch=exact.patch if has_new_grid else EMPTY,
+        update_norm=math.hypot(*(norm for norm, _ in figures)),
+        error=max((error for _, error in figures), default=0.0),
+        measured_from="pull",
+        against=against,
+    )
+    update = (kind for kind in _update(result, published.base) if has_new_grid or kind != "grid")
+    return PackedResult(replace(result, update=tuple(update)), made.header, made.parts)
+
+
+def pack_fold(
+    tiles: Sequence[CodedTile], parent: Parent, published: Result, borrowed: Sequence[Buffer]
+) -> PackedResult:
+    """The shard's row of the exact manifest. Its heads stay in the pack of the `published` result."""
+    made = pack([], tiles, parent, further=borrowed)
+    own = ("blob", "residual", "packed_bytes", "grid", "grid_hash", "patch")
+    result = replace(published, deferred=False, spill=EMPTY, **{name: getattr(made.result, name) for name in own})
+    return PackedResult(replace(result, update=_update(result, parent.base)), made.header, made.parts, made.grids)
+
+
+def without_spill(result: Result) -> Result:
+    """For the exact manifest, of a shard that was not deferred. One that has only a head may still have a basis."""
+    return replace(result, spill=EMPTY, update=tuple(kind for kind in result.update if kind != "spill"))
 
 
 def _served_raw(result: Result, tile: CodedTile) -> Result:
@@ -120,8 +164,9 @@ def _served_raw(result: Result, tile: CodedTile) -> Result:
     return replace(result, residual=Piece(len(plain), digest(plain)), packed_bytes=len(stored))
 
 
-def _update(result: Result, parent: Parent) -> tuple[Kind, ...]:
+def _update(result: Result, held_base: Piece) -> tuple[Kind, ...]:
     update: list[Kind] = ["head_patch"] if result.head_patch.size else ["head"] if result.head.size else []
-    update += ["base"] if result.base != parent.base else []
+    update += ["spill"] if result.spill.size else []
+    update += ["base"] if result.base != held_base else []
     update += ["patch"] if result.patch.size else ["grid"] if result.grid.size else []
     return tuple(update)

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, cast
 
-from exactmerge.flow.memory import Reservation, evictions
+from exactmerge.flow.memory import Reservation, Urgency, evictions
 from exactmerge.server.asyncio_tools import Signal
 
 
@@ -28,9 +28,7 @@ class SumMemory:
     async def reserve(self, size: int, urgency: Callable[[], int]) -> AsyncIterator[None]:
         """The calling task is cancelled if more urgent work needs its room."""
         while (short := self._lack(size)) > 0:
-            held = {holder: Reservation(holder.size, holder.urgency()) for holder in self._held}
-            for holder in evictions(held, Reservation(short, urgency())):
-                holder.recall()
+            self._evict(Reservation(short, urgency()))
             if self._lack(size) > 0:
                 await self._released.wait(1.0)  # Urgency changes with no signal.
         give_back = self._hold(_Holder(size, urgency, cast("asyncio.Task[Any]", asyncio.current_task()).cancel))
@@ -40,8 +38,18 @@ class SumMemory:
             give_back()
 
     def lend(self, urgency: int, size: int, recall: Callable[[], object]) -> Callable[[], None] | None:
-        """For a cache, and only if so much is free. Returns what gives it back, which `recall` must call at once."""
-        return self._hold(_Holder(size, lambda: urgency, recall)) if size <= self.free else None
+        """For a cache, if so much is free or less urgent. Returns what gives it back, as `recall` must at once."""
+        has_room = size <= self.free or (
+            urgency > Urgency.EARLY and self._evict(Reservation(size - self.free, urgency))
+        )
+        return self._hold(_Holder(size, lambda: urgency, recall)) if has_room else None
+
+    def _evict(self, lacking: Reservation) -> bool:
+        """Whether enough will give way."""
+        giving_way = evictions({holder: Reservation(holder.size, holder.urgency()) for holder in self._held}, lacking)
+        for holder in giving_way:
+            holder.recall()
+        return bool(giving_way)
 
     def _lack(self, size: int) -> int:
         return size - self.free - (self._spare if size <= self._spare else 0)

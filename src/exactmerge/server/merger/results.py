@@ -2,7 +2,8 @@
 
 import zlib
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -14,18 +15,20 @@ from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.sums.means import Mean
 from exactmerge.arithmetic.types import FLOATS, Array, Head
-from exactmerge.codec.finishing import Finished, finish_matrix, finish_tile
-from exactmerge.codec.shard import bases_in, grid_of, heads_in
+from exactmerge.codec.finishing import Finished, finish_matrix, finish_tile, fold_tile
+from exactmerge.codec.shard import bases_in, grid_of, heads_in, spill_bases_in
 from exactmerge.formats import bundle
-from exactmerge.formats.manifest import Against, Kind
+from exactmerge.formats.manifest import Against, Kind, Result
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds import rules
 from exactmerge.rounds.state.view import Model
 from exactmerge.server.merger.keeping import AtHand
-from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack, pack_first
+from exactmerge.server.merger.packing import CodedTile, Parent, coded_head, pack, pack_first, pack_fold
 from exactmerge.server.merger.packing import PackedResult as PackedResult
 from exactmerge.server.store.catalog import Catalog, address_in
+
+NO_BASIS = np.empty((0, 0), np.int8)
 
 
 @dataclass(frozen=True)
@@ -33,7 +36,7 @@ class Earlier:
     """A shard in the version that is the parent, or that a rollback repeats, as it is stored."""
 
     shard: Shard
-    number: int  # of the round under way
+    number: int  # of the version that is being made
     version: int
     parent: Parent
     norms: tuple[float, ...]  # of its matrices as they were created
@@ -49,6 +52,7 @@ class RecordedHead(NamedTuple):
     head: Head
     against: Against
     parent: Parent  # of the head's shard
+    basis: Array = NO_BASIS  # of the spills
 
 
 class GiveUp(NamedTuple):
@@ -70,29 +74,34 @@ def first_version(shard: Shard, originals: Sequence[Array]) -> PackedResult:
     return pack_first(heads, originals)
 
 
-async def _parent(catalog: Catalog, model: Model, number: int, shard: int) -> Parent:
+async def parent_of(catalog: Catalog, model: Model, number: int, shard: int) -> Parent:
     first, last = [(await catalog.manifest(model, version)).shards[shard].base for version in (0, number - 1)]
     return Parent(first, last, serves_raw=not (await catalog.layout(model)).is_sharded)
 
 
-async def read_earlier(catalog: Catalog, model: Model, shard: int, version: int, at_hand: AtHand) -> Earlier:
-    number, layout = model.round.number, await catalog.layout(model)
-    spec = layout.shards[shard]
-    parent, norms = await _parent(catalog, model, number, shard), (await catalog.origin(model)).norms
+async def read_earlier(
+    catalog: Catalog, model: Model, shard: int, version: int, at_hand: AtHand, folded: int | None = None
+) -> Earlier:
+    """For the round under way, or else for the version that is being `folded`, whose start has its parent's grid."""
+    number, layout = folded or model.round.number, await catalog.layout(model)
+    spec, exact = layout.shards[shard], (await catalog.exact(model, version)).shards[shard]
+    parent, norms = await parent_of(catalog, model, number, shard), (await catalog.origin(model)).norms
 
-    async def read(version: int, *kinds: Kind) -> dict[Kind, Buffer]:
+    async def read(version: int, *kinds: Kind, **options: bool) -> dict[Kind, Buffer]:
         if (await catalog.manifest(model, version)).shards[shard].base == parent.original:
             kinds += ("grid",)
-        return dict(zip(kinds, await catalog.stored(model, version, shard, kinds, at_hand.pieces), strict=True))
+        found = await catalog.stored(model, version, shard, kinds, at_hand.pieces, **options)
+        return dict(zip(kinds, found, strict=True))
 
-    pieces = await read(version, "head", "residual")
-    held = pieces if version == number - 1 else await read(number - 1, "head")
-    if not spec.heads and model.round.restores is not None:
+    held = pieces = await read(version, "head", "residual")
+    if not folded and (version != number - 1 or (await catalog.manifest(model, version)).shards[shard].deferred):
+        held = await read(number - 1, "head", is_exact=False)
+    if not (spec.heads or folded) and model.round.restores is not None:
         holder = layout.head_shard(spec.matrices.start).number
         (pieces["head"],) = await catalog.stored(model, version, holder, ["head"], at_hand.pieces)
     (original,) = await catalog.stored(model, 0, shard, ["base"], at_hand.pieces)
     own_norms = tuple(norms[matrix] for matrix in spec.matrices)
-    grids = at_hand.grids.get((await catalog.manifest(model, version)).shards[shard].grid.hash, ())
+    grids = at_hand.grids.get(exact.grid.hash, ())
     return Earlier(spec, number, version, parent, own_norms, original, pieces, held, grids if "grid" in pieces else ())
 
 
@@ -103,7 +112,9 @@ async def recorded_head(catalog: Catalog, model: Model, shard: int) -> RecordedH
     if not (against := rules.against(model, holder.number)) or not (result := model.results[holder.number].result):
         return None
     head = await catalog.head_at(address_in(model, number, result, "head"), holder, holder.heads.start)
-    return RecordedHead(head, against, await _parent(catalog, model, number, holder.number))
+    read = partial(spill_bases_in, shard=holder)
+    (basis,) = await catalog.decoded(address_in(model, number, result, "spill"), read)
+    return RecordedHead(head, against, await parent_of(catalog, model, number, holder.number), basis)
 
 
 def make(
@@ -118,7 +129,7 @@ def make(
     shard, tiles = earlier.shard, list[CodedTile]()
     held = [total.head for total in totals] if totals else heads_in(earlier.held["head"], shard)
     heads = _next_heads(earlier, totals, spread)
-    for at, source in enumerate(_sources(earlier)):
+    for at, source in enumerate(sources(earlier)):
         mean = totals[at].mean(source.tile.rows, spread) if totals else None
         last, is_held = source.last_grid()
         move, dtype = mean.move(heads[at]) if mean else None, FLOATS[shard.shapes[at].start_dtype]
@@ -127,6 +138,28 @@ def make(
         )
         tiles.append(_coded(source, finished, is_held, mean))
     return pack(list(map(coded_head, heads, held)), tiles, earlier.parent, merged=bool(totals))
+
+
+def fold(
+    earlier: Earlier,
+    totals: Sequence[Accumulator],
+    heads: Sequence[Head],
+    published: Result,
+    borrowed: Sequence[Buffer],
+    spread: Spread = map,
+) -> PackedResult:
+    """Of a deferred shard, whose matrices were published with these `heads`. It uses up the sums."""
+    tiles, baselines = [], []
+    for source, total, head, shape in zip(sources(earlier), totals, heads, earlier.shard.shapes, strict=True):
+        tile, dtype = source.tile, FLOATS[shape.start_dtype]
+        total.drop_head()
+        mean, rows = total.mean(tile.rows, spread), Head(head.b[tile.slice], head.a)
+        stored = source.original, source.residual, source.own_grid()
+        finished = fold_tile(*stored, mean.move(head), rows, dtype, tile.number, spread)
+        tiles.append(_coded(source, finished, True, mean))
+        baselines += [finished.baseline] if finished.baseline else []
+    made = pack_fold(tiles, earlier.parent, published, borrowed)
+    return replace(made, baselines=baselines if len(baselines) == len(tiles) else ())
 
 
 def _next_heads(earlier: Earlier, totals: Sequence[Accumulator] | None, spread: Spread) -> list[Head]:
@@ -145,7 +178,7 @@ def _next_heads(earlier: Earlier, totals: Sequence[Accumulator] | None, spread: 
 def _make_tile(
     earlier: Earlier, total: Accumulator | None, recorded: RecordedHead, spread: Spread
 ) -> PackedResult | GiveUp:
-    (source,), head = _sources(earlier), recorded.head
+    (source,), head = sources(earlier), recorded.head
     tile, dtype = source.tile, FLOATS[earlier.shard.shapes[0].start_dtype]
     mean = total.mean(tile.rows, spread) if total else None
     moving = mean or (None if head.b.any() else _no_update(earlier, tile))
@@ -177,23 +210,26 @@ class _Source(NamedTuple):
     held_grid: Buffer | None  # None if that is `grid`
     decoded: Grid | None  # `grid`, if that is at hand
 
+    def own_grid(self) -> Grid | None:
+        return self.decoded or grid_of(self.grid, self.tile)
+
     def last_grid(self) -> tuple[Grid | None, bool]:
         """The grid to go on from, and whether sites hold it.
 
         A rollback keeps the steps of the version that it repeats, so that the starts are repeated too.
         """
-        grid = self.decoded or grid_of(self.grid, self.tile)
+        grid = self.own_grid()
         if self.held_grid is None:
             return grid, True
         held = grid_of(self.held_grid, self.tile)
         return (held, True) if grid and held and grid.steps.equals(held.steps) else (grid, False)
 
 
-def _sources(earlier: Earlier) -> list[_Source]:
+def sources(earlier: Earlier) -> list[_Source]:
     shard, count = earlier.shard, len(earlier.shard.tiles)
     residuals, grids = (bundle.split(earlier.pieces.get(kind, b""), count) for kind in ("residual", "grid"))
-    is_parent = earlier.version == earlier.number - 1
-    held = [None] * count if is_parent else bundle.split(earlier.held.get("grid", b""), count)
+    is_held = earlier.held is earlier.pieces
+    held = [None] * count if is_held else bundle.split(earlier.held.get("grid", b""), count)
     decoded = earlier.grids or [None] * count
     return list(map(_Source, shard.tiles, bases_in(earlier.original, shard), residuals, grids, held, decoded))
 

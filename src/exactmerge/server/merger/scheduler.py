@@ -44,7 +44,7 @@ def _runs(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Itera
         yield run
 
 
-def _groups(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Iterator[list[int]]:
+def groups(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Iterator[list[int]]:
     """Each group fits in memory by itself. A shard that does not is left to other nodes."""
     group: list[int] = []
     parts = size = need = 0
@@ -85,7 +85,8 @@ class Scheduler:
         try:
             await all_of(forever(self.step, 0, "scheduling the merge"), forever(self.look, 0, "watching other mergers"))
         finally:
-            self._tools.kept.forget(self._name)
+            for kept in (self._tools.kept, self._tools.kept_sums, self._tools.baselines):
+                kept.forget(self._name)
             for task in self._jobs.values():
                 task.cancel()
 
@@ -137,7 +138,9 @@ class Scheduler:
         if not _same_work(self._lookout.round, model.round):
             self._lookout = Lookout(tools.store, model, self._layout)
             self._keep(set())
-            tools.kept.forget(self._name, but_for=model.version)
+            if not model.is_folding:  # A fold wants the sums, and the version before.
+                tools.kept.forget(self._name, but_for=model.version)
+                tools.kept_sums.forget(self._name)
         self._lookout.take(assigned)
         own = gaps.missing(view, model, assigned.own)
         repeats = [*self._repeated(), *behind] if not model.round.open or (assigned.seats and model.accepted) else []
@@ -166,7 +169,7 @@ class Scheduler:
     def _begin(self, shards: set[int]) -> set[int]:
         """Returns those that no job had."""
         fresh = shards.difference(*(job.shards for job in self._jobs))
-        for group in _groups(self._layout, fresh, self._tools.memory):
+        for group in groups(self._layout, fresh, self._tools.memory):
             job = Job(self._tools, self._model, self._layout, group)
             self._jobs[job] = spawn(job.run())
         return fresh

@@ -12,6 +12,7 @@ from exactmerge.codec.upload import RUN_VALUES, Parsed, decode_to_merge, in_runs
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
 from exactmerge.formats.upload import parse_record, records_in
+from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.merger.following import Slice
 from exactmerge.server.merger.results import seed_for
@@ -42,6 +43,11 @@ class Sums:
             for matrix in shard.heads:
                 self._totals[matrix].drop_head()
         self.parts &= {shard.part for shard in self._shards.values()}
+
+    async def add_wave(self, wave: Sequence[Slice], cores: Cores, model: str, priority: int = 0) -> None:
+        parts, lanes = sorted(self.parts), min(len(self.parts), cores.count)
+        work = (partial(self.add, wave, parts[lane::lanes], cores) for lane in range(lanes))
+        await all_of(*(cores.run(model, one, priority) for one in work))
 
     def add(self, wave: Sequence[Slice], parts: Iterable[int], cores: Cores) -> None:
         """Separate parts may be added on separate threads."""

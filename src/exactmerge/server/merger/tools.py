@@ -1,9 +1,12 @@
 """What all of a node's jobs share."""
 
 import math
+from collections.abc import Sequence
 from functools import partial
 from typing import Protocol
 
+from exactmerge.arithmetic.spills.baseline import Baseline
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.manifest import Receipt
@@ -12,7 +15,7 @@ from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Pool, Threads
 from exactmerge.server.merger.cores import Cores
-from exactmerge.server.merger.keeping import Kept
+from exactmerge.server.merger.keeping import Kept, Loans
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
@@ -49,6 +52,8 @@ class Tools:
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
         self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS))
+        self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.FOLD)  # of deferred shards
+        self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.HEADS)
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)

@@ -33,6 +33,7 @@ from exactmerge.server.gateway.scores.ranker import Ranker
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.warming import warm, warm_early
 from exactmerge.server.host import Host
+from exactmerge.server.merger.folder import fold
 from exactmerge.server.merger.publishing import Driver
 from exactmerge.server.merger.scheduler import schedule
 from exactmerge.server.merger.timekeeping import learn_age
@@ -238,6 +239,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                 if name not in versions and model.version >= 0:
                     tended[name, view.generation(model)] = [
                         tasks.create_task(forever(partial(schedule, tools, name), 0, "scheduling the merge")),
+                        tasks.create_task(forever(partial(fold, tools, name), 0, "folding a version")),
                         tasks.create_task(forever(Driver(store, catalog, name).step, 0, "moving the round on")),
                         tasks.create_task(forever(partial(learn_age, store, name), 0, "learning the round's age")),
                         tasks.create_task(forever(partial(warm_early, store, catalog, name), 0, "reading results")),

@@ -33,7 +33,7 @@ CONFIRM_EVERY_S = 1.0
 AWAY_S = 3.0  # without a write to the ledger, after which the node asks the others what it has missed
 CURRENT_FOR_S = 30.0  # A node that has been out of touch for longer may have missed a revoked token.
 ATTEMPTS, SHARED_ATTEMPTS = 20, 3  # After those that are shared, a write goes alone, and no other can fail it.
-MILESTONES = {"model", "policy", "held", "asked"}
+MILESTONES = {"model", "policy", "held", "asked", "version"}
 # A wake-up costs more than a dozen changes. So in a rush of uploads the watch is left to gather some, unless it is
 # behind or a caller waits for it.
 RUSH_TABLES, RUSH_CHANGES = {"entry", "blob", "training", "beat", "alive", STRETCH}, 256

@@ -186,7 +186,7 @@ class Catalog:
     async def folded(self, name: str) -> None:
         """Waits until the model has no fold under way."""
         mirror = self._store.mirror
-        await mirror.signals(name).changed.until(lambda: not mirror.view.model(name).is_folding, None)
+        await mirror.signals(name).milestone.until(lambda: not mirror.view.model(name).is_folding, None)
 
     async def receipts(self, model: Model, version: int) -> Receipts:
         return (await self.document(model.version_blob(version), RECEIPTS, Receipts))[1]
@@ -273,16 +273,16 @@ class Catalog:
         return await self.head_at(await self._address(model, version, shard.number, "head"), shard, matrix)
 
     async def head_at(self, address: Address, shard: Shard, matrix: int) -> Head:
-        return await self._decoded(address, lambda data: head_in(data, shard, matrix))
+        return await self.decoded(address, lambda data: head_in(data, shard, matrix))
 
     async def heads(self, model: Model, version: int, shard: int) -> list[Head]:
         """Of the shard's matrices, whichever shard has them."""
         layout = await self.layout(model)
         holder = layout.head_shard(layout.shards[shard].matrices.start)
         address = await self._address(model, version, holder.number, "head")
-        return await self._decoded(address, lambda data: heads_in(data, holder))
+        return await self.decoded(address, lambda data: heads_in(data, holder))
 
-    async def _decoded(self, address: Address, decode: Callable[[memoryview], T]) -> T:
+    async def decoded(self, address: Address, decode: Callable[[memoryview], T]) -> T:
         async with AsyncExitStack() as stack:
             if self.updates.has_room(address):
                 data = await stack.enter_async_context(self.updates.hold(address))

@@ -15,7 +15,7 @@ from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
 from exactmerge.flow.troubles import Troubles
 from exactmerge.rounds.cluster import placement
-from exactmerge.rounds.reports.status import round_key, trouble_key
+from exactmerge.rounds.reports.status import round_key, trouble_key, trouble_keys
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import BlobId, Presence
 from exactmerge.rounds.state.view import View
@@ -94,7 +94,7 @@ class Health:
             volume=disk.volume,
             cut_off=self._probes.is_cut_off,
             unreached=tuple(sorted(self._unreached)),
-            troubles=self._troubles.told(set(map(trouble_key, view.models.values()))),
+            troubles=self._troubles.told(trouble_keys(view)),
             hangs=is_hung or is_stuck or disk.reads.too_many_hang,
         )
 

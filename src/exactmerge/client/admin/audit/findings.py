@@ -11,7 +11,7 @@ from exactmerge.client.admin.audit.comparing import MatrixCheck
 from exactmerge.client.admin.audit.recomputing import Counted, Recomputation
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.transport import route
-from exactmerge.client.http.versions import Version, get_origin, get_version
+from exactmerge.client.http.versions import Version, get_exact, get_origin, get_version
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import CopyCheck, ModelStatus, VersionStatus
 from exactmerge.formats.manifest import Receipt, Receipts
@@ -106,7 +106,8 @@ class _Findings:
     def _recompute(self, audited: Version) -> None:
         admin, counted = self._admin, self.counted
         layout = admin.run(get_origin(admin.transport, audited.manifest)).layout
-        job = Recomputation(admin.transport, layout, self._load(0), self._load(self._before), audited)
+        before, exact = (admin.run(get_exact(admin.transport, one)) for one in (self._load(self._before), audited))
+        job = Recomputation(admin.transport, layout, self._load(0), before, exact)
         try:
             with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
                 admin.run(job.run(counted, bar))

@@ -1,0 +1,94 @@
+"""Makes a shard's result without any dense work, which is left to its fold. No I/O. journal/fold.md has the reasons."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from exactmerge.arithmetic.blocks import Spread
+from exactmerge.arithmetic.grid import typical_step
+from exactmerge.arithmetic.signs import signed
+from exactmerge.arithmetic.spills.baseline import Baseline
+from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile, is_worth_deferring
+from exactmerge.codec.shard import spill_piece
+from exactmerge.formats.manifest import Result
+from exactmerge.formats.shards import Shard
+from exactmerge.server.merger.packing import PackedResult, Parent, coded_head, pack_deferred
+from exactmerge.server.merger.results import Earlier, RecordedHead, sources
+
+# Up to this, a matrix's dense work is too little to defer, and is done in a worker process.
+SMALL_WEIGHTS = 1 << 21
+IS_ON = False  # until sites, exports, backups and erasure know of folds
+
+
+class Previous(NamedTuple):
+    """What the manifests say of a shard in the newest version."""
+
+    shard: Shard
+    number: int  # of the round under way
+    parent: Parent
+    norms: tuple[float, ...]  # of its matrices as they were created
+    published: Result
+    exact: Result
+
+
+def is_large(shard: Shard) -> bool:
+    """Whether to defer it can pay."""
+    return IS_ON and any(
+        shape.rows * shape.columns > SMALL_WEIGHTS
+        and is_worth_deferring(shape.rows, shape.columns, FLOATS[shape.start_dtype])
+        for shape in shard.shapes
+    )
+
+
+def has_a_grid_to_lend(previous: Previous) -> bool:
+    exact = previous.exact
+    return exact.base == previous.parent.original and bool(exact.grid.size or not exact.residual.size)
+
+
+def baselines(earlier: Earlier, heads: Mapping[int, Head], spread: Spread = map) -> list[Baseline]:
+    """One for each tile, or none if any cannot be deferred. `heads` is by matrix."""
+    found = []
+    for source, shape in zip(sources(earlier), earlier.shard.shapes, strict=False):
+        tile, dtype = source.tile, FLOATS[shape.start_dtype]
+        stored = source.original, source.residual, source.own_grid()
+        rows = Head(heads[tile.matrix].b[tile.slice], heads[tile.matrix].a)
+        if (baseline := baseline_of(*stored, rows, dtype, tile.number, spread)) is None:
+            return []
+        found.append(baseline)
+    return found
+
+
+def make(
+    previous: Previous,
+    totals: Sequence[Accumulator],
+    known: Sequence[Baseline],
+    recorded: RecordedHead | None,
+    spread: Spread = map,
+) -> PackedResult | None:
+    """None if a start would not keep promise 6. Either way the sums can still be used.
+
+    `known` has a baseline for each of the shard's tiles or, if it has only a head, for any of its matrix's.
+    """
+    shard, heads, bases = previous.shard, list[Head](), list[Array]()
+    for at, (matrix, shape, total) in enumerate(zip(shard.heads, shard.shapes, totals, strict=False)):
+        step = typical_step(previous.norms[at], shape.rows * shape.columns, FLOATS[shape.start_dtype])
+        lag = allowed_lag(known[at : at + 1] if shard.tiles else known, shape.rows, shape.columns, step)
+        heads.append(signed(total.next_head(step, spread, lag), matrix, previous.number - 1, previous.number))
+        bases.append(total.basis(heads[-1], spread))
+    means, spills = [], []
+    for at, tile in enumerate(shard.tiles):
+        head, basis = (recorded.head, recorded.basis) if recorded else (heads[at], bases[at])
+        means.append(mean := totals[at].complete(tile.rows, spread))
+        spill = defer_tile(known[at], mean.move(head), Head(head.b[tile.slice], head.a), basis, spread)
+        if spill is None:
+            return None
+        spills.append(spill)
+    return pack_deferred(
+        [coded_head(head, total.head) for head, total in zip(heads, totals, strict=False)],
+        spill_piece(bases, spills),
+        [(mean.norm, mean.error) for mean in means],
+        previous.published,
+        previous.exact,
+        recorded.against if recorded else None,
+    )

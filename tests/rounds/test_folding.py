@@ -1,0 +1,107 @@
+"""The ledger's rules for a fold, with views that are stale."""
+
+import pytest
+
+from exactmerge.errors import Unavailable
+from exactmerge.formats.manifest import Piece, Result
+from exactmerge.rounds import admin, folding, rules
+from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.state.facts import Fold, Placed, Recorded
+from tests.rounds.toy import Toy
+
+
+def result(name, deferred=False):
+    return Result(name, *[Piece(0, "")] * 4, head_norm=0, deferred=deferred)
+
+
+def deferring(toy, shard):
+    recorded = Recorded(toy.model().inputs, "ab"[shard], result(f"result{shard}", deferred=True))
+    return rules.record(toy.view(), "m", shard, recorded, toy.placed(recorded.blob, "abc"))
+
+
+def merged(**policy):
+    """Round 2 has its results, and both are deferred."""
+    toy = Toy(**policy)
+    toy.round()
+    assert toy.commit(toy.accepting("y", "upload")) and toy.commit(toy.closing())
+    assert toy.commit(deferring(toy, 0)) and toy.commit(deferring(toy, 1))
+    return toy
+
+
+def published(**policy):
+    toy = merged(**policy)
+    assert toy.commit(toy.publishing())
+    return toy
+
+
+def placed(toy, name, nodes="abc"):
+    return Placed(toy.model().blob(name, 2), 1, toy.holders(nodes))
+
+
+def recording(toy, shard, name, nodes="abc", manifest=None):
+    recorded = Recorded(manifest or toy.model().versions[2].manifest, "a", result(name))
+    return folding.record(toy.view(), "m", shard, recorded, placed(toy, name, nodes))
+
+
+def ending(toy):
+    model = toy.model()
+    manifest, fold = model.versions[2].manifest, Fold("exact", "document", 0)
+    return folding.end(toy.view(), "m", manifest, model.folds, fold, placed(toy, "document"))
+
+
+def test_the_first_fold_wins_and_none_is_recorded_after_the_end():
+    toy = published()
+    assert folding.missing(toy.view(), toy.model()) == {0: "a", 1: "b"}
+    late, later = recording(toy, 0, "late"), recording(toy, 0, "later")
+    assert toy.commit(recording(toy, 0, "first")) and not toy.commit(late)
+    assert recording(toy, 0, "late") is None and recording(toy, 1, "other", manifest="another history") is None
+    with pytest.raises(Unavailable):
+        ending(toy)
+    assert toy.commit(recording(toy, 1, "second")) and toy.commit(ending(toy))
+    assert not toy.commit(later) and recording(toy, 0, "later") is None and ending(toy) is None
+    assert (toy.model().versions[2].exact_manifest, toy.model().folds) == ("exact", {})
+
+
+def test_a_fold_that_no_live_node_holds_is_replaced_and_a_stale_end_then_fails():
+    toy = published()
+    assert toy.commit(recording(toy, 0, "lost", "ab")) and toy.commit(recording(toy, 1, "second"))
+    stale = ending(toy)
+    toy.start("d")
+    toy.stop("a")
+    toy.stop("b")
+    assert list(folding.missing(toy.view(), toy.model())) == [0]
+    assert toy.commit(recording(toy, 0, "again", "cd")) and not toy.commit(stale)
+    assert toy.model().blob("lost", 2) not in toy.view().blobs
+
+
+def test_the_next_round_records_nothing_and_nothing_that_the_fold_needs_expires_until_it_has_ended():
+    toy = published(keep_versions=1, keep_uploads=0)
+    assert toy.commit(toy.accepting("x", "next")) and toy.commit(toy.closing())
+    with pytest.raises(Unavailable, match="fold of version 2"):
+        toy.recording(0, "early")
+    assert retention.due(toy.view(), "m") == ([], [1])
+    assert not retention.is_settled(toy.view(), placed(toy, "on its way").blob)
+    assert (
+        toy.commit(recording(toy, 0, "first")) and toy.commit(recording(toy, 1, "second")) and toy.commit(ending(toy))
+    )
+    assert retention.due(toy.view(), "m") == ([1], [1, 2])
+    assert retention.is_settled(toy.view(), placed(toy, "on its way").blob)
+    assert toy.commit(toy.recording(0, "in time"))
+
+
+def test_deferred_results_are_not_published_while_an_upload_has_one_copy():
+    toy = merged()
+    blob = toy.model().blob("upload")
+    assert toy.commit(retention.set_holding(toy.view(), [blob], "b", toy.view().incarnation("b"), holds=False))
+    assert rules.results_to_publish(toy.view(), toy.model(), 2) is None
+    assert toy.commit(retention.set_holding(toy.view(), [blob], "c", toy.view().incarnation("c"), holds=True))
+    assert toy.commit(toy.publishing())
+
+
+def test_a_hold_voids_deferred_results():
+    toy = merged()
+    publishing = toy.publishing()
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"hold": True}, 0)) and not toy.commit(publishing)
+    assert not rules.has_result(toy.view(), toy.model(), 0) and deferring(toy, 0) is None
+    toy.finish()
+    assert toy.model().held and not toy.model().held.unfolded
