@@ -77,6 +77,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 
 ## Sharing out the merge
 
+- [Publishing before the dense work](fold.md)
 - [Even shards: tiles of large matrices, and groups of small ones](shards.md)
 - [Dealing shards](dealing.md)
 - [Not waiting for the slowest node](covering.md) (superseded)

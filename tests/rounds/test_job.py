@@ -58,7 +58,12 @@ class Node:
     async def manifest(self, model, version):
         return Manifest("m", version, "origin", None, (Result("blob", *[Piece(0, "")] * 4, 0.0),) * 2)
 
-    async def stored(self, model, version, shard, kinds, at_hand):
+    exact = manifest
+
+    async def folded(self, name):
+        """No version has a fold."""
+
+    async def stored(self, model, version, shard, kinds, at_hand, is_exact=True):
         pieces = {
             "head": encode_head(first_head(4, 4, 4, 0)),
             "residual": np.full((4, 4), float(version)).tobytes(),
@@ -104,7 +109,7 @@ async def test_a_job_that_waits_for_lost_data_leaves_the_room_to_others():
     node, asked = Node(toy), asyncio.Event()
     tools, read = Tools(node, node, 1, MemoryPlan(1 << 30)), node.stored
 
-    async def lost(*_):
+    async def lost(*_, **__):
         asked.set()
         raise Unavailable("no copy can be read")
 

@@ -75,6 +75,6 @@ async def test_the_bytes_of_a_slice_follow_the_matrices_that_its_upload_changes(
 
 def test_a_job_names_its_matrices_within_a_request_line():
     layout = Layout((), (), LAYOUT.matrices[:1] * limits.MATRICES)
-    groups = list(scheduler._groups(layout, set(range(limits.MATRICES)), MemoryPlan(1 << 34)))
+    groups = list(scheduler.groups(layout, set(range(limits.MATRICES)), MemoryPlan(1 << 34)))
     assert sorted(matrix for group in groups for matrix in group) == list(range(limits.MATRICES))
     assert max(len(",".join(map(str, group))) for group in groups) < limits.HTTP_LINE_BYTES / 2

@@ -104,6 +104,8 @@ def model_text(model: "ModelStatus") -> str:
         lines.append(
             f"  The sites' rounding comes to {newest.rounding_error:.2%} of version {newest.version}'s update."
         )
+    if newest.unfolded:
+        lines.append(f"  The fold of version {newest.version} is under way. Shards left: {newest.unfolded:,}.")
     if model.excluded:
         lines.append(f"  Excluded: {_some(model.excluded)}")
     if model.metrics:

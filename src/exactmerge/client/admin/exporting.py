@@ -25,7 +25,7 @@ from exactmerge.client.files import Listing
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import Transport
-from exactmerge.client.http.versions import Version, fixed_spans, get_origin, get_version
+from exactmerge.client.http.versions import Version, fixed_spans, get_exact, get_origin, get_version
 from exactmerge.client.site.pull.folding import ADAPTER, BASE, AdapterWriter, Scaling
 from exactmerge.client.tiles import TileWriter, head_of
 from exactmerge.client.units import whole_number
@@ -127,11 +127,10 @@ def export(
         origin = client.run(get_origin(client.transport, wanted.manifest))
         first = client.run(get_version(client.transport, model, 0))
         merged = client.run(last_merged(client.transport, wanted))
+        exact = client.run(get_exact(client.transport, wanted))
         writer = LoraWriter(origin.layout, rank, code) if rank else None
         job = (
-            LoraExport(origin, first, wanted, writer, is_site)
-            if writer
-            else Export(origin, first, wanted, code, adapter)
+            LoraExport(origin, first, exact, writer, is_site) if writer else Export(origin, first, exact, code, adapter)
         )
         with replacing(folder, wanted) as draft, client.progress_bar("export", job.download_bytes) as bar:
             client.run(job.write(client.transport, draft, folder, bar))
@@ -165,7 +164,8 @@ class Export:
         self._layout, self._dtype = sparing(origin.layout), dtype
         self._chunks = self._layout.fixed_chunks()
         everything = tuple(select(self._layout, None))
-        stamp = Stamp(origin.model_id, version.number, version.digest, self._layout.max_rank, everything)
+        published = version.manifest.fold_of or version.digest
+        stamp = Stamp(origin.model_id, version.number, published, self._layout.max_rank, everything)
         self._adapter = AdapterWriter(self._layout, stamp, Scaling()) if adapter else None
         self._spans = [*fixed_spans(origin), *shard_spans(self._layout, first, version, lambda _: True)]
         self.download_bytes = sum(span.size for span in self._spans)

@@ -18,7 +18,6 @@ from exactmerge.server.merger.results import Earlier, RecordedHead, sources
 
 # Up to this, a matrix's dense work is too little to defer, and is done in a worker process.
 SMALL_WEIGHTS = 1 << 21
-IS_ON = False  # until sites, exports, backups and erasure know of folds
 
 
 class Previous(NamedTuple):
@@ -34,7 +33,7 @@ class Previous(NamedTuple):
 
 def is_large(shard: Shard) -> bool:
     """Whether to defer it can pay."""
-    return IS_ON and any(
+    return any(
         shape.rows * shape.columns > SMALL_WEIGHTS
         and is_worth_deferring(shape.rows, shape.columns, FLOATS[shape.start_dtype])
         for shape in shard.shapes

@@ -157,3 +157,4 @@ class FoldJob:
         recorded = Recorded(self._version.digest, self._store.node, made.result)
         rule = partial(folding.record, name=self._name, shard=shard, recorded=recorded, placed=placed)
         await self._store.mirror.transact(rule, "record_fold")
+        self._store.meters.note_end("fold")

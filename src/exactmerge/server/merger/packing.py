@@ -14,6 +14,7 @@ from exactmerge.arithmetic.types import Array, Head, raw_bytes
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
 from exactmerge.codec.residual import unpack_residual
+from exactmerge.codec.shard import plain_heads
 from exactmerge.formats import bundle
 from exactmerge.formats.manifest import EMPTY, KINDS, Against, Kind, Piece, Result
 from exactmerge.formats.pack import Buffer, Header, digest
@@ -34,6 +35,7 @@ class CodedHead(NamedTuple):
     whole: Buffer
     patch: Buffer  # empty unless it is the shorter
     norm: float
+    head: Head
 
 
 class CodedTile(NamedTuple):
@@ -56,7 +58,7 @@ class Parent(NamedTuple):
 def coded_head(head: Head, held: Head | None) -> CodedHead:
     """`held` is the head that sites have now."""
     whole, patch = encode_head(head), encode_head_patch(held, head) if held else None
-    return CodedHead(whole, patch if patch and len(patch) < len(whole) else b"", norm_bound(head))
+    return CodedHead(whole, patch if patch and len(patch) < len(whole) else b"", norm_bound(head), head)
 
 
 def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead], further: Sequence[Buffer] = ()) -> PackedResult:
@@ -65,6 +67,7 @@ def _pack(stored: dict[Kind, Buffer], heads: Sequence[CodedHead], further: Seque
     parts = [*(stored.get(kind, b"") for kind in KINDS), *further]
     header = Header.of(parts)
     pieces: dict[str, Any] = {kind: Piece(header.sizes[at], header.hash_of(at)) for at, kind in enumerate(KINDS)}
+    pieces["head_hash"] = digest(*plain_heads([coded.head for coded in heads])) if heads else ""
     result = Result(header.name, head_norm=max(norms, default=0.0), head_norms=norms * (len(norms) > 1), **pieces)
     return PackedResult(result, header, parts)
 

@@ -15,6 +15,7 @@ from exactmerge.arithmetic.types import Head, raw_bytes
 from exactmerge.codec.patch import reach_of_grid
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.codec.shard import bases_in, grid_of, head_in, heads_in
+from exactmerge.codec.spill import reach_of_spill
 from exactmerge.errors import Unavailable
 from exactmerge.flow.recent import Recent
 from exactmerge.formats import bundle
@@ -315,8 +316,10 @@ class Catalog:
             return math.inf
         data = await self._grid(model, version, tile)
         grid = reach_of_grid(data, *tile.shape) if data else 0.0
+        data, shard, place = await self._of_tile(model, version, tile, "spill")
+        spill = reach_of_spill(bundle.split(data, len(shard.heads) + len(shard.tiles))[len(shard.heads) + place])
         head_norm = (await self.manifest(model, version)).head_norms[tile.matrix]
-        return (await self.origin(model)).norms[tile.matrix] + grid + 2 * head_norm
+        return (await self.origin(model)).norms[tile.matrix] + grid + spill + 2 * head_norm
 
 
 def check_folded(model: Model, version: int) -> None:

@@ -29,7 +29,7 @@ class Meters:
         self.for_sites = Meter()  # the uploads, copies, merging and downloads that background work must yield to
         self.ended_at: dict[str, float] = {}
 
-    def note_end(self, step: Literal["byte", "upload", "sum", "result"]) -> None:
+    def note_end(self, step: Literal["byte", "upload", "sum", "result", "fold"]) -> None:
         """So that a benchmark can tell which node a round waited for."""
         self.ended_at[step] = host.wall()
 

@@ -139,6 +139,7 @@ async def _leave_version(call: Call, number: int, site: str, alias: str) -> None
     model, catalog, store = call.model, call.services.catalog, call.services.store
     _, found = await catalog.document(old := model.version_blob(number), RECEIPTS, Receipts)
     if receipt := erasure.receipt_in(found, site):
+        erasure.check_upload_may_go(call.model, number)
         manifest, _ = await catalog.document(old, MANIFEST, Manifest)
         parts = [bytes(manifest), encode(erasure.without(found, site, alias))]
         placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")

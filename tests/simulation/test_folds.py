@@ -1,0 +1,221 @@
+"""Versions that are published before their residuals are made, while nodes fail and the admin steps in."""
+
+import asyncio
+import time
+from itertools import product
+
+import pytest
+
+from exactmerge import Admin
+from exactmerge.flow.memory import MemoryPlan
+from exactmerge.server.merger import fold_job
+from exactmerge.server.merger.fold_job import FoldJob
+from tests.drivers.folded import DEFERRABLE, STEPS, VIOLENT, Folded
+from tests.drivers.programs import wait_until
+from tests.faults import patches
+from tests.simulation.runner import Run, simulate, simulate_each
+
+DEADLINE_S = 120
+FATES = {
+    "killed": lambda node: node.kill(),
+    "loses power": lambda node: node.kill(loses_power=True),
+    "loses its disk": lambda node: (node.kill(loses_power=True), node.disk.replace({})),
+    "frozen": lambda node: node.pause(whole_machine=True),
+}
+
+
+def federation(cluster, nodes=3, **policy):
+    patches.fold_small_matrices()
+    cluster.add_nodes(nodes)
+    return Folded(cluster.urls, cluster.token, cluster.folder, **{"keep_versions": 1, "keep_uploads": 0} | policy)
+
+
+def hold_folds():
+    """Returns the nodes that may fold. At first there are none."""
+    run, free = FoldJob.run, set()
+
+    async def when_free(job):
+        while job._store.node not in free:
+            await asyncio.sleep(0.1)
+        await run(job)
+
+    FoldJob.run = when_free
+    return free
+
+
+def names(cluster):
+    return [node.name for node in cluster.nodes]
+
+
+def uploads(cluster):
+    return {blob: copies for blob, copies in cluster.ledger.view().blobs.items() if copies.kind == "upload"}
+
+
+def deferred(model):
+    return sum(result.deferred for result in model.manifest().shards)
+
+
+def fail_at(cluster, step, fate):
+    """The first node to reach the step stays away until the next version has been exported."""
+    model, failed = federation(cluster), []
+    model.round()
+    model.check_export()
+
+    def spring(node):
+        for each in cluster.nodes:
+            each.traps.clear()
+        failed.append(node)
+        FATES[fate](node)
+
+    for node in cluster.nodes:
+        node.traps[step] = lambda node=node: spring(node)
+    model.round()
+    start = model.start()
+    assert wait_until(lambda: failed, DEADLINE_S)
+    model.check_export()
+    assert deferred(model) == DEFERRABLE and model.start() == start
+    model.round()
+    model.check_export()
+    failed[0].resume() if failed[0].running else failed[0].start()
+    model.round()
+    model.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+def test_a_node_that_fails_at_any_step_of_a_fold_costs_only_time():
+    cases = list(product(STEPS, FATES))
+    runs = (Run(fail_at, case, seed) for seed, case in enumerate(cases))
+    for case, errors in zip(cases, simulate_each(runs, 2), strict=True):
+        assert errors == [], case
+
+
+def with_nothing_kept(cluster):
+    model, free = federation(cluster), hold_folds()
+    free.update(names(cluster))
+    for _ in range(2):
+        model.round()
+    model.check_export()
+    free.clear()
+    model.round()
+    start = model.start()
+    time.sleep(DEADLINE_S)
+    assert [one.version for one in model.status().versions] == [0, 2, 3] and len(uploads(cluster)) == 3
+    free.update(names(cluster))
+    assert wait_until(lambda: len(model.status().versions) == 2 and not uploads(cluster), DEADLINE_S)
+    time.sleep(DEADLINE_S)
+    assert model.start() == start
+    model.check_export()
+    return cluster.world.errors
+
+
+def test_a_folds_inputs_stay_until_it_has_ended_and_the_start_then_outlasts_its_parent():
+    assert simulate(with_nothing_kept) == []
+
+
+def with_the_next_round_closed(cluster):
+    model, free = federation(cluster), hold_folds()
+    model.round()
+    model.push()
+    model.close(wait=False)
+    time.sleep(DEADLINE_S)
+    assert model.status().waiting_for == f"the fold of version 1, with {DEFERRABLE} shards left"
+    model.admin.exclude(model.name, ["b"])
+    model.expect(without="b")
+    free.add("node0")  # The others are alive, and never fold.
+    model.admin.close_round(model.name, 2, wait=True, timeout=DEADLINE_S)
+    assert deferred(model) == DEFERRABLE
+    model.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+def test_the_next_round_waits_for_a_fold_that_one_node_must_repeat_and_an_exclusion_from_it_counts():
+    assert simulate(with_the_next_round_closed) == []
+
+
+def with_a_hold_after_the_results(cluster):
+    model = federation(cluster)
+    model.round()
+    model.push()
+    for node in cluster.nodes:
+        node.traps["before_manifest"] = node.pause
+    model.close(wait=False)
+    assert wait_until(lambda: any(not node.traps for node in cluster.nodes), DEADLINE_S, 0.01)
+    (publisher,) = (node for node in cluster.nodes if not node.traps)
+    others = [node for node in cluster.nodes if node.traps]
+    assert sum(one.result.deferred for one in cluster.ledger.view().model(model.name).results.values()) == DEFERRABLE
+    Admin(others[0].url, cluster.token).set_policy(model.name, hold=True)
+    for node in others:
+        node.traps.clear()
+    publisher.resume()
+    model.expect()
+    assert wait_until(lambda: model.status().held, DEADLINE_S)
+    model.check_export(version=2)
+    model.admin.approve(model.name)
+    assert deferred(model) == 0
+    model.start()
+    return cluster.world.errors
+
+
+def test_a_held_version_defers_nothing_even_if_the_hold_came_after_its_results():
+    assert simulate(with_a_hold_after_the_results) == []
+
+
+def with_each_kind_of_round_after_each(cluster):
+    model, counts = federation(cluster, keep_versions=8), []
+    for size in (None, None, VIOLENT, None, None):
+        model.round(*filter(None, [size]))
+        counts.append(deferred(model))
+        model.start()
+    model.admin.rollback(model.name, 2, wait=True)
+    model.exact[6] = model.exact[2]
+    model.start()
+    model.round()
+    model.start()
+    for version in model.exact:
+        model.check_export(version)
+    return counts, cluster.world.errors
+
+
+def test_starts_follow_from_deferred_rounds_to_dense_ones_and_a_rollback_and_back():
+    counts, errors = simulate(with_each_kind_of_round_after_each)
+    assert counts[:3] == [DEFERRABLE, DEFERRABLE, 0] and counts[-1] and not errors
+
+
+def replays(cluster, has_room):
+    replay, calls = fold_job.replay, []
+    fold_job.replay = lambda *arguments: calls.append(1) or replay(*arguments)
+    if not has_room:
+        MemoryPlan.need = lambda self, shards, is_dense=True: len(shards) * self.sums
+    model = federation(cluster)
+    for _ in range(3):  # with no pause between them
+        model.round()
+    model.check_export()
+    return len(calls), cluster.world.errors
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_fold_reads_the_uploads_again_only_if_its_sums_had_to_give_way(has_room):
+    count, errors = simulate(replays, has_room)
+    assert bool(count) != has_room and not errors
+
+
+def with_every_holder_of_an_upload_down(cluster):
+    model, free = federation(cluster, nodes=5), hold_folds()
+    model.round()
+    assert wait_until(lambda: all(len(copies.holders) == 3 for copies in uploads(cluster).values()), DEADLINE_S)
+    holders = [node for node in cluster.nodes if node.name in next(iter(uploads(cluster).values())).holders]
+    for node in holders:
+        node.kill()
+    free.update(names(cluster))
+    assert wait_until(lambda: "The fold of version 1 is stuck" in model.status().waiting_for, DEADLINE_S)
+    assert all(node.name in model.status().waiting_for for node in holders) and model.is_folding()
+    for node in holders:
+        node.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+def test_status_names_the_nodes_that_a_stuck_fold_waits_for():
+    assert simulate(with_every_holder_of_an_upload_down) == []
