@@ -1,6 +1,6 @@
 # A node with no file left for a connection
 
-Two open bugs share this state: [more TLS sites than places](upload-line.md#where-it-stands), and connections that stay silent and so keep callers out for 30 s. Neither loses anything, and we mended neither.
+Two bugs share this state: [more TLS sites than places](upload-line.md#where-it-stands), and connections that stay silent and so keep callers out for 30 s. Neither loses anything. The first is open, and the second [is mended](#two-waits).
 
 ## A smaller crowd with the same cause
 
@@ -30,4 +30,28 @@ It worked against silent connections, half-sent headers and unbegun handshakes. 
 Then we ran right sites past it, which is the last row above. It ended 24,623 of their connections, and uploads fell to a fifth. In a crowd a handshake can take over 2 s at either end,
 and each one that is ended must be paid for again. We took it back, since a crowd is plain use and a flood is not.
 
-We did not build two narrower rules. A grace beyond a client's patience of 5 s helps no caller that waits in the backlog, and ending only connections without a byte is passed by sending one.
+At that time we built no narrower rule. A grace beyond a client's patience of 5 s helps no caller that waits in the backlog, and ending only connections without a byte is passed by sending one.
+
+## Two waits
+
+Silent connections need no ill will: a balancer that leaks sockets makes them. 15,000 at each of six nodes stopped all receipts for over half a minute. So we tried again, and ran the crowd above past each rule, beside the old code and for 50 s.
+
+| A connection without a token goes | The crowd's uploads accepted, against the old code's |
+|---|---|
+| After [four times what nine in ten right callers have lately needed](code/adaptive_strangers.py), and 2 s at least | 409 against 706 |
+| **After 2 s if it has sent no byte, and otherwise after 15 s** (chosen) | 829 against 840 |
+
+We expected the first to tune itself. But a crowd comes all at once, so there was nothing to learn from when it mattered: in one run, 2,730 of 3,626 connections were ended at the least wait, with at most one right caller to go by.
+The second never cuts a handshake that the node has paid for before its client would have given up. It is still passed by sending one byte, which now keeps callers out for 15 s in place of 30.
+
+A connection keeps its place while a request is under way, since its token may be waiting for a turn. One that was answered without a valid token goes 2 s later.
+Connections give way from where the node would stop keeping idle ones, and not only at its limit. Otherwise the silent would still cost every site a handshake for each request.
+
+2,000 sites came over 30 s to six hosts with TLS and 20,000 files each. The old code and the first rule ran in turns on a machine of their own. The two rules treat silent connections alike.
+
+| Three runs, in seconds | Published, with no flood | With 15,000 silent connections to each node | Longest gap between receipts |
+|---|---|---|---|
+| Before | 37.9, 36.0, 32.3 | 63.7, 63.9, 52.8 | 36, 32, 38 |
+| After | 35.1, 35.6, 32.4 | 42.1, 38.9, 33.2 | Under 2 |
+
+In the first two runs the machine's host was short of cores. In the slowest, the last receipt still came at 33.0 s, and the rest went by before the publish.

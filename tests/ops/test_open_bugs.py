@@ -1,8 +1,6 @@
 """What sites and admins can still run into on a real cluster."""
 
-import resource
 import shutil
-from contextlib import ExitStack
 
 import psutil
 import pytest
@@ -15,7 +13,6 @@ from tests.client.test_vouched_repeats import unstamp
 from tests.ops.test_backup_faults import copies
 from tests.ops.test_expiry import Programme
 from tests.ops.test_private_forms import push as push_with_curl
-from tests.ops.tools import connect
 
 
 @pytest.fixture
@@ -64,17 +61,6 @@ def test_momentum_alone_is_no_cover_for_the_one_site_that_trains_a_matrix(federa
         push(name, coasts=name != "rare")
     found = federation.admin.model_status(federation.model).obstacles
     assert [(each.code, each.sites) for each in found] == [("exposed_update", ("rare",))]
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="until its token comes, a site is just like a stranger")
-def test_silent_connections_shut_no_caller_out(start_cluster):
-    [node], most_files = start_cluster(nodes=1).nodes, 256
-    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (most_files, most_files))
-    with ExitStack() as links:
-        *_, caller = (links.enter_context(connect(node.url)) for _ in range(most_files + 1))
-        caller.settimeout(3)
-        caller.sendall(b"GET /live HTTP/1.1\r\nHost: node\r\n\r\n")
-        assert caller.recv(4096).startswith(b"HTTP/1.1 200")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a push that is refused as late is recorded")

@@ -27,7 +27,7 @@ class Backlog(listener.Listener):
     def __init__(self, process: Process, serve, uses_tls: bool) -> None:
         self._loop, self._serve, self.uses_tls = process, serve, uses_tls
         self._socket = self._pumps = self
-        self._most_open, self._served, self._line = math.inf, 0, deque()
+        self._most_open, self._crowded_at, self._served, self._line = math.inf, math.inf, 0, deque()
         self._queue: deque[Socket] = deque()
         self._is_due = self._is_resting = self._is_behind = False
 

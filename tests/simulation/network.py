@@ -192,6 +192,12 @@ class Socket(asyncio.Transport):
         elif self._unsent:
             self.abort(error=ConnectionError(errno.ETIMEDOUT, "Connection timed out"))
 
+    def note_request(self, is_under_way: bool) -> None:
+        """A simulated node never runs out of connections."""
+
+    def note_token(self) -> None:
+        """Likewise."""
+
     def after_sending(self, action: Callable[[], None]) -> None:
         self.process.call_later(self._unsent_bytes / self.machine.hardware.up, action)
 

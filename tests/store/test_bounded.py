@@ -6,7 +6,10 @@ import resource
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from http.client import HTTPConnection
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import aiohttp
 import numpy as np
@@ -16,8 +19,9 @@ from safetensors.numpy import save_file
 from exactmerge import Admin, Factors, Site
 from exactmerge.deploy.local import down
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.limits import MIB
+from exactmerge.limits import IDLE_S, MIB
 from tests.client.federation import Federation
+from tests.ops.tools import connect
 
 SMALL = {"memory_bytes": 512 * MIB, "threads": 2}
 
@@ -110,6 +114,34 @@ def test_a_node_with_too_few_open_files_does_not_start(tmp_path):
     up = subprocess.run(command, capture_output=True, text=True)
     down(tmp_path)
     assert up.returncode and "a node needs at least 256 open files, and may have 64" in up.stderr
+
+
+@pytest.mark.parametrize("is_planned", [True, False], ids=["at its limit", "out of files"])
+def test_callers_without_a_token_give_way_and_no_others(start_cluster, tmp_path, is_planned):
+    if is_planned:
+        command = ["prlimit", "--nofile=512:512", sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c"]
+        subprocess.run([*command, "--nodes", "1"], check=True, capture_output=True)
+    cluster = start_cluster(tmp_path / "c", nodes=1)
+    (node,), most_files = cluster.nodes, 256
+    if not is_planned:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (most_files, most_files))
+
+    def status(link, path, token=""):
+        link.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+        with link.getresponse() as answer:
+            answer.read()
+            return answer.status
+
+    with ExitStack() as links:
+        known, public, wrong, new = (HTTPConnection(urlsplit(node.url).netloc, timeout=IDLE_S / 3) for _ in range(4))
+        for link in (known, public, wrong, new):
+            links.callback(link.close)
+        assert status(known, "/v1/me", cluster.admin_token) == 200
+        assert (status(public, "/live", "any"), status(wrong, "/v1/me", "any")) == (200, 401)
+        for _ in range(most_files):
+            links.enter_context(connect(node.url))
+        assert status(new, "/live") == status(known, "/v1/me", cluster.admin_token) == 200
+        assert public.sock.recv(1) == wrong.sock.recv(1) == b""
 
 
 async def test_more_waiting_sites_than_open_files_leave_room_for_uploads_and_the_merge(start_cluster, tmp_path):

@@ -7,6 +7,8 @@ catch up. So they wait, which costs at most a file.
 With TLS even a refusal is dear, so the line can last. It is then served mostly from its newest end: at the oldest,
 every client is about to give up, and its handshake would be for nothing. Without TLS the newest would be probes of the
 requests before them, so those connections stay in the kernel's backlog, in order. See journal/overload.md.
+
+Once the node is crowded, callers that have shown no token give way to new ones. See strangers.py.
 """
 
 import asyncio
@@ -34,9 +36,15 @@ def _is_given_up(connection: socket.socket) -> bool:
 
 class Listener:
     def __init__(
-        self, host: str, port: int, pumps: Pumps, serve: Callable[[], asyncio.Protocol], most_open: float = math.inf
+        self,
+        host: str,
+        port: int,
+        pumps: Pumps,
+        serve: Callable[[], asyncio.Protocol],
+        most_open: float = math.inf,
+        crowded_at: float = math.inf,
     ) -> None:
-        self._most_open, self._served, self._is_behind = most_open, 0, False
+        self._most_open, self._crowded_at, self._served, self._is_behind = most_open, crowded_at, 0, False
         self._line: deque[socket.socket] = deque()
         self._loop, self._pumps, self._serve = asyncio.get_running_loop(), pumps, serve
         try:
@@ -64,6 +72,8 @@ class Listener:
         self._loop.call_later(seconds, self._listen)
 
     def _take_turn(self) -> None:
+        if self._pumps.accepted() + len(self._line) >= self._crowded_at:
+            self._pumps.drop_strangers(LINED_UP_A_TURN)
         has_room, taken, tls = self._line_up(), 0, self._pumps.uses_tls
         while self._line and taken < MOST_A_TURN and not self._pumps.has_enough_handshakes:
             is_long = len(self._line) > MOST_A_TURN
@@ -92,6 +102,7 @@ class Listener:
             except (BlockingIOError, ConnectionError):
                 break
             except OSError:  # Out of descriptors or memory.
+                self._pumps.drop_strangers(LINED_UP_A_TURN)
                 return False
             if self._is_behind and _is_given_up(connection):
                 connection.close()

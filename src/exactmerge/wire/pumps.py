@@ -12,6 +12,7 @@ from exactmerge import limits
 from exactmerge.errors import Refused
 from exactmerge.wire import _pump
 from exactmerge.wire.stalls import StallWatch
+from exactmerge.wire.strangers import Strangers
 from exactmerge.wire.transport import Transport
 
 MOST_THREADS = 4
@@ -40,6 +41,7 @@ class Pumps:
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
         self._accepted: dict[Transport, StallWatch] = {}
+        self._strangers = Strangers[Transport](self._loop.time, Transport.has_received)
         self._none_open = asyncio.Event()
         self._unattended = 0  # accepted connections whose handshakes no thread has come to yet
         count = max(1, min(MOST_THREADS, len(os.sched_getaffinity(0)) // 2))
@@ -68,6 +70,11 @@ class Pumps:
         """How many of the open connections were accepted."""
         return len(self._accepted)
 
+    def drop_strangers(self, most: int) -> None:
+        """Frees the places of callers that should have shown a token by now."""
+        for transport in self._strangers.take_overdue(most):
+            transport.drop()
+
     def serve(self, connection: socket.socket, protocol: asyncio.Protocol, host: str | None = None) -> Transport:
         """Take over a connected socket. `host` is whom it was made to; without one, it was accepted."""
         pump = next(self._turns)
@@ -79,10 +86,11 @@ class Pumps:
         except OSError:
             connection.close()
             raise
-        transport = Transport(pump, link, connection, protocol, host is None, self._forget)
+        transport = Transport(pump, link, connection, protocol, host is None, self._forget, self._strangers)
         self._open.add(transport)
         if host is None:
             self._accepted[transport] = StallWatch(connection, REPLY_S, transport.drop)
+            self._strangers.add(transport)
         transport.start()
         if host is None and self.uses_tls:
             self._unattended += 1
@@ -94,6 +102,7 @@ class Pumps:
 
     def _forget(self, transport: Transport) -> None:
         self._open.remove(transport)
+        self._strangers.forget(transport)
         if watch := self._accepted.pop(transport, None):
             watch.cancel()
         if not self._open:

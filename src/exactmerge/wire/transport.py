@@ -11,12 +11,14 @@ from typing import Any, cast
 
 from exactmerge.formats.pack import Buffer
 from exactmerge.wire import _pump
+from exactmerge.wire.strangers import Strangers
 
 # Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
 PAUSE_BYTES, RESUME_BYTES = 768 << 10, 512 << 10
 REQUEST_S = 1.0  # for what a client wrote before its close. It wants no answer, so it hardly waits.
 LINGER_S, LINGER_READ_BYTES = 5.0, 1 << 20
 LINGER_STEP_S, LONGEST_LINGER_STEP_S = 0.02, 0.5  # It doubles while nothing comes, since thousands can linger at once.
+RECEIVED = struct.Struct("=128xQ")  # the count of bytes in Linux's tcp_info
 
 
 class Transport(asyncio.Transport):
@@ -33,10 +35,12 @@ class Transport(asyncio.Transport):
         protocol: asyncio.Protocol,
         is_accepted: bool,
         on_closed: Callable[[Transport], None],
+        strangers: Strangers[Transport],
     ) -> None:
         super().__init__()
         self._pump, self._link, self._socket, self._on_closed = pump, link, connection, on_closed
         self._protocol: asyncio.Protocol = protocol
+        self._strangers = strangers
         self._loop, self._is_accepted = asyncio.get_running_loop(), is_accepted
         self._unsent_bytes = 0
         self._is_full = self._is_paused = self._is_asking = self._is_closing = False
@@ -60,6 +64,17 @@ class Transport(asyncio.Transport):
 
     def is_closing(self) -> bool:
         return self._is_closing
+
+    def has_received(self) -> bool:
+        """Any byte, even of a handshake."""
+        return any(RECEIVED.unpack(self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, RECEIVED.size)))
+
+    def note_request(self, is_under_way: bool) -> None:
+        self._strangers.note_request(self, is_under_way)
+
+    def note_token(self) -> None:
+        """The caller has shown a valid one, so this connection never gives way to another."""
+        self._strangers.forget(self)
 
     def pause_reading(self) -> None:
         self._is_paused = True
@@ -139,7 +154,7 @@ class Transport(asyncio.Transport):
     def drop(self) -> None:
         """For a caller that has stalled. A reset frees what the kernel still holds for it."""
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        self._fail(ConnectionError("the caller has stopped reading"))
+        self._fail(ConnectionError("the caller has stalled"))
 
     def _give_up_after(self, seconds: float) -> None:
         if self._giving_up:

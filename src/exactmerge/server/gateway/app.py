@@ -265,6 +265,8 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
     async def handle(request: web.Request) -> web.StreamResponse:
         await _earlier_answers(request.transport)
         call, began, crowd = Call(request, services), host.now(), request.app[CROWD]
+        if connection := request.transport if isinstance(request.transport, Transport) else None:
+            connection.note_request(is_under_way=True)
         try:
             if call.caller and route.access is not Access.ANYONE:
                 await crowd.enter()
@@ -272,6 +274,8 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             if (word := request.headers.get(WITNESS_HEADER)) and route.access is not Access.ANYONE:
                 await relaying.heed(services, word)
             await access.admit(call, route)
+            if connection and route.access is not Access.ANYONE:
+                connection.note_token()
             _check_not_replaced(call)  # A node that is starting may have read the ledger only now.
             ACTOR.set(partial(_actor_of, weakref.ref(call)))  # Timers inherit it, and must not keep the call alive.
             call.revision = services.view.revision
@@ -279,6 +283,9 @@ def _serve(route: Route, services: Services) -> Callable[[web.Request], Awaitabl
             response = await (answer(call) if wait_s is None else proxied.answer_within(call, answer(call), wait_s))
         except Exception as error:
             response = await fail(call, error)
+        finally:
+            if connection:
+                connection.note_request(is_under_way=False)
         services.timings.answered(route.method, route.path, response.status, host.now() - began)
         if not request.content.is_eof() and not response.prepared:
             response.force_close()  # The rest of the body may never come, so no further request can follow it.

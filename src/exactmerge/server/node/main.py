@@ -117,7 +117,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     log_to_stderr(config.name, lambda text: erasure.is_a_name(node.services.view, text))
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
-    listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections)
+    listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections, node.files.sites)
     if for_sites:
         spawn(for_sites.keep_current())
     try:

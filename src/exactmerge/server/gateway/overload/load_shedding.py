@@ -25,6 +25,7 @@ from exactmerge.server.gateway import access
 from exactmerge.server.gateway.overload.fair_share import Crowd
 from exactmerge.server.gateway.routes import uploads
 from exactmerge.server.gateway.services import Services
+from exactmerge.wire.transport import Transport
 
 HEAD_CHARACTERS = 4096  # that are looked at
 UPLOAD = re.compile(rb"(PUT|GET) /v1/models/[^/ ]+/rounds/[0-9]+/uploads/[0-9a-f]+[? ]")
@@ -62,6 +63,8 @@ class LoadShedder:
 
     def receive(self, caller: "_Caller", data: bytes) -> None:
         admission, upload = self._services.admission, self._upload_in(data)
+        if upload and isinstance(caller.transport, Transport):
+            caller.transport.note_token()
         if upload is None or not self._needs_a_place(upload.site):
             return caller.let_in()
         if not (self._line or admission.has_enough_waiting()):
