@@ -14,6 +14,7 @@ ROUNDING = "41410cf"  # 0.4.0, with ledger and backup 3, and the first that coul
 UNSHARDED = "1e64b1e"  # 0.6.0, with ledger and backup 5, and the last without shards and positions
 SHARDED = "e14ea7f"  # 0.7.0, with ledger and backup 6
 LAST = "54fc1d9"  # It calls itself 0.7.0 too, and has ledger and backup 7.
+UNFOLDED = "e7e0089"  # 0.8.0, with ledger and backup 8, and the last without folds
 
 needs_history = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 

@@ -1,0 +1,42 @@
+"""A model of an earlier release gains folds, with the product's own defaults."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from exactmerge import Admin, Site
+from tests.client.federation import contents, distance, weights, with_adapter
+from tests.upgrade.earlier import train
+from tests.upgrade.releases import LAST, ROOT, UNFOLDED, UNSHARDED, built, needs_history, run_as
+
+pytestmark = needs_history
+
+
+@pytest.mark.parametrize("commit", [UNSHARDED, LAST, UNFOLDED])
+def test_its_rounds_are_deferred_and_a_site_of_that_release_is_told_to_upgrade(start_cluster, tmp_path, commit):
+    earlier = built(commit)
+    subprocess.run([sys.executable, "-m", "tests.upgrade.large", tmp_path], env=earlier, cwd=ROOT, check=True)
+    cluster, token = start_cluster(dir=tmp_path / "cluster", nodes=1), (tmp_path / "token").read_text()
+    admin, site = Admin(cluster.url, cluster.admin_token), Site(cluster.url, token, tmp_path / "a")
+
+    def exported():
+        return weights(admin.export("m", tmp_path / "export", dtype="float64").folder)
+
+    for version in (3, 4):
+        before, start = exported(), site.pull(rank=8)
+        trained = train(start, tmp_path / "trained", version)
+        began, ended = (with_adapter(start.base, adapter) for adapter in (start.adapter, trained))
+        site.push(trained, 10, assume_start=True)
+        admin.close_round("m", wait=True, timeout=120)
+        assert site.fetch().published.manifest.deferred
+        for key, after in exported().items():
+            update = ended[key] - began[key]
+            assert np.linalg.norm(after - before[key] - update) <= 1e-6 * np.linalg.norm(update)
+
+    start, new = site.pull(rank=8), Site(cluster.url, token, tmp_path / "new").pull(rank=8)
+    assert contents(start.base) == contents(new.base)
+    assert distance(with_adapter(start.base, start.adapter), exported()) < 2.0**-7
+    refused = run_as(earlier, cluster.url, token, "pull", "--rank", "8", "--out", tmp_path / "old")
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr and not (tmp_path / "old" / "base").exists()
