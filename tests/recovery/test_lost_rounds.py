@@ -29,6 +29,7 @@ def held_rounds(scene, last):
     ("seems_lossless", "accepts", "is_back", "held"),
     [
         (True, False, True, [1, 2, 3]),
+        (True, "at an earlier recovery", True, [1, 2, 3]),
         (False, False, True, [1, 2, 3, 4]),
         (False, False, False, [1, 2, 3, 4]),
         (False, True, True, []),
@@ -37,6 +38,12 @@ def held_rounds(scene, last):
 def test_those_that_only_a_returning_node_knows_of_are_held_too(one_machine, seems_lossless, accepts, is_back, held):
     scene = one_machine(nodes=3)
     scene.site("site")
+    if accepts == "at an earlier recovery":
+        copy, accepts = scene.copy_ledger("earlier.db"), False
+        scene.admin.add_site(scene.model, "given up")
+        down(scene.cluster.dir)
+        scene.recover("--copy", copy, "--from", "copy:earlier.db", "--accept-exposure")
+        scene.admin.confirm_sites(scene.model)
     until(lambda: not scene.admin.status().blobs_short_of_copies, "the third copies, as two disks will be missing")
     down(scene.cluster.dir)
     copy = scene.copy_ledger()
