@@ -159,7 +159,8 @@ class _Caller(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        self.timer = asyncio.get_running_loop().call_later(limits.IDLE_S, transport.close)
+        # A close would linger for the sake of an answer, and there is none.
+        self.timer = asyncio.get_running_loop().call_later(limits.IDLE_S, self.transport.abort)
 
     def connection_lost(self, error: Exception | None) -> None:
         self.timer.cancel()
