@@ -102,6 +102,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [What a request costs, and a collapse under small uploads](requests.md)
 - [What a node does in a rush](rush.md)
 - [What grew with the crowd, and what still holds the lock](crowds.md)
+- [Hundreds of models on one cluster](many-models.md)
 - [A retry storm that outlived its cause](retry-storm.md)
 - [A node with no file left for a connection](full-node.md)
 - [Sockets and TLS on native threads](sockets.md)

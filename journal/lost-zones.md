@@ -18,3 +18,10 @@ Only the repair uses this. A writer needs just a quorum, and retention does not 
 The way back needed no code. A blob in two zones is not spread once a third is fit, so it gets a fourth copy there. The later of the two that share a zone goes only after the other three have been read.
 
 A copy that is late gets one more stand-in every 10 s, and these copies had been due for two minutes by the time that they had a taker. So every node would have made them at once. That count now begins again when a node is first taken for lost.
+
+## Under load
+
+2,000 sites uploaded over 30 s to six hosts in three zones, with TLS. One zone fell silent at 15 s, with a member of the ledger. We counted the files on the disks, in one run on a busy machine.
+All 2,028 blobs had three copies 129 s after the loss. The zone then returned, with one of its two disks empty, and 18 s later each blob had just one copy in each zone.
+
+The blobs were of 0.16 MB. Large ones add the time to copy a third of all that is stored, so the ten minutes that we aimed for hold only while that takes under eight.

@@ -21,3 +21,29 @@ A watch is resumed only after its member failed, or after it was found stuck hav
 SQLite keeps no earlier values, and has no other member, so it always reads afresh.
 
 `tests/ledger/test_resuming.py` gives two real ledgers the same writes, parts them, and swaps one for the other under a node.
+
+## At a million keys
+
+Three nodes and three members shared eight cores of a busy machine. 20 models had 250,000 sites, copied from real ones, and an admin enrolled one more site every tenth of a second. Each member was restarted once.
+
+| Member | The longest that a node was not ready, s | The longest gap between writes, s | The most that a node's memory grew |
+|---|---|---|---|
+| First | 0 | 0.4 | None |
+| Second | 0.05 | 0.3 | 4 MiB of 2,092 |
+| Third | 0.18 | 1.5 | None |
+
+## A node's start
+
+A node that starts still reads everything. With pages of 2,000 keys, none of three had started after a minute and a half, since etcd walks all later keys for each page.
+The keys are now read in four ranges at once, parted by the first letters of the tables, in pages that double up to 16,000 keys while they come quickly. Eight ranges, or pages of 32,000, were no quicker on four cores.
+
+A node then started in 39 s, so the goal of 10 s is missed. Timed apart on that machine:
+
+| Step | Cost |
+|---|---|
+| etcd's JSON gateway, and the reader | 43 and 2.5 CPU s, which took 16 s on four cores |
+| `View.of` | 12 to 14 CPU s on one core. It was 16 before a cheaper sort and checksum, and one `Tally` less for each site. Turning the collector off gained nothing |
+| The checks for migrations, and the first note | 2.2 CPU s |
+
+Starting from the node's own note would save the first row. We did not build it: the second row alone is over the goal, and the note's log would become something that answers depend on.
+So the way to 10 s is fewer keys for a site, or a view that decodes a site only when it is asked for.
