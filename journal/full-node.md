@@ -57,4 +57,4 @@ Connections give way from where the node would stop keeping idle ones, and not o
 In the first two runs the machine's host was short of cores. In the slowest, the last receipt still came at 33.0 s, and the rest went by before the publish.
 
 That rest had a cause, which a run on a much busier machine showed as a gap of 16 s between receipts. After 30 s all the remaining connections timed out together, and each lingered to protect an answer that it had never been given.
-They are now ended at once. For 12,000 of them that takes 1.7 CPU s in place of 5.1. The table is from before this change.
+They are now ended at once. For 12,000 of them that takes 1.7 CPU s in place of 5.1. The table is from before this change. On the busy machine, the flooded round then took 45 s in place of 82, with no gap of 2 s. One without a flood had taken 42 s there.

@@ -26,6 +26,8 @@ Three nodes, etcd and the sites shared four cores of a busy machine. Each site s
 | The ledger's proposals for an upload | 0.10 | 0.09 | 0.85 | 0.40, 0.45 |
 | `status` before the round; just after it, s | 0.05; 0.16 | 0.04; 0.09 | 10.6; 18.7 | 0.35; 0.50 and 0.37; 0.45 |
 
+A third pair ran while the machine had three times as much work as cores. It took 44 s for one model and 108 s for 200, and `status` took 0.57 s before that round and 1.06 s after it.
+
 ## What stands in the way
 
 200 models still take two to three times as long as one, so that goal is missed. The profile is now flat, and its largest walk over the models is `disk_room.reserve`, with 6%.
