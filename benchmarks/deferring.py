@@ -23,6 +23,7 @@ from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import FLOATS, Head
 from exactmerge.bench.load.workload import Training, Workload
 from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile
@@ -31,6 +32,8 @@ from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
 from exactmerge.codec.residual import decode_residual
 from exactmerge.codec.spill import decode_basis, decode_spill, encode_basis
+from exactmerge.codec.upload import Parsed, code_record, decode_to_merge
+from exactmerge.formats.upload import record_digest
 from exactmerge.server.node.tuning import tune_process
 
 
@@ -72,7 +75,7 @@ class Matrix:
 
     def _sum(self, sites, tiles, makes_head):
         total = Accumulator(self.head, self.number, [tile.rows for tile in tiles], makes_head)
-        self.timed("clock: stack", total.add_all, sites)
+        self.timed("while uploads come: sum", total.add_all, sites)
         total.close(sum(weight for _, weight in sites))
         return total
 
@@ -145,7 +148,7 @@ def mean_update(sites, head):
     total, shares = sum(weight for _, weight in sites), np.zeros(head.rank)
     update = np.zeros((len(head.b), head.a.shape[1]))
     for first in range(0, len(sites), 32):
-        some = sites[first : first + 32]
+        some = [(site.factors(head) if isinstance(site, Counts) else site, n) for site, n in sites[first : first + 32]]
         left = np.hstack([wide(site.b) * (site.scale * weight / total) for site, weight in some])
         update += left @ np.vstack([wide(site.a) for site, _ in some])
     for site, weight in sites:
@@ -153,31 +156,38 @@ def mean_update(sites, head):
     return update - (wide(head.b) * shares) @ wide(head.a)
 
 
-def sites_of(work, number, head):
+def sites_of(work, number, head, tolerance=0.0):
+    """With a tolerance, as a node decodes their rounded records."""
     training = Training(work, number)
-    start = [training.start(0, head)]
-    return [(training.records(site, start)[0], int(work.examples[site])) for site in range(work.sites)]
+    start, sites = [training.start(0, head)], []
+    for site in range(work.sites):
+        (factors,) = training.records(site, start)
+        if tolerance:
+            record, _ = code_record(factors, head, tolerance, training.cover(site, ""), record_digest(factors))
+            (factors,) = decode_to_merge([Parsed(record, 0, head)], work.layout)
+        sites.append((factors, int(work.examples[site])))
+    return sites
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--national", action="store_true", help="mixed ranks, and five heavy sites")
+    parser.add_argument("--national", action="store_true", help="rounded uploads of mixed ranks, and heavy sites")
     parser.add_argument("--shape", default="4096x4096")
     parser.add_argument("--dtype", default="BF16", choices=["BF16", "F16"])
-    for name, default in {"move": 3e-5, "sites": 0, "rounds": 7, "tiles": 1, "held": 99, "seed": 1}.items():
+    for name, default in {"move": 3e-5, "sites": 0, "rounds": 7, "tiles": 1, "held": 99, "heavy": 5, "seed": 1}.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--judge", type=int, default=0, metavar="N", help="check both promises every N rounds")
     args = parser.parse_args()
     tune_process()
     threadpool_limits(1)
     shape, dtype = tuple(map(int, args.shape.split("x"))), FLOATS[args.dtype]
-    crowd = {"heavy_sites": 5, "age": 100} if args.national else {"rank": 16, "weight_sigma": 0.4, "age": 20}
-    work = Workload(args.sites or (300 if args.national else 8), (shape,), args.move, args.seed, **crowd)
+    crowd = {"heavy_sites": args.heavy, "age": 100} if args.national else {"rank": 16, "weight_sigma": 0.4, "age": 20}
+    work = Workload(args.sites or (5000 if args.national else 8), (shape,), args.move, args.seed, **crowd)
     original = work.base(0).astype(np.float32).astype(dtype)
     matrix = Matrix(original, first_head(*shape, 64, 0), dtype, args.tiles, args.held)
     exact, travelled, is_broken = wide(original), 0.0, False
     for number in range(1, args.rounds + 1):
-        sites = sites_of(work, number, matrix.head)
+        sites = sites_of(work, number, matrix.head, 0.1 * args.national)
         if args.judge:
             exact += (update := mean_update(sites, matrix.head))
             travelled += np.linalg.norm(update)

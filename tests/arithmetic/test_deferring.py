@@ -1,6 +1,7 @@
 """Versions that are published before their fold: the spill, the check of their starts, and the fold."""
 
 import math
+import tracemalloc
 from dataclasses import replace
 
 import numpy as np
@@ -12,11 +13,13 @@ from exactmerge.arithmetic.spills import baseline as baselines
 from exactmerge.arithmetic.spills.checking import claim_for, keeps_promise
 from exactmerge.arithmetic.spills.lag import Spilled, spill_for
 from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import BFLOAT16, Factors, Head
 from exactmerge.bench.load.workload import Workload
 from exactmerge.codec.deferring import baseline_of, defer_tile
 from exactmerge.codec.finishing import fold_tile
 from exactmerge.codec.residual import decode_residual
+from exactmerge.flow.memory import deferring_bytes
 from tests.arithmetic import twin
 from tests.arithmetic.twin import size, trained, wide
 
@@ -103,6 +106,21 @@ def test_a_large_matrix_keeps_32_sites_stacked(count, is_stacked):
     mean, exact = twin.merge(sites, head, sum(weight for _, weight in sites)), mean_update(sites, head)
     assert (mean.dense is None) == is_stacked
     assert size(mean.update - exact) < 1e-12 * size(exact)
+
+
+@pytest.mark.parametrize("shape", twin.SHAPES, ids=str)
+def test_a_thin_product_has_its_norm_and_its_svd(shape):
+    rng = np.random.default_rng(11)
+    pairs = [(rng.standard_normal((shape[0], rank)), rng.standard_normal((rank, shape[1]))) for rank in (70, 1, 19)]
+    thin, dense, vectors = Thin.of(shape, pairs), sum(b @ a for b, a in pairs), rng.standard_normal((3, shape[1]))
+    assert thin.products().sum() == pytest.approx(size(dense) ** 2)
+    assert thin.of_rows(range(shape[0] // 2 + 1)).products().sum() == pytest.approx(
+        size(dense[: shape[0] // 2 + 1]) ** 2
+    )
+    assert thin.left.mixed(thin.right.against(vectors.T).T) == pytest.approx(vectors @ dense.T)
+    spectrum, every = thin.spectrum(), slice(min(*shape, 90))
+    assert spectrum.squares[every] == pytest.approx(np.linalg.svd(dense, compute_uv=False)[every] ** 2, rel=0.02)
+    assert size(spectrum.columns(every, np.ones(every.stop)) @ spectrum.rows(every) - dense) < 1e-6 * size(dense)
 
 
 def test_a_spill_is_the_same_however_the_mean_was_shared_among_sites():
@@ -219,3 +237,24 @@ def test_a_fold_keeps_the_exact_residual_whatever_the_head(scale, dtype, erases)
     assert size(found - expected) <= 1e-6 * scale * size(change) + 1e-15
     assert "base" not in done.pieces
     assert done.grid or not done.baseline
+
+
+@pytest.mark.parametrize("count", [32, 34], ids=["stacked", "dense"])
+def test_deferring_takes_no_more_memory_than_the_plan_has_for_it(count):
+    rng, shape = np.random.default_rng(12), (2560, 2048)
+    head = twin.random_head(rng, shape, 64, 10.0)
+    matrix, total = Matrix(rng.normal(0, 0.02, shape).astype(BFLOAT16), head, BFLOAT16), Accumulator(head, 1)
+    baseline = matrix.tiles[0].baseline
+    total.add_all((trained(rng, head, 16, 1.0, drift=0.3), 1) for _ in range(count))
+    total.close(count)
+    mean = total.complete(total.rows)
+    tracemalloc.start()
+    try:
+        basis = total.basis(head := total.next_head(0.0, lag=baseline.lag / 3))
+        assert defer_tile(baseline, mean.move(head), head, basis)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    (shard,) = Workload(1, (shape,), 0, 0).layout.shards
+    assert len(basis) > 400
+    assert deferring_bytes(shard) / 4 < peak_bytes <= deferring_bytes(shard)

@@ -57,6 +57,7 @@ def defer_tile(baseline: Baseline, move: Move, head: Head, basis: Array, spread:
     return encode_spill(spilled.spill) if keeps_promise(baseline, move, head, spilled) else None
 
 
-def work_bytes(rows: int, columns: int, depth: int) -> int:
-    """The most memory that a basis or a spill takes beside the sum. `depth` is the rank of the heads and the stack."""
-    return 8 * (2 * depth + 4 * Spill.MOST_COMPONENTS) * (rows + columns) + 64 * (depth + Spill.MOST_COMPONENTS) ** 2
+def work_bytes(rows: int, columns: int, head_rank: int) -> int:
+    """The most memory that a basis or a spill takes beside the sum and the work on the head."""
+    width = min(Spill.MOST_COMPONENTS, rows, columns)
+    return 28 * width * (rows + columns) + 64 * (width + 2 * head_rank) ** 2

@@ -6,6 +6,7 @@ from enum import IntEnum, auto
 from typing import NamedTuple, TypeVar
 
 from exactmerge.arithmetic.sums.accumulate import few, stack_bytes
+from exactmerge.codec import deferring
 from exactmerge.codec.finishing import work_bytes, work_bytes_with_sum
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
@@ -153,7 +154,7 @@ def form_bytes(layout: Layout, size: int) -> int:
 
 def _head_work_bytes(shape: Shape, is_cut: bool) -> int:
     """Float64 copies of both factors and of their Gram matrix, for the SVD or the patch, and the sites' outline."""
-    per_side = 80 * shape.rank + (OUTLINE_PER_SIDE if is_cut else COPIES_PER_SIDE)
+    per_side = 56 * shape.rank + (OUTLINE_PER_SIDE if is_cut else COPIES_PER_SIDE)
     return per_side * (shape.rows + shape.columns) + 80 * shape.rank * shape.rank
 
 
@@ -171,6 +172,15 @@ def finishing_bytes(shard: Shard, stored: int | None = None) -> int:
     for tile, shape in zip(shard.tiles, shard.shapes, strict=False):
         steps.append(work_bytes(*tile.shape, shape.rank, max(ITEM_BYTES[shape.dtype], ITEM_BYTES[shape.start_dtype])))
     return stored * (1 if len(shard.tiles) <= 1 else 3) + max(steps)
+
+
+def deferring_bytes(shard: Shard) -> int:
+    """Beside the sums, for a shard's heads and spills. It reads nothing of the previous version."""
+    shapes = shard.shapes if shard.heads else [shard.shapes[0]._replace(rows=len(shard.tiles[0].rows))]
+    return max(
+        deferring.work_bytes(shape.rows, shape.columns, shape.rank) + _head_work_bytes(shape, not shard.is_whole)
+        for shape in shapes
+    )
 
 
 def merge_bytes(shard: Shard) -> int:

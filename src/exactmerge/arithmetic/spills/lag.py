@@ -8,8 +8,10 @@ import numpy as np
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.spills.basis import FITS
+from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import Array, Float64Matrix, Spill
 
+HOPELESS = 3.0  # times the squared lag, which is about half of the room that a grid leaves
 LEAST_ROUNDING = 0.15  # of the squared lag, which the coefficients' rounding gets whatever the basis has left
 
 
@@ -22,7 +24,10 @@ class Spilled(NamedTuple):
 def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spilled:
     """The spill on this basis that leaves about so large a lag, by least squares. It is None if the move fits."""
     thin, dense, dense_norm = move.terms()
-    squares, lefts, columns = thin.products().sum() + dense_norm**2, thin.left.parts, basis.T.astype(np.float64)
+    lefts, columns = thin.left.parts, basis.T.astype(np.float64)
+    if dense is not None and not len(basis) and _is_far_beyond(lag, thin, dense):
+        return Spilled(None, 0.0, math.inf)
+    squares = thin.products().sum() + dense_norm**2
     if dense is not None:
         of_dense = _times(dense, np.hstack([*thin.right.parts, columns]), spread)
         squares += 2 * float(np.einsum("ik,ik", np.hstack(lefts), of_dense[:, : thin.left.depth]))
@@ -48,6 +53,13 @@ def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spi
     reach += math.fsum(np.sqrt(products.diagonal()))
     spill = Spill(np.ascontiguousarray(counts.T), basis, step)
     return Spilled(spill, products.sum() + rounding * reach**2, left + rounding * reach**2)
+
+
+def _is_far_beyond(lag: float, thin: Thin, dense: Float64Matrix) -> bool:
+    """By a few of the move's rows. That spares a tile that cannot be deferred a pass over its sum."""
+    some = slice(None, None, max(len(dense) // 64, 1))
+    rows = dense[some] + sum(b[some] @ a.T for b, a in zip(thin.left.parts, thin.right.parts, strict=True))
+    return bool(np.vdot(rows, rows) / len(rows) > HOPELESS * lag**2 / len(dense))
 
 
 def _gram(counts: Array) -> Float64Matrix:

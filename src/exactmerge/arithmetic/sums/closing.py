@@ -80,9 +80,9 @@ class Closed:
             for batch in self.batches:
                 batch.finish()
             shortfall = self.pulls.shortfall(self.head)
-            return Update(
-                self.head, self.batches, self.span, shortfall, self.total_weight, self.probes, self.is_stacked
-            )
+            sums = self.head, self.batches, self.span, shortfall, self.total_weight, self.probes, self.is_stacked
+            self.batches = [] if self.is_stacked else self.batches  # The update has copies of their factors.
+            return Update(*sums)
 
         return self._update.get(make)
 
@@ -136,7 +136,10 @@ class Closed:
         update = self.update()
         if self.is_stacked:
             target, move = update.turns.target, update.turns.to(following).thin
-            return basis_of_thin(target, move, update.factors.shape, seed, shared_step, lag)
+            basis = basis_of_thin(target, move, update.factors.shape, seed, shared_step, lag)
+            for thin in (target, move):  # These stay until the fold.
+                thin.forget_spectrum()
+            return basis
         turn = update.turns.to(following).thin.factored()
 
         def dense() -> Dense:

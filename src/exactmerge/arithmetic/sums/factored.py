@@ -51,6 +51,8 @@ def trimmed(left: Array, right: Array) -> Pair:
     """Without the last components, as far as those are zero."""
     if left[:, -1:].any() and right[-1:].any():
         return left, right
+    if not left.any():
+        return left[:, :0], right[:0]
     used = np.flatnonzero(left.any(axis=0) & right.any(axis=1))
     count = used[-1] + 1 if len(used) else 0
     return left[:, :count], right[:count]

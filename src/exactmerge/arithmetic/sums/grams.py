@@ -17,7 +17,7 @@ TIE_BREAK, TIE_COLUMNS = 1e-2, 256
 
 
 class Side:
-    """One factor as (length, components), in parts. Its Gram matrix is made once, from that of the earlier parts."""
+    """One factor as (length, components), in parts. Each part is multiplied by the earlier ones only once."""
 
     def __init__(self, part: Array, earlier: "Side | None" = None) -> None:
         self._earlier, self._part, self._gram = earlier, np.ascontiguousarray(part, np.float64), Once[Float64Matrix]()
@@ -33,14 +33,11 @@ class Side:
 
     @property
     def gram(self) -> Float64Matrix:
-        return self._gram.get(self._make_gram)
-
-    def _make_gram(self) -> Float64Matrix:
-        *others, own = self.parts
+        own = self._gram.get(lambda: self.against(self._part))  # the last part's columns of it
         if not self._earlier:
-            return own.T @ own
-        across = np.vstack([other.T @ own for other in others])
-        return np.block([[self._earlier.gram, across], [across.T, own.T @ own]])
+            return own
+        across = own[: self._earlier.depth]
+        return np.hstack([np.vstack([self._earlier.gram, across.T]), own])
 
     def against(self, columns: Float64Matrix) -> Float64Matrix:
         """The transposed factor times these."""
@@ -112,6 +109,9 @@ class Thin:
 
     def spectrum(self) -> Spectrum:
         return self._spectrum.get(lambda: Spectrum(self.left, self.right))
+
+    def forget_spectrum(self) -> None:
+        self._spectrum = Once()
 
 
 def add_entries(left: Array, right: Array, places: tuple[Array, Array], out: Array) -> None:
