@@ -128,7 +128,7 @@ def test_only_the_first_save_reads_the_base(federation):
     step(round := next(turns := learner.rounds(1, overlap=True)))
     save(learner, round)
     step(round)
-    with mock.patch.object(watch, "hash_of", side_effect=AssertionError):
+    with mock.patch.object(watch, "_sums", side_effect=AssertionError):
         save(learner, round)
     turns.close()
     next((restarted := federation.learner("site", rank=4)).rounds(overlap=True))

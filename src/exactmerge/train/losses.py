@@ -6,6 +6,7 @@ from typing import Any
 import torch
 
 from exactmerge.train.data.tokens import IGNORED
+from exactmerge.verify.trainer.reading import read_all
 
 
 def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
@@ -26,7 +27,8 @@ class LossMeter:
         return self._saw_opacus or _under_opacus(self._trained)
 
     def sums(self) -> tuple[float, float]:
-        return sum(float(total) for total, _ in self._batches), sum(float(count) for _, count in self._batches)
+        values = list(map(float, read_all(torch.as_tensor(value) for batch in self._batches for value in batch)))
+        return sum(values[::2]), sum(values[1::2])
 
     def _note(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
         self._saw_opacus = self.private

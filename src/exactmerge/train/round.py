@@ -38,6 +38,7 @@ from exactmerge.train.model import frozen, moments, unreached
 from exactmerge.train.scorer import Measured
 from exactmerge.train.unsent import Claim
 from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader, last_pushed
+from exactmerge.verify.trainer.reading import read_all
 
 log = logging.getLogger(__name__)
 
@@ -487,7 +488,7 @@ class Round:
             return False
         if self.is_ahead and self._learner.verifier.was_set():
             return False  # A state from before the last push would take back steps that have counted.
-        return all(each.detach().sum().isfinite() for each in self._learner.live.trained())
+        return all(map(math.isfinite, read_all(each.detach().sum() for each in self._learner.live.trained())))
 
     def _verdict(self) -> Verdict:
         """Of all processes, since their gradients are averaged."""

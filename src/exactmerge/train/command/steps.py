@@ -117,12 +117,12 @@ def train(
             loss += share.detach()
         if group and group.size > 1:
             group.add_up([loss, *gradients(parameters)])
-        losses.append(loss.item())
-        if not math.isfinite(losses[-1]):
-            raise Mendable("the loss is not finite, so nothing was pushed; lower the learning rate", trouble="diverged")
         torch.nn.utils.clip_grad_norm_(parameters, 1.0)
         optimizer.step()
         optimizer.zero_grad()
+        losses.append(loss.item())  # Only now, so that the device has work while the verifier runs before the step.
+        if not math.isfinite(losses[-1]):
+            raise Mendable("the loss is not finite, so nothing was pushed; lower the learning rate", trouble="diverged")
     return sum(losses) / len(losses)
 
 

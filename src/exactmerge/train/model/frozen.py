@@ -25,7 +25,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
 from exactmerge.train.model.precision import undo_cast_in_load
-from exactmerge.train.model.watch import CHANGED, GONE, ROUNDED, Seen, State, Watch, hash_of
+from exactmerge.train.model.watch import CHANGED, GONE, ROUNDED, Seen, State, Watch, hashes_of
 from exactmerge.train.model.weights import dequantized, quantized_bits, shape_of, unthreaded
 from exactmerge.verify.trainer.comparing import is_computed_as
 from exactmerge.verify.trainer.shards import Weight, buffers_of
@@ -60,7 +60,7 @@ def state_of(model: Any) -> dict[str, torch.Tensor]:
 @unthreaded()
 def fingerprint(tensors: Iterable[torch.Tensor]) -> str:
     """It differs after any step of training."""
-    return digest(*(hash_of(tensor, torch.float32) for tensor in tensors))
+    return digest(*hashes_of(tensors, torch.float32))
 
 
 class Setup:

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import torch
 from peft import LoraConfig, LoraModel, get_peft_model
 from transformers.pytorch_utils import Conv1D
@@ -36,6 +37,7 @@ from exactmerge.train.model.weights import (
     DTYPES,
     Quantized,
     as_array,
+    as_arrays,
     as_tensor,
     put_quantized,
     quantize,
@@ -276,7 +278,7 @@ class LiveModel:
 
     def undo_casts_early(self) -> None:
         """Between two steps, as the next would. What averages several processes' gradients has its dtypes fixed."""
-        if not torch.distributed.is_initialized():
+        if not torch.distributed.is_initialized() and self._precision.may_be_cast():
             self.undo_casts()
 
     @contextlib.contextmanager
@@ -332,7 +334,13 @@ class LiveModel:
 
     def values(self, stamp: Stamp) -> dict[int, Factors | Array]:
         """A copy of what was trained."""
-        factors = {matrix: self.record(matrix, stamp) for matrix in self._wrappers}
+        sides = iter(as_arrays(side for matrix in self._wrappers for side in self._own_factors(matrix)))
+
+        def record(matrix: int) -> Factors:
+            b, a = (next(sides).astype(np.float32, copy=False) for _ in range(2))
+            return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self.layout, matrix))
+
+        factors = {matrix: record(matrix) for matrix in self._wrappers}
         return {**factors, **{matrix: as_array(self._wholes[matrix]) for matrix in self._whole_starts}}
 
     def records(self, stamp: Stamp) -> list[Factors | None]:
@@ -347,10 +355,6 @@ class LiveModel:
                 value if isinstance(value, Factors) else whole_factors(spec, value, self._whole_starts[matrix])
             )
         return records
-
-    def record(self, matrix: int, stamp: Stamp) -> Factors:
-        b, a = (as_array(factor.float().contiguous()) for factor in self._own_factors(matrix))
-        return Factors(b, a, self._wrappers[matrix].scaling[ADAPTER_NAME], stamp.start_rank(self.layout, matrix))
 
     def factors(self) -> dict[int, tuple[torch.Tensor, torch.Tensor, int]]:
         """The parameters B and A, and how many matrices they serve, by the first of those."""

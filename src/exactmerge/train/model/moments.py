@@ -14,6 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from exactmerge.checkpoints.experts.factors import by_expert
+from exactmerge.verify.trainer.reading import read_all
 
 # The power of the gradient that each is a mean of. Other state, such as moments in eight bits, stays as it is.
 POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq": 2}
@@ -60,9 +61,15 @@ def turning(factors: Collection[tuple[torch.Tensor, torch.Tensor, int]]) -> Iter
     """Around a change of these parameters, each a B, an A and the number of experts that they pack."""
     old_rows = [a.detach().to(torch.float32, copy=True) for _, a, _ in factors]
     yield
-    for (b, a, experts), old in zip(factors, old_rows, strict=True):
+
+    def overlap(pair: tuple[torch.Tensor, torch.Tensor, int], old: torch.Tensor) -> torch.Tensor:
+        b, a, experts = pair
         now, before = (by_expert(b.detach(), rows, experts)[1] for rows in (a.detach().float(), old))
-        left, _, right = torch.linalg.svd((now @ before.mT).nan_to_num().cpu())
+        product: torch.Tensor = now @ before.mT
+        return product.nan_to_num()
+
+    for (b, a, experts), product in zip(factors, read_all(map(overlap, factors, old_rows)), strict=True):
+        left, _, right = torch.linalg.svd(product)
         turn = (left @ right).to(a.device)
         for moment, power in _moments_of(a):
             _, own = by_expert(b.detach(), moment, experts)

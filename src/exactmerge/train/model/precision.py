@@ -4,6 +4,7 @@ Trainers cast a model in place, to evaluate it in 16 bits or because its base is
 memory, so the old memory still has the values, and is put back before the model trains, pushes or loads again.
 """
 
+import itertools
 from collections.abc import Collection, Iterable
 from typing import Any
 
@@ -52,12 +53,21 @@ class Precision:
         if not torch.is_grad_enabled():
             return self._restore_frozen()
         if not torch.distributed.is_initialized():
-            self.restore(model)
+            if self.may_be_cast():
+                self.restore(model)
         else:  # What averages the gradients of several processes has its dtypes fixed by now.
             self._restore_frozen()
             self._trained = [(each, held if each.dtype in HALVES else each.data) for each, held in self._trained]
         if self.has_lost_steps or any(parameter.dtype in HALVES for parameter in self._wholes):
             raise Refused(IN_HALVES)
+
+    def may_be_cast(self) -> bool:
+        """Whether there is anything to `restore`. A cast gives a tensor new memory, since the old is held here."""
+        frozen = ((getattr(*place, None), held) for place, (held, _) in self._frozen.items())
+        return any(
+            now is None or now.data_ptr() != held.data_ptr() or now.dtype in HALVES
+            for now, held in itertools.chain(self._trained, frozen)
+        )
 
     def restore(self, model: Any) -> None:
         self._restore_frozen()

@@ -8,6 +8,7 @@ from typing import Any
 import torch
 from peft import LoraModel
 from peft.tuners.tuners_utils import BaseTunerLayer
+from torch.nn.functional import linear
 
 from exactmerge.errors import Refused
 from exactmerge.train.model import experts, extras
@@ -34,8 +35,7 @@ def install(layer: Any, kind: str) -> None:
 
 def put(layer: Any, b: torch.Tensor, a: torch.Tensor) -> None:
     device = layer.weight.device
-    b, a = b.to(device, copy=True), a.to(device, copy=True)
-    layer.tail_b, layer.tail_a = (b, a) if b.any() else (None, None)
+    layer.tail_b, layer.tail_a = (b.to(device, copy=True), a.to(device, copy=True)) if b.any() else (None, None)
 
 
 def drop(layer: Any) -> None:
@@ -153,14 +153,18 @@ def _working_dtype(output: torch.Tensor) -> torch.dtype:
 
 def _beside(layer: Any) -> list[tuple[torch.Tensor, torch.Tensor]]:
     """Each B and A that acts beside the layer."""
-    found = [] if layer.tail_b is None else [(layer.tail_b, layer.tail_a)]
+    buffers = layer._buffers  # This runs in each pass of each layer, and a module's own lookup is slow.
+    found = [] if buffers["tail_b"] is None else [(buffers["tail_b"], buffers["tail_a"])]
     return found if layer.shown_lead is None else [*found, layer.shown_lead]
 
 
 def _add(layer: Any, inputs: tuple[torch.Tensor, ...], output: torch.Tensor) -> torch.Tensor:
-    for factors in _beside(layer):
-        x, b, a = (tensor.to(_working_dtype(output)) for tensor in (inputs[0], *factors))
-        output = (output + x @ a.T @ b.T).to(output.dtype)
+    x, dtype = inputs[0], _working_dtype(output)
+    for b, a in _beside(layer):
+        if not x.dtype == b.dtype == a.dtype == dtype:
+            x, b, a = x.to(dtype), b.to(dtype), a.to(dtype)
+        total = output + linear(linear(x, a), b)
+        output = total if total.dtype == output.dtype else total.to(output.dtype)
     return output
 
 

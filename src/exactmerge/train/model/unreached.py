@@ -21,6 +21,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.train.model import moments
 from exactmerge.train.model.live import LiveModel
+from exactmerge.verify.trainer.reading import read_all
 
 
 class _Stack:
@@ -45,11 +46,10 @@ class _Stack:
     def copies(self) -> list[torch.Tensor]:
         return [each.clone() for each in self.values()]
 
-    def note_gradients(self) -> None:
+    def reached(self) -> list[torch.Tensor]:
+        """For each parameter, a flag for each matrix."""
         gradients = [torch.zeros_like(each) if each.grad is None else each.grad.to_dense() for each in self._alive()]
-        for gradient in self._by_matrix(gradients):
-            reached = gradient.reshape(self._matrices, -1).any(dim=1).tolist()
-            self.unreached = [matrix for matrix in self.unreached if not reached[matrix]]
+        return [gradient.reshape(self._matrices, -1).any(dim=1) for gradient in self._by_matrix(gradients)]
 
 
 Copies = dict[_Stack, list[torch.Tensor]]
@@ -149,8 +149,11 @@ def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
 
 
 def _note_values(optimizer: Optimizer) -> None:
-    for stack in set(_waiting_in(optimizer)):
-        stack.note_gradients()
+    reached = [(stack, flags) for stack in set(_waiting_in(optimizer)) for flags in stack.reached()]
+    for (stack, _), flags in zip(reached, read_all(flags for _, flags in reached), strict=True):
+        is_reached = flags.tolist()
+        stack.unreached = [matrix for matrix in stack.unreached if not is_reached[matrix]]
+    for stack in {stack for stack, _ in reached}:
         if stack.unreached:
             _before[optimizer][stack] = stack.copies()
 

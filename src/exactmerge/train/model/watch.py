@@ -1,7 +1,7 @@
 """Notices any change to a tensor, by the hash of all its bytes. See journal/training-state.md."""
 
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -10,8 +10,10 @@ from blake3 import blake3
 
 from exactmerge.client.workers import in_runs
 from exactmerge.train.model.weights import quantized_bits, shape_of, unthreaded
+from exactmerge.verify.trainer.reading import read_all
 
 State = Mapping[str, torch.Tensor]
+Way = tuple[torch.dtype, ...]  # that a tensor is cast to, in turn
 NEW, GONE, RESIZED, CHANGED = "is not in the checkpoint", "was removed", "has another shape", "has changed"
 ROUNDED = "was cast to a narrower dtype"
 CASTS = (torch.float32, torch.bfloat16, torch.float16)
@@ -27,16 +29,12 @@ class Seen(NamedTuple):
 
     shape: tuple[int, ...]
     dtype: torch.dtype
-    hashes: Mapping[tuple[torch.dtype, ...], bytes]  # by the dtypes that it goes through
+    hashes: Mapping[Way, bytes]
     sample: bytes
 
     @classmethod
     def of(cls, tensor: torch.Tensor) -> "Seen":
-        casts = CASTS if tensor.is_floating_point() and not quantized_bits(tensor) else ()
-        dtypes = dict.fromkeys([tensor.dtype, *(cast for cast in casts if cast.itemsize <= tensor.dtype.itemsize)])
-        ways = [*((dtype,) for dtype in dtypes), *(TWO_CASTS if casts and tensor.dtype.itemsize > 2 else ())]
-        hashes = {} if tensor.is_meta else {way: hash_of(tensor, *way) for way in ways}
-        return cls(shape_of(tensor), tensor.dtype, hashes, _sample(tensor))
+        return _read({"": _Unread.of(tensor)})[""]
 
     def change(self, tensor: torch.Tensor) -> str | None:
         if shape_of(tensor) != self.shape:
@@ -50,29 +48,74 @@ class Seen(NamedTuple):
         return CHANGED
 
 
+class _Unread(NamedTuple):
+    """What makes a `Seen`, still on the tensor's device."""
+
+    shape: tuple[int, ...]
+    dtype: torch.dtype
+    sums: Mapping[Way, torch.Tensor]
+    sample: torch.Tensor
+
+    @classmethod
+    def of(cls, tensor: torch.Tensor) -> "_Unread":
+        casts = CASTS if tensor.is_floating_point() and not quantized_bits(tensor) else ()
+        dtypes = dict.fromkeys([tensor.dtype, *(cast for cast in casts if cast.itemsize <= tensor.dtype.itemsize)])
+        ways = [*((dtype,) for dtype in dtypes), *(TWO_CASTS if casts and tensor.dtype.itemsize > 2 else ())]
+        sums = {} if tensor.is_meta else {way: _sums(tensor, *way) for way in ways}
+        return cls(shape_of(tensor), tensor.dtype, sums, _sample(tensor))
+
+
+def _read(unread: Mapping[str, _Unread]) -> dict[str, Seen]:
+    hashes = iter(_hashes(sums for each in unread.values() for sums in each.sums.values()))
+    samples = iter(_read_samples(each.sample for each in unread.values()))
+    return {
+        name: Seen(each.shape, each.dtype, {way: next(hashes) for way in each.sums}, next(samples))
+        for name, each in unread.items()
+    }
+
+
 class Watch:
     """Notices tensors that come, go or change. A move to another device or a wider dtype is no change."""
 
     def __init__(self, state: State) -> None:
         with unthreaded(), in_runs() as spread:
-            self._seen: dict[str, Seen] = dict(zip(state, spread(Seen.of, state.values()), strict=True))
+            self._seen = _read(dict(zip(state, spread(_Unread.of, state.values()), strict=True)))
+        self._unread: dict[str, _Unread] = {}
 
     def note(self, state: State) -> None:
-        self._seen.update({name: Seen.of(tensor) for name, tensor in state.items()})
+        """It waits for no device. Several threads may call it, but not beside `changes`."""
+        self._unread.update({name: _Unread.of(tensor) for name, tensor in state.items()})
 
     def changes(self, state: State, by_sample: bool = False) -> dict[str, str]:
         """`by_sample` passes over the tensors whose sampled entries are as they were."""
-
-        def looks_the_same(name: str) -> bool:
-            return name in self._seen and self._seen[name].sample == _sample(state[name])
+        self._seen |= _read(self._unread)
+        self._unread.clear()
 
         def change(name: str) -> str | None:
             return self._seen[name].change(state[name]) if name in self._seen else NEW
 
         with unthreaded(), in_runs() as spread:
-            names = [name for name in state if not (by_sample and looks_the_same(name))]
+            known = {name: seen for name, seen in self._seen.items() if name in state}
+            if by_sample:
+                now = _read_samples(_sample(state[name]) for name in known)
+                same = {name for name, sample in zip(known, now, strict=True) if sample == known[name].sample}
+            else:
+                alike = [name for name, seen in known.items() if _is_like(state[name], seen)]
+                now = _hashes(spread(lambda name: _sums(state[name]), alike))
+                same = {
+                    name for name, it in zip(alike, now, strict=True) if it == known[name].hashes[known[name].dtype,]
+                }
+            names = [name for name in state if name not in same]
             found = {name: each for name, each in zip(names, spread(change, names), strict=True) if each}
         return {name: GONE for name in self._seen if name not in state} | found
+
+
+def _is_like(tensor: torch.Tensor, seen: Seen) -> bool:
+    return bool(seen.hashes) and not tensor.is_meta and (shape_of(tensor), tensor.dtype) == (seen.shape, seen.dtype)
+
+
+def hashes_of(tensors: Iterable[torch.Tensor], *casts: torch.dtype) -> list[bytes]:
+    return _hashes(_sums(tensor, *casts) for tensor in tensors)
 
 
 def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
@@ -81,16 +124,29 @@ def hash_of(tensor: torch.Tensor, *casts: torch.dtype) -> bytes:
     Each row of 32-bit words is summed with random odd weights, modulo 2^64. That shows any change to one word, and
     misses another with a chance of 2^-32 at most.
     """
+    return hashes_of([tensor], *casts)[0]
+
+
+def _sums(tensor: torch.Tensor, *casts: torch.dtype) -> torch.Tensor:
     sums = [_row_sums(functools.reduce(_cast, casts, step)) for step in _steps(tensor)]
-    return blake3(torch.cat(sums).cpu().numpy().tobytes() if sums else b"").digest()
+    return sums[0] if len(sums) == 1 else torch.cat(sums) if sums else torch.empty(0, dtype=torch.int64)
 
 
-def _sample(tensor: torch.Tensor) -> bytes:
-    """The same on any device and in any wider dtype. An odd stride does not keep to a few columns."""
+def _hashes(sums: Iterable[torch.Tensor]) -> list[bytes]:
+    return [blake3(each.numpy().tobytes()).digest() for each in read_all(sums)]
+
+
+def _sample(tensor: torch.Tensor) -> torch.Tensor:
+    """A copy. An odd stride does not keep to a few columns."""
     if tensor.is_meta:
-        return b""
+        return torch.empty(0)
     flat = _flat(tensor)
-    return flat[:: len(flat) // SAMPLED_ENTRIES | 1].cpu().double().numpy().tobytes()
+    return flat[:: len(flat) // SAMPLED_ENTRIES | 1].clone(memory_format=torch.contiguous_format)
+
+
+def _read_samples(samples: Iterable[torch.Tensor]) -> list[bytes]:
+    """The same on any device and in any wider dtype."""
+    return [each.double().numpy().tobytes() for each in read_all(samples)]
 
 
 def _flat(tensor: torch.Tensor) -> torch.Tensor:

@@ -2,13 +2,14 @@
 
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 
 from exactmerge.arithmetic.types import BFLOAT16, Array
+from exactmerge.verify.trainer.reading import read_all
 
 DTYPES = {
     torch.bfloat16: BFLOAT16,
@@ -39,7 +40,15 @@ def as_tensor(values: Array) -> torch.Tensor:
 
 
 def as_array(tensor: torch.Tensor) -> Array:
-    copy = tensor.detach().to("cpu", copy=True)
+    return _numpy(tensor.detach().to("cpu", copy=True))
+
+
+def as_arrays(tensors: Iterable[torch.Tensor]) -> list[Array]:
+    """Copies, with few waits for the device."""
+    return list(map(_numpy, read_all(tensors)))
+
+
+def _numpy(copy: torch.Tensor) -> Array:
     return copy.view(torch.int16).numpy().view(BFLOAT16) if copy.dtype == torch.bfloat16 else copy.numpy()
 
 

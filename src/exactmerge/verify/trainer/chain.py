@@ -129,6 +129,9 @@ def print_of(tensors: list[Tensor]) -> Tensor:
 
 def _row_sums(values: Tensor) -> Tensor:
     """Of its bytes, as the widest integers that they can be read as. The sums wrap around."""
+    is_plain = values.ndim == 2 and values.is_contiguous() and values.shape[1] > 1 and not values.storage_offset()
+    if is_plain and not (values.data_ptr() | values.shape[1] * values.itemsize) % 8:  # The same, in half the calls.
+        return values.view(torch.int64).sum(1)
     rows = len(values) if values.ndim > 1 and values.shape[-1] > 1 else 1
     data = values.contiguous().as_strided((values.numel(),), (1,)).view(torch.uint8).view(rows, -1)
     words = BITS[math.gcd(8, data.shape[1], data.data_ptr(), int(data.storage_offset()))]
