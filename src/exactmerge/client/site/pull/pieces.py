@@ -17,7 +17,7 @@ from exactmerge.client.files import read_whole, write_whole
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.errors import Damaged
-from exactmerge.formats.manifest import Result
+from exactmerge.formats.manifest import KINDS, Result
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
@@ -93,6 +93,11 @@ class Pieces:
             if span.kind != TRACE:
                 with contextlib.suppress(Damaged):
                     self.read(name_of(span))
+
+    def discard_all_but_bases(self, shards: Iterable[int]) -> None:
+        kinds = (TRACE, CELLS, FACTORS, *(kind for kind in KINDS if kind != "base"))
+        series = {f"{kind}.{shard}" for shard in shards for kind in kinds}
+        self.discard(name for name in self.names() if name.rpartition(".")[0] in series)
 
     def hold(self, span: Span, buffers: Iterable[Buffer]) -> bool:
         """Keep a piece that has been checked in memory, if it is a short patch and there is room."""

@@ -117,6 +117,9 @@ class Pull:
                 log.warning("%d pieces in %s were damaged; fetching them again", damaged, self._pieces.folder)
                 # A pass stops at a shard's first damaged piece, and there may be more behind it.
                 await asyncio.to_thread(self._pieces.discard_damaged, self._needed(ways))
+                if number == PASSES - 2:  # What was fetched ahead gives a shard further ways, which may be damaged too.
+                    left = {shard.number for first, shards in self._parts_left() for shard in (first, *shards)}
+                    self._pieces.discard_all_but_bases(left)
         raise ExactMergeError(f"files in {self._pieces.folder} do not read back as they were written; check its disk")
 
     def tidy(self) -> None:
