@@ -4,6 +4,7 @@ import contextlib
 import functools
 import inspect
 import re
+from collections.abc import Iterable
 from typing import Any, cast
 
 import torch
@@ -43,14 +44,14 @@ def built_in_tokens(model: Any) -> dict[str, Any]:
     in_configs = {
         f"{path}.config.{name}".lstrip("."): getattr(module.config, name, None)
         for path, module in model.named_modules()
-        if _is_of_the_library(module) and isinstance(module, transformers.PreTrainedModel)
+        if is_of_the_library(module) and isinstance(module, transformers.PreTrainedModel)
         for name in ("pad_token_id", "eos_token_id")
         if _uses(module, rf"input_ids( [=!]= |\.(eq|ne)\()self\.config\.{name}\b")
     }
     return in_configs | {
         f"{path}.{name}": value
         for path, module in model.named_modules()
-        if _is_of_the_library(module) and not isinstance(module, torch.nn.Embedding)
+        if is_of_the_library(module) and not isinstance(module, torch.nn.Embedding)
         for name in ("padding_idx", "pad_index", "eos_token_id")
         if isinstance(value := vars(module).get(name), int) and _uses(module, rf"self\.{name}\b")
     }
@@ -75,7 +76,7 @@ def is_weight_read(model: Any, module: str) -> bool:
 
 def is_rewritten(module: Any, buffer: str) -> bool:
     """Whether a pass may set a buffer that no checkpoint holds, as for a longer text. Any other library's may."""
-    if not _is_of_the_library(module):
+    if not is_of_the_library(module):
         return True
     if re.search("dynamic|longrope", str(getattr(module, "rope_type", ""))):
         return "original" not in buffer
@@ -86,16 +87,16 @@ def is_reassigned(module: Any, setting: str) -> bool:
     """Whether the library's own code sets this attribute again once the module is built, as for a longer text."""
     if "dynamic" in str(getattr(module, "rope_type", "")):
         return setting.endswith(("max_seq_len_cached", "attention_scaling"))
-    return _is_of_the_library(module) and bool(_uses(module, rf"self\.{setting} [-+*/]?= "))
+    return is_of_the_library(module) and bool(_uses(module, rf"self\.{setting} [-+*/]?= "))
 
 
-def rewritten_tables(model: Any) -> dict[str, tuple[Any, str]]:
+def rewritten_tables(modules: Iterable[tuple[str, Any]]) -> dict[str, tuple[Any, str]]:
     """The buffers of transformers' own modules that are such working memory, each with its module and its name."""
     return {
         f"{path}.{leaf}": (module, leaf)
-        for path, module in model.named_modules()
+        for path, module in modules
         for leaf in module._non_persistent_buffers_set
-        if _is_of_the_library(module) and module._buffers.get(leaf) is not None and is_rewritten(module, leaf)
+        if is_of_the_library(module) and module._buffers.get(leaf) is not None and is_rewritten(module, leaf)
     }
 
 
@@ -106,7 +107,7 @@ def _uses(module: Any, pattern: str) -> bool | None:
     return None
 
 
-def _is_of_the_library(module: Any) -> bool:
+def is_of_the_library(module: Any) -> bool:
     return type(module).__module__.startswith("transformers.models.")
 
 

@@ -6,7 +6,7 @@ from typing import Any
 import torch
 
 from exactmerge.train.data.tokens import IGNORED
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 
 def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:

@@ -38,7 +38,7 @@ from exactmerge.train.model import frozen, moments, unreached
 from exactmerge.train.scorer import Measured
 from exactmerge.train.unsent import Claim
 from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader, last_pushed
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 log = logging.getLogger(__name__)
 

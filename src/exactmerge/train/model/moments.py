@@ -14,7 +14,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from exactmerge.checkpoints.experts.factors import by_expert
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 # The power of the gradient that each is a mean of. Other state, such as moments in eight bits, stays as it is.
 POWERS = {"exp_avg": 1, "momentum_buffer": 1, "exp_avg_sq": 2, "max_exp_avg_sq": 2}

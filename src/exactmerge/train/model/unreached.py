@@ -21,7 +21,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.train.model import moments
 from exactmerge.train.model.live import LiveModel
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 
 class _Stack:
@@ -30,6 +30,12 @@ class _Stack:
     def __init__(self, *parameters: torch.Tensor, matrices: int = 1) -> None:
         self._parameters, self._matrices = [weakref.ref(each) for each in parameters], matrices
         self.unreached, self.was_put_back = list(range(matrices)), False
+        _waiting.add(self)
+
+    def keep_waiting(self, matrices: list[int]) -> None:
+        self.unreached = matrices
+        if not matrices:
+            _waiting.discard(self)
 
     def _by_matrix(self, tensors: list[torch.Tensor]) -> list[torch.Tensor]:
         if self._matrices == 1:
@@ -55,6 +61,7 @@ class _Stack:
 Copies = dict[_Stack, list[torch.Tensor]]
 
 _stacks: MutableMapping[torch.Tensor, _Stack] = WeakIdKeyDictionary()  # by each of their parameters
+_waiting: weakref.WeakSet[_Stack] = weakref.WeakSet()  # Most steps find none, and need not look at each parameter.
 _before: MutableMapping[Optimizer, Copies] = weakref.WeakKeyDictionary()
 _private: weakref.WeakSet[LiveModel] = weakref.WeakSet()
 
@@ -140,11 +147,12 @@ def _left_alone(closure: Callable[[], Any], optimizer: Optimizer) -> Callable[[]
 
 def _let_go(optimizer: Optimizer) -> None:
     for stack in _waiting_in(optimizer):
-        stack.unreached = []
+        stack.keep_waiting([])
 
 
 def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
-    found = (_stacks.get(parameter) for group in optimizer.param_groups for parameter in group["params"])
+    groups = optimizer.param_groups if _waiting else []
+    found = (_stacks.get(parameter) for group in groups for parameter in group["params"])
     return (stack for stack in found if stack and stack.unreached)
 
 
@@ -152,7 +160,7 @@ def _note_values(optimizer: Optimizer) -> None:
     reached = [(stack, flags) for stack in set(_waiting_in(optimizer)) for flags in stack.reached()]
     for (stack, _), flags in zip(reached, read_all(flags for _, flags in reached), strict=True):
         is_reached = flags.tolist()
-        stack.unreached = [matrix for matrix in stack.unreached if not is_reached[matrix]]
+        stack.keep_waiting([matrix for matrix in stack.unreached if not is_reached[matrix]])
     for stack in {stack for stack, _ in reached}:
         if stack.unreached:
             _before[optimizer][stack] = stack.copies()

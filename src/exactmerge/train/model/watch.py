@@ -10,7 +10,7 @@ from blake3 import blake3
 
 from exactmerge.client.workers import in_runs
 from exactmerge.train.model.weights import quantized_bits, shape_of, unthreaded
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 State = Mapping[str, torch.Tensor]
 Way = tuple[torch.dtype, ...]  # that a tensor is cast to, in turn

@@ -9,7 +9,7 @@ import numpy as np
 import torch
 
 from exactmerge.arithmetic.types import BFLOAT16, Array
-from exactmerge.verify.trainer.reading import read_all
+from exactmerge.verify.trainer.comparing import read_all
 
 DTYPES = {
     torch.bfloat16: BFLOAT16,

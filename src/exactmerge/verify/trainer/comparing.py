@@ -2,7 +2,8 @@
 
 import copy
 import warnings
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -33,6 +34,22 @@ def as_tensor(values: Array) -> Tensor:
         if values.dtype == BFLOAT16:
             return torch.from_numpy(values.view(np.int16)).view(torch.bfloat16)
         return torch.from_numpy(values)
+
+
+def read_all(tensors: Iterable[Tensor]) -> list[Tensor]:
+    """Contiguous copies on the host. They come in batches, since each read waits for its device."""
+    listed = [tensor.detach() for tensor in tensors]
+    batches: dict[object, list[int]] = defaultdict(list)
+    filled: dict[object, int] = defaultdict(int)
+    for at, tensor in enumerate(listed):
+        kind = tensor.device, tensor.dtype
+        filled[kind] += tensor.numel()
+        batches[kind, filled[kind] // STEP_ENTRIES].append(at)
+    for batch in batches.values():
+        joined = torch.cat([listed[at].reshape(-1) for at in batch]).cpu()
+        for at, values in zip(batch, torch.split(joined, [listed[at].numel() for at in batch]), strict=True):
+            listed[at] = values.view(listed[at].shape)
+    return listed
 
 
 def from_bytes(data: Array, dtype: str, shape: tuple[int, ...]) -> Tensor:

@@ -9,6 +9,7 @@ from torch import Tensor
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
 from exactmerge.checkpoints.experts.factors import by_expert
+from exactmerge.verify.trainer.comparing import read_all
 from exactmerge.verify.trainer.held import Held
 
 PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.")
@@ -44,10 +45,10 @@ class Gradients:
 
     def mask(self) -> bytes:
         """Empty if all have been reached. This waits for the device."""
-        while self._reached:
-            stack, flags = self._reached.popitem()
-            self._unreached[stack.start : stack.stop] &= ~flags.cpu().numpy()
+        for stack, flags in zip(self._reached, read_all(self._reached.values()), strict=True):
+            self._unreached[stack.start : stack.stop] &= ~flags.numpy()
             self._has_been_read = True
+        self._reached.clear()
         self._waiting = [stack for stack in self._waiting if self._unreached[stack.start : stack.stop].any()]
         return np.packbits(self._unreached).tobytes().rstrip(b"\0")
 

@@ -4,11 +4,10 @@ import copy
 import functools
 import inspect
 import re
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from types import BuiltinFunctionType, FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import transformers
@@ -17,7 +16,7 @@ from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
 from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
 from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
 
-from exactmerge.checkpoints.bypassing import is_reassigned, rewritten_tables
+from exactmerge.checkpoints.bypassing import is_of_the_library, is_reassigned, rewritten_tables
 from exactmerge.checkpoints.skeleton import quietly
 from exactmerge.checkpoints.training_settings import IN_TRAINING
 from exactmerge.formats.own_code import as_name
@@ -25,10 +24,10 @@ from exactmerge.verify.trainer import passing_hooks, twin
 from exactmerge.verify.trainer.comparing import is_computed_as
 from exactmerge.verify.trainer.held import COPY, WRAPPER
 from exactmerge.verify.trainer.libraries import ROUTINES, bare, foreign, home_of, is_kernel, name_of
+from exactmerge.verify.trainer.outline import HOOKS, Outline
 from exactmerge.verify.trainer.published import AGAIN, MODELS, code_in, is_replaced, read_again
 from exactmerge.verify.trainer.shards import Buffer
 
-HOOKS = ("_forward_pre_hooks", "_forward_hooks")
 CALLS = ("forward", "__call__", "_call_impl", "_wrapped_call_impl")
 PLAIN = {bool, int, float, str, type(None)}
 # Trainers set these. They act only in training, or are special tokens, which `examining` compares where they matter.
@@ -43,6 +42,15 @@ LORA_PARTS = ("lora_dropout", "lora_A", "lora_B")
 OF_PEFT = (torch.nn.Linear, torch.nn.Dropout, torch.nn.Identity, torch.nn.ModuleDict)
 
 
+class _Look(NamedTuple):
+    """What a walk through all modules has found. It holds for as long as the outline fits."""
+
+    outline: Outline
+    names: set[str]  # but for those on the outermost module
+    files: set[str]
+    with_buffers: dict[str, Module]  # by path, those that may have working memory
+
+
 class Namer:
     """Compares one model with its counterpart, which transformers builds with no memory behind its weights."""
 
@@ -51,34 +59,41 @@ class Namer:
         self._built: dict[str, Module] = {}  # by path; none for a model that comes with code of its own
         self._tables: object = None  # when they were last compared
         self._edited_tables: list[str] = []
-        self._last: tuple[int, frozenset[str]] = 0, frozenset()  # the model's outline, and the names that it had then
+        self._look: _Look | None = None
 
     def forget_removed_hooks(self) -> None:
         passing_hooks.take(self, self._model().modules())
 
-    def names_in_a_pass(self) -> frozenset[str]:
-        """The same at a glance, for as long as nothing has been put on the model or taken off."""
-        modules = list(self._model().modules())
-        if (outline := _outline(modules)) != self._last[0]:
-            passing = passing_hooks.take(self, modules)
-            self._last = outline, frozenset(self.names())
-            return self._last[1].union(passing)
-        return self._last[1].union(passing_hooks.take(self, modules))
-
     def names(self) -> set[str]:
         """Of what is on the model now, and of the hooks that it has had since the last call."""
+        found = self.names_in_a_pass()
+        return found.union(*map(_in_file, self._look.files)) if self._look else found
+
+    def names_in_a_pass(self) -> set[str]:
+        """The same, but for a change inside a library's function or inside a class that the model does not use."""
         self._build(model := self._model())
+        if not (self._look and self._look.outline.fits(model)):
+            self._look = None
+            self._look = self._look_at(model)
+        return self._look.names.union(
+            passing_hooks.take(self, chain([model], self._look.outline.modules)),
+            _on_module(model, self._built.get("")),
+            self._in_working_memory(model, self._look.with_buffers),
+        )
+
+    def _look_at(self, model: Module) -> _Look:
         modules = dict(model.named_modules())
-        found = {*passing_hooks.take(self, modules.values()), *_in_torch(), *_in_tables(modules.values())}
-        for path, module in modules.items():
-            found.update(_on_module(module, self._built.get(_unwrapped(path))))
+        found = {*_in_torch(), *_in_tables(modules.values())}
         kinds = set(map(_own_class, modules.values()))
         found.update(name for kind in kinds for name in foreign(kind) if self._built)
         for base in {base for kind in kinds for base in kind.__mro__ if not foreign(base)}:
             found.update(name for call in CALLS for name in foreign(vars(base).get(call)))
-        for file in {kind.__module__ for kind in kinds}:
-            found.update(_in_file(file))
-        return found.union(self._in_working_memory(model))
+        found.update(*map(_in_file, files := {kind.__module__ for kind in kinds}))
+        del modules[""]
+        for path, module in modules.items():
+            found.update(_on_module(module, self._built.get(_unwrapped(path))))
+        with_buffers = {path: module for path, module in modules.items() if is_of_the_library(module)}
+        return _Look(Outline(model), found, files, with_buffers)
 
     def _build(self, model: Module) -> None:
         if not self._built and (name := twin.library_class(model)):
@@ -88,9 +103,9 @@ class Namer:
             with quietly(), twin.unsharded(), torch.device("meta"):
                 self._built = dict(kind(copy.deepcopy(model.config)).named_modules())
 
-    def _in_working_memory(self, model: Module) -> list[str]:
+    def _in_working_memory(self, model: Module, others: dict[str, Module]) -> list[str]:
         """Tables that a module may make anew for a longer text. This waits for the device only if one was written."""
-        tables = rewritten_tables(model) if self._built else {}
+        tables = rewritten_tables([("", model), *others.items()]) if self._built else {}
         buffers = (module._buffers[leaf] for module, leaf in tables.values())
         written = [(each.data_ptr(), each.is_inference() or each._version) for each in buffers]
         if tables and written != self._tables:
@@ -101,20 +116,6 @@ class Namer:
                 if (own := computed.get(_unwrapped(path))) is not None and not _may_come_from(module, leaf, own)
             ]
         return self._edited_tables
-
-
-def _outline(modules: list[Module]) -> int:
-    """Changes with any attribute of the modules, their classes and files, and the libraries' tables."""
-    states = [vars(module) for module in modules]
-    kinds = dict.fromkeys(base for kind in dict.fromkeys(map(type, modules)) for base in kind.__mro__)
-    files = filter(None, map(sys.modules.get, dict.fromkeys(kind.__module__ for kind in kinds)))
-    configs = (state["config"] for state in states if isinstance(state.get("config"), transformers.PretrainedConfig))
-    holders = (*kinds, *files, *configs, torch, torch.Tensor, torch.nn.functional)
-    hooks = (state[table] for state in states for table in HOOKS if state[table])
-    of_all = (vars(torch.nn.modules.module)[f"_global{table}"] for table in HOOKS)
-    functions = (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS, ROPE_INIT_FUNCTIONS)
-    tables: Iterable[Any] = (*states, *map(vars, holders), *hooks, *of_all, *functions)
-    return hash(tuple(map(id, [*modules, *chain.from_iterable(table.values() for table in tables)])))
 
 
 def _may_come_from(module: Module, leaf: str, computed: torch.Tensor) -> bool:

@@ -24,7 +24,7 @@ def install() -> None:
 def take(reader: object, modules: Iterable[Module]) -> set[str]:
     """The names of the script's hooks that these modules have had since the last call."""
     found, _by_reader[reader] = _by_reader.get(reader, set()), set()
-    return found.union(*(_by_module.pop(module, ()) for module in modules if _by_module))
+    return found.union(*(_by_module.pop(module, ()) for module in modules)) if _by_module else found
 
 
 def _note_in_one(method: str) -> None:
