@@ -193,6 +193,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A site's work, tile by tile](site-by-tiles.md)
 - [A site's own copy of the base](own-base.md)
 - [A version that is prepared beside the training](prepared-versions.md)
+- [Fetching the next version's patch while the site trains](fetching-ahead.md)
 - [Sending a version's pieces before it is published](sealed-pieces.md)
 - [Filling a clinic's link](clinic-link.md)
 - [Getting through a hospital's network](proxies.md)
@@ -235,6 +236,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Training at a site
 
 - [How a site holds the tail in memory](training-tail.md)
+- [The host's work in a Learner's step](host-work.md)
 - [State and text that training lost in silence](training-state.md)
 - [Stopping in time for the deadline](training-deadline.md)
 - [How a Learner's rounds stop and end](learner-endings.md)

@@ -1,0 +1,270 @@
+"""What a site fetches and decodes while it trains saves it time, and never changes what it starts from."""
+
+import gc
+import io
+import os
+import secrets
+import shutil
+import subprocess
+import sys
+import tarfile
+import weakref
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from exactmerge import ExactMergeError
+from exactmerge.client.site.pull import ready, rebuilding
+from tests.client.federation import contents
+from tests.drivers.folded import USUAL, VIOLENT, Folded
+from tests.drivers.programs import wait_until
+from tests.faults.cluster import Cluster
+from tests.ops.tools import request
+
+SLIGHT = USUAL / 10  # moves so few weights that a trainer gets them one by one
+
+
+@pytest.fixture(scope="module")
+def folding_cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), nodes=1, patch="fold_small_matrices") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def model(folding_cluster, tmp_path):
+    with mock.patch.object(Folded, "name", f"m{secrets.token_hex(4)}"):
+        model = Folded(folding_cluster.urls, folding_cluster.token, tmp_path)
+        model.round()
+        model.round()
+        assert wait_until(lambda: not model.is_folding(), 120)
+        yield model
+    folding_cluster.nodes[0].order("trap", None)
+
+
+def idle(site):
+    """One whose process ends after each call."""
+    site._ahead.begin = lambda *_: None
+    return site
+
+
+def newcomers_start(model):
+    with model.site(folder=secrets.token_hex(4)) as site:
+        start = site.pull(rank=4)
+    return contents(start.base), contents(start.adapter)["adapter_model.safetensors"]
+
+
+def start_of(site):
+    start = site.pull(rank=4)
+    return contents(start.base), contents(start.adapter)["adapter_model.safetensors"]
+
+
+def bytes_of(manifest, *kinds):
+    return sum(result.piece(kind).size for result in manifest.shards for kind in result.update if kind in kinds)
+
+
+class Trainer:
+    """Keeps the shared base in memory, as a Learner does."""
+
+    def __init__(self, site):
+        self.site, self.version, self.weights, self.heads, self.were_sparse = site, None, {}, {}, []
+
+    def take(self):
+        self.were_sparse.clear()
+        self.version = self.site.fetch(since=self.version, each=self._take)
+
+    def _take(self, matrix, change, head):
+        if entries := change.sparse():
+            self.weights[matrix].reshape(-1)[entries[0]] = entries[1]
+        elif change.changed:
+            self.weights[matrix] = change.whole()
+        self.heads[matrix] = head
+        self.were_sparse.append(bool(entries))
+
+    def check(self, model):
+        with model.site(folder=secrets.token_hex(4)) as site:
+            fresh = site.fetch()
+            for matrix, spec in enumerate(fresh.layout.matrices):
+                base, head, own = fresh.base(matrix), fresh.head(matrix), self.heads[matrix]
+                assert self.weights[matrix].tobytes() == base.tobytes()
+                assert (own.b.tobytes(), own.a.tobytes()) == (head.b.tobytes(), head.a.tobytes())
+                exact = model.exact[fresh.version][spec.module]
+                unit = np.linalg.norm(np.spacing(np.abs(exact).astype(base.dtype)).astype("f8"))
+                assert np.linalg.norm(base.astype("f8") + head.b.astype("f8") @ head.a.astype("f8") - exact) <= unit
+
+
+def test_a_start_has_the_same_bytes_before_and_after_its_fold_and_by_every_way(model, folding_cluster):
+    ahead, plain, away = model.site(folder="ahead"), idle(model.site(folder="plain")), idle(model.site(folder="away"))
+    for site in (ahead, plain, away):
+        site.pull(rank=4)
+    assert ahead.fetch_ahead()
+    folding_cluster.nodes[0].order("trap", "before_fold 1 stall")
+    model.round()
+    manifest = model.manifest()
+    assert bytes_of(manifest, "spill") and bytes_of(manifest, "patch") and model.is_folding()
+    assert ahead.pull(rank=4).downloaded_bytes == bytes_of(manifest, "head", "head_patch", "spill")
+    assert plain.pull(rank=4).downloaded_bytes == sum(result.update_bytes for result in manifest.shards)
+    before = newcomers_start(model)
+    path = f"/v1/models/{model.name}/versions/3/pull.tar?rank=4"
+    with tarfile.open(fileobj=io.BytesIO(request(model.urls[0], "GET", path, model.tokens["a"]).body)) as archive:
+        assert archive.extractfile("base/model.safetensors").read() == before[0]["model.safetensors"]
+    assert start_of(ahead) == start_of(plain) == before  # A pull does not wait for the task that waits for the fold.
+    folding_cluster.nodes[0].order("trap", None)
+    assert ahead.fetch_ahead() and not model.is_folding()
+    assert start_of(ahead) == newcomers_start(model) == before
+    model.round()
+    assert ahead.pull(rank=4).downloaded_bytes == bytes_of(model.manifest(), "head", "head_patch", "spill")
+    assert start_of(ahead) == start_of(plain) == start_of(away) == newcomers_start(model)
+    assert contents(ahead.pull(rank=4, version=3).base) == before[0]
+
+
+@pytest.mark.parametrize("memory_bytes", [1 << 30, 40_000, 0])
+@pytest.mark.parametrize("size", [SLIGHT, USUAL])
+def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes, monkeypatch):
+    """With memory enough, it reads no grid either."""
+    slow = (rebuilding.Rebuilder, "grids") if memory_bytes > 1 << 20 else (rebuilding, "follow_patch")
+    monkeypatch.setattr(ready, "memory_bytes", lambda: memory_bytes)
+    model.round(size)
+    trainer = Trainer(model.site(folder="trainer"))
+    trainer.take()
+    for _ in range(3):
+        assert trainer.site.fetch_ahead()
+        model.round(size)
+        with mock.patch.object(*slow, side_effect=AssertionError), mock.patch.object(trainer.site._ahead, "begin"):
+            trainer.take()
+        trainer.check(model)
+    assert memory_bytes < 1 << 20 or all(trainer.were_sparse) == (size == SLIGHT)
+
+
+def test_a_site_whose_fetch_was_stopped_is_freed(model, folding_cluster):
+    folding_cluster.nodes[0].order("trap", "before_fold 1 stall")
+    model.round()
+    (site := model.site(folder="dropped")).pull(rank=4)
+    site.close()
+    watched = weakref.ref(site)
+    del site
+    assert wait_until(lambda: gc.collect() >= 0 and watched() is None, 30)
+
+
+@pytest.mark.parametrize("surprise", ["dense round", "rollback", "two rounds"])
+def test_a_wrong_guess_changes_no_start(model, surprise):
+    site, trainer = model.site(folder="folders"), Trainer(model.site(folder="trainer"))
+    before = start_of(site)
+    trainer.take()
+    assert site.fetch_ahead() and trainer.site.fetch_ahead()
+    old = trainer.version
+    assert old.folded(0, old.stamp(0)).tobytes() == model.site().fetch().folded(0, old.stamp(0)).tobytes()
+    if surprise == "rollback":
+        model.admin.rollback(model.name, 1)
+        model.exact[site.wait(timeout=120)] = model.exact[1]
+    for size in {"dense round": [VIOLENT], "rollback": [], "two rounds": [USUAL, USUAL]}[surprise]:
+        model.round(size)
+    assert model.manifest().deferred == (surprise == "two rounds")
+    for _ in range(2):
+        trainer.take()
+        trainer.check(model)
+        assert start_of(site) == newcomers_start(model) != before
+        model.round(SLIGHT)
+
+
+def test_a_site_that_missed_a_dense_round_catches_up_by_patches(model):
+    """The version after that round has the same grid, and so no patch."""
+    site = idle(model.site(folder="away"))
+    model.round(SLIGHT)
+    site.pull(rank=4)
+    model.admin.rollback(model.name, 2)
+    model.exact[site.wait(timeout=120)] = model.exact[2]
+    model.round(SLIGHT)
+    manifest = model.manifest()
+    assert manifest.deferred and not bytes_of(manifest, "patch", "grid")
+    with mock.patch.object(rebuilding, "grids_in", side_effect=AssertionError):
+        found = start_of(site)
+    assert found == newcomers_start(model)
+
+
+@pytest.mark.parametrize("harm", ["flipped", "cut", "deleted"])
+@pytest.mark.parametrize("size", [SLIGHT, USUAL])
+def test_damage_to_what_was_fetched_ahead_is_mended(model, harm, size):
+    model.round(size)
+    site, trainer = idle(model.site(folder="folders")), Trainer(idle(model.site(folder="trainer")))
+    site.pull(rank=4)
+    trainer.take()
+    for each in (site, trainer.site):
+        pieces = each.workspace.pieces
+        before = pieces.names()
+        del each._ahead.begin
+        each.fetch_ahead()
+        paths = [pieces.folder / name for name in pieces.names() - before]
+        assert paths
+        for path in paths:
+            data = bytearray(path.read_bytes())
+            data[len(data) // 2] ^= 16
+            path.unlink() if harm == "deleted" else path.write_bytes(data[: -1 if harm == "cut" else None])
+    model.round(size)
+    trainer.take()
+    trainer.check(model)
+    assert start_of(site) == newcomers_start(model)
+    for matrix, weights in trainer.weights.items():
+        assert trainer.version.base(matrix).tobytes() == weights.tobytes()
+
+
+def test_one_pull_mends_a_workspace_whose_every_piece_is_damaged(model):
+    site = model.site(folder="folders")
+    site.pull(rank=4)
+    assert site.fetch_ahead()
+    for path in site.workspace.pieces.folder.iterdir():
+        path.write_bytes(path.read_bytes()[:-1])
+    model.round()
+    assert start_of(site) == newcomers_start(model)
+
+
+def test_nothing_is_fetched_ahead_into_the_room_that_the_next_pull_needs(model):
+    site = idle(model.site(folder="small"))
+    site.pull(rank=4)
+    names = site.workspace.pieces.names()
+    del site._ahead.begin
+    with (
+        mock.patch.object(shutil, "disk_usage", lambda _: SimpleNamespace(free=200_000)),
+        pytest.raises(ExactMergeError, match="free some space"),
+    ):
+        site.fetch_ahead()
+    assert site.workspace.pieces.names() == names
+
+
+def command(model, *words):
+    settings = {"EXACTMERGE_URL": model.urls[0], "EXACTMERGE_TOKEN": model.tokens["a"]}
+    return subprocess.Popen([sys.executable, "-m", "exactmerge", *words], env=os.environ | settings, cwd=model.folder)
+
+
+@pytest.mark.parametrize("words", [["wait"], ["pull", "--wait"], ["run", "--", "sleep", "600"]], ids=" ".join)
+def test_a_command_that_waits_or_trains_fetches_ahead(model, words):
+    site, twin = idle(model.site(folder="work")), model.site(folder="twin")
+    site.pull(rank=4)
+    twin.pull(rank=4)
+    assert twin.fetch_ahead()
+    with command(model, *words) as running:
+        try:
+            assert wait_until(lambda: site.workspace.pieces.names() == twin.workspace.pieces.names(), 120)
+        finally:
+            running.kill()
+    model.round()
+    assert site.pull(rank=4).downloaded_bytes == bytes_of(model.manifest(), "head", "head_patch", "spill")
+
+
+def test_a_push_fetches_ahead_beside_its_upload(model):
+    idle(model.site(folder="work")).pull(rank=4)
+    site, twin = model.site(folder="work"), model.site(folder="twin")
+    start = twin.pull(rank=4)
+    assert twin.fetch_ahead()
+    site.push(start.adapter, 10, assume_start=True)
+    assert wait_until(lambda: site.workspace.pieces.names() == twin.workspace.pieces.names(), 120)
+
+
+def test_no_command_outlasts_its_job_to_wait_for_a_fold(model, folding_cluster):
+    folding_cluster.nodes[0].order("trap", "before_fold 1 stall")
+    model.round()
+    assert command(model, "pull", "--rank", "4").wait(120) == 0
+    assert command(model, "run", "--", "sleep", "1").wait(120) == 0
+    assert command(model, "push", "work/adapter", "--examples", "9", "--assume-start").wait(120) == 0
+    assert model.is_folding()
