@@ -6,3 +6,81 @@ One machine of 32 cores holds two national layers on three nodes, and its loopba
 
 1. With real training's moves, which part of a national round is longest, and are the machines busy in it or waiting? Ten layers on 16 servers are the smallest slice whose nodes face a crowd like the target's.
 2. What do a pilot's disk of 125 MB/s and its 32 GiB cost? Every figure for a pilot so far had a fast disk, and memory for all its files.
+
+## What was run
+
+This is 0.8.0 under [the true load](true-load.md), before any of the speed work. Each column is one round, and every matrix was within 7e-8 by the probes.
+The figures are those that `exactmerge bench` [now prints](../src/exactmerge/bench/README.md#where-the-time-goes).
+
+- **National:** ten of the 62 layers, with all 5,000 sites, on 16 servers of 4 cores, by [the earlier command](national-slice.md#the-machines). The whole model needs about 1,460 cores, and was not run.
+- **Pilot:** four of the 32 layers, with 8 real sites, on a server with an eighth of the target's: one core, 4 GiB, and a disk held to 15.6 MB/s. So its seconds stand for the whole model's.
+  The whole needs 115 GB of free disk by its second round, and no machine that we had has that.
+
+The machines were VMs on AMD EPYC, whose traffic goes through tunnels that use their cores. **Their hosts were crowded.** They took a seventh of the mean server's time, and two fifths from two of them.
+The same slice took 183 s on quieter ones, with 0.7.0. We did not run that release here, so we cannot say how much of the difference is the code's. Compare only rounds of one cluster.
+
+## The table
+
+Seconds are from the end of training. Three figures in a cell are for half of the machines, 90% and the last.
+
+| | National, short rounds | The next round, with a node lost at the close | Pilot, short rounds |
+|---|---|---|---|
+| **Ready p99** | **359** | **439** | **378** |
+| **The limit** | **144** | **140** | **227** |
+| Until the publish: the most of the sites' links, the wire, the disks and the products | **84**, 27, 2, 33 | **84**, 27, 2, 33 | 54, 1, **196**, 3 |
+| After it: the more of the sites' links and the nodes' | **61**, 49 | **56**, 45 | **31**, 1 |
+| Sites have their receipts | 90, 147, 188 | 104, 200, 276 | 58, 58, 59 |
+| Nodes have their sums | 215, 229, 229 | 307, 320, 321 | 59 |
+| Nodes have their results | 222, 232, 233 | 316, 325, 326 | 344 |
+| Sites are ready | 332, 348, 478 | 416, 427, 552 | 376, 378, 378 |
+| One upload: typical, slowest 1% | 85, 178 | 90, 226 | 58, 59 |
+| One download: the same | 97, 123 | 88, 109 | 31, 32 |
+| **Sites, until 90% are ready** | | | |
+| Computing | 0% | 0% | 0% |
+| Sending and receiving | 19% | 14% | 22% |
+| Waiting for nodes to take or give bytes | 38% | 34% | 1% |
+| Waiting for other sites' uploads | 30% | 39% | 0% |
+| Waiting for the merge | 14% | 12% | **76%** |
+| **The nodes' cores, until then** | | | |
+| Computing | 40% | 39% | 14% |
+| In the kernel, mostly for sockets and fresh pages | 20% | 19% | 4% |
+| Waiting for the disk | 0% | 0% | **66%** |
+| Taken by the host | 15% | 14% | 2% |
+| Idle | 25% | 28% | 14% |
+| A node's CPU s | 678 | 772 | 51 |
+| A site's download, scaled to the whole model | 725 MB | 670 MB | 368 MB |
+
+The limit counts each resource at the rate that it had just before the run, and lets them all work at once. The national sites that are ready last are the 31 on links of 25 Mbit/s.
+
+## Why the last were last
+
+**The national uploads waited for the nodes.** The last tenth needed 20 s on their links and waited 137 s; the others needed 16 and waited 68. They had 0.27 failed or cut attempts each, against 0.04.
+So it was not their own work. In that phase the nodes' cores were 69% busy, 13% stolen and 18% idle. One server that the host left alone was sampled in the second round's uploads:
+
+| Its cores | | Python's lock | |
+|---|---|---|---|
+| Products | 23% | Free | 29% |
+| Idle | 21% | The event loop: requests, TLS and the ledger | 37% |
+| The kernel | 21% | Checking records, over half of it for weight decay | 11% |
+| Decoding and checking | 14% | Summing | 4% |
+| Python | 9% | Other threads | 19% |
+| The C library and TLS | 8% | | |
+
+A lock that is held 71% of the time makes threads queue while cores idle. Those two things, the products and the lock, are what a node has to do less of.
+
+**The national merge was late sums.** The median node's sums ended 27 s after the close, and the last one's 41 s. Its results then took only 4 to 7 s more.
+The last node had no more stolen time than the others, and had used the same CPU. The two nodes that lost most to their host ended first: they had been given less to do.
+
+**The national downloads had almost no tail, and were slow for all.** A site waited as long again as its link needed. A node sent 326 MB/s, where plain TCP gave 754,
+with half of its cores busy and a third idle. Nodes were so late to answer each other that the status called up to five of them down.
+
+**With a lost node** the merge took 5 s longer. The rest of that round's loss came before the fault: two nodes' disks of 25 GB filled up, and the last tenth of the uploads had 0.6 failed attempts each.
+An empty node took the lost one's place in the last seconds of the downloads.
+
+**The pilot has no tail. It is its disk.** The merge wrote 24 GB, scaled, and waited for the disk for 78% of its 285 s. The uploads and downloads ran within 8% of their links.
+In the warm-up, those writes also kept the ledger's member on the same disk from answering, again and again. The merge recorded its results at a later try. A disk that is eight times slower stalls for eight times as long, so the target's may be spared.
+
+## What follows
+
+- A pilot's machines are busy, with a write that no site needs. No tuning passes 227 s; [publishing before the dense work](fold.md) lowers the limit to about 60.
+- The national nodes are busy too, in the uploads. Taking the patch off the clock can save most of the 125 s of downloads, but not the 233 s before them. On such machines those need fewer CPU seconds and less of the lock for each upload.
