@@ -137,6 +137,22 @@ def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes,
     assert memory_bytes < 1 << 20 or all(trainer.were_sparse) == (size == SLIGHT)
 
 
+def test_a_first_grid_that_comes_whole_is_decoded_only_ahead(folding_cluster, tmp_path):
+    model = Folded(folding_cluster.urls, folding_cluster.token, tmp_path)
+    trainer = Trainer(model.site(folder="trainer"))
+    model.round(SLIGHT / 4)
+    trainer.take()
+    assert trainer.site.fetch_ahead()
+    model.round(SLIGHT / 4)
+    assert bytes_of(model.manifest(), "grid")
+    with (
+        mock.patch.object(rebuilding, "grids_in", side_effect=AssertionError),
+        mock.patch.object(trainer.site._ahead, "begin"),
+    ):
+        trainer.take()
+    trainer.check(model)
+
+
 def test_a_site_whose_fetch_was_stopped_is_freed(model, folding_cluster):
     folding_cluster.nodes[0].order("trap", "before_fold 1 stall")
     model.round()

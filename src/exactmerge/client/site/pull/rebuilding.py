@@ -154,7 +154,9 @@ class Rebuilder:
         """Whether to keep the grids in their plain form, in place of the way to them."""
         if not way.spans:
             return False
-        if self._folding and (shard.weights <= len(shard.tiles) * SMALL_ENTRIES or not isinstance(way.source, str)):
+        if self._folding and shard.weights <= len(shard.tiles) * SMALL_ENTRIES:
+            return True
+        if (self._folding or self._ahead) and not isinstance(way.source, str):  # Or each pull would decode it again.
             return True
         period = WRITE_EVERY_FOLDING if self._folding else WRITE_EVERY
         is_due = way.patches and (self._version.number + shard.number) % period == 0
