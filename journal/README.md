@@ -63,6 +63,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Sums by tiles, and no dense sum for a few sites](sums-by-tiles.md)
 - [Integer products for rounded uploads](integer-products.md)
 - [Fewer instructions for the integer products](fewer-products.md)
+- [The integer products with AMX](amx.md)
 - [Checking every rank's start by a sample](sampled-starts.md)
 - [Trying to get a wrong answer from the tiles](breaking-the-tiles.md)
 
@@ -87,6 +88,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Finishing a tile by strips, and quicker coders](finishing-by-strips.md)
 - [Keeping a merger's cores busy](cores-of-a-merge.md)
 - [Letting a node use its cores](runs-of-records.md)
+- [What a record costs a node](cost-of-a-record.md)
 - [Hashes and reads of small records, in the workers](short-calls.md)
 - [All of a node's memory and files in one plan](memory-plan.md)
 - [Whole matrices on the nodes that they had](memory-of-whole-matrices.md)
