@@ -23,5 +23,11 @@ def memory_limit() -> int:
     return min(size for size in sizes if size > 0)
 
 
+def spare_memory() -> int:
+    """What neither this process nor others have taken by now."""
+    spare: int = min(psutil.virtual_memory().available, memory_limit() - psutil.Process().memory_info().rss)
+    return spare
+
+
 def cores() -> int:
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -125,6 +125,7 @@ def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes,
     """With memory enough, it reads no grid either."""
     slow = (rebuilding.Rebuilder, "grids") if memory_bytes > 1 << 20 else (rebuilding, "follow_patch")
     monkeypatch.setattr(ready, "memory_bytes", lambda: memory_bytes)
+    monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 40)
     model.round(size)
     trainer = Trainer(model.site(folder="trainer"))
     trainer.take()
@@ -135,6 +136,13 @@ def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes,
             trainer.take()
         trainer.check(model)
     assert memory_bytes < 1 << 20 or all(trainer.were_sparse) == (size == SLIGHT)
+
+
+def test_no_change_is_held_while_memory_is_short(model, monkeypatch):
+    monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 20)
+    trainer = Trainer(model.site(folder="trainer"))
+    trainer.take()
+    assert trainer.site.fetch_ahead() and not trainer.site._ahead.ready._kept
 
 
 def test_a_first_grid_that_comes_whole_is_decoded_only_ahead(folding_cluster, tmp_path):

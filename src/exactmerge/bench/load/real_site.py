@@ -146,6 +146,8 @@ class RealSite:
         """What a `Learner` does with a matrix, in arrays that stand for its model."""
         if entries := change.sparse():
             self._weights[matrix].reshape(-1)[entries[0]] = entries[1]
+        elif change.changed and matrix in self._weights:
+            np.copyto(self._weights[matrix], change.whole())
         elif change.changed:
             self._weights[matrix] = np.require(change.whole(), requirements=["C", "W", "O"])
         self._adapter[matrix] = starting_factors(head, self._rank, SCALE, matrix)

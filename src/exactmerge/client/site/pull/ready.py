@@ -3,6 +3,7 @@
 import threading
 from typing import NamedTuple
 
+from exactmerge import machine
 from exactmerge.arithmetic.types import Array, Head
 from exactmerge.client.site.pull.changes import DENSE_SHARE, Change, Changes, Each
 from exactmerge.client.site.pull.unfolded import Unfolded
@@ -58,11 +59,12 @@ class Ready:
     def filling(self, expected: Unfolded, since: Unfolded) -> Changes:
         """The output of a fetch ahead. It goes on where an earlier one stopped."""
         specs, known = expected.layout.matrices, self._changes(expected, since)
-        most_share = DENSE_SHARE if sum(spec.size for spec in specs) <= memory_bytes() else SPARING_SHARE
+        most_share = DENSE_SHARE if 4 * sum(spec.size for spec in specs) <= memory_bytes() else SPARING_SHARE
         done = self._unwanted.union(known)
 
         def keep(matrix: int, change: Change, _: Head) -> None:
-            if matrix in done or self._bytes_left <= 0:
+            # The training needs its memory at the same time, and so may other sites on this machine.
+            if matrix in done or self._bytes_left <= 0 or machine.spare_memory() < 2 * memory_bytes():
                 return
             if entries := change.entries(most_share):
                 kept = _Kept(entries[1], entries[0])
