@@ -130,6 +130,8 @@ class Job:
     def _hand_over(self, is_dense: bool) -> None:
         """The sums of deferred shards take the memory that the job has just given back."""
         deferred, self._deferred = self._deferred, {}
+        if not (model := self._mirror.view.models.get(self.name)) or not (model.is_folding or model.results):
+            return  # No fold will come, as after an exclusion.
         specs = [self._layout.shards[number] for number in deferred]
         size, weights = sum_bytes(specs, is_dense), sum(shard.weights for shard in specs)
         label = sums_label(self._parent, self.summed) if specs else ""
