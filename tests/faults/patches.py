@@ -212,7 +212,7 @@ def one_merger() -> None:
 
 def fold_small_matrices() -> None:
     """Each shard is deferred if its starts then keep promise 6."""
-    deferring.is_large = lambda shard: True
+    deferring.is_large = deferring.dense_spills_pay = lambda *_: True
 
 
 def every_upload_in_a_batch() -> None:

@@ -18,6 +18,8 @@ from exactmerge.server.merger.results import Earlier, RecordedHead, sources
 
 # Up to this, a matrix's dense work is too little to defer, and is done in a worker process.
 SMALL_WEIGHTS = 1 << 21
+# A spill from a dense sum takes a core about 90 ns a weight. It saves a clinic's link 4 ns, and the nodes 0.1 ns a site.
+DENSE_SPILL_NS, LINK_NS, SERVING_NS = 90.0, 4.0, 0.1
 
 
 class Previous(NamedTuple):
@@ -38,6 +40,11 @@ def is_large(shard: Shard) -> bool:
         and is_worth_deferring(shape.rows, shape.columns, FLOATS[shape.start_dtype])
         for shape in shard.shapes
     )
+
+
+def dense_spills_pay(cores: int, sites: int) -> bool:
+    """On a cluster of so many cores. Otherwise a dense sum is deferred only if its move needs no spill."""
+    return cores * LINK_NS + sites * SERVING_NS > DENSE_SPILL_NS
 
 
 def has_a_grid_to_lend(previous: Previous) -> bool:
@@ -63,6 +70,7 @@ def make(
     totals: Sequence[Accumulator],
     known: Sequence[Baseline],
     recorded: RecordedHead | None,
+    spills_dense_sums: bool,
     spread: Spread = map,
 ) -> PackedResult | None:
     """None if a start would not keep promise 6. Either way the sums can still be used.
@@ -74,6 +82,8 @@ def make(
         step = typical_step(previous.norms[at], shape.rows * shape.columns, FLOATS[shape.start_dtype])
         lag = allowed_lag(known[at : at + 1] if shard.tiles else known, shape.rows, shape.columns, step)
         heads.append(signed(total.next_head(step, spread, lag), matrix, previous.number - 1, previous.number))
+        if not (total.is_stacked or spills_dense_sums):
+            total.drop_head()  # and so its basis
         bases.append(total.basis(heads[-1], spread))
     means, spills = [], []
     for at, tile in enumerate(shard.tiles):

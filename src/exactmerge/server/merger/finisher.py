@@ -86,9 +86,10 @@ class Finisher:
         if shard.tiles and not known:
             return False
         size = finishing_bytes(shard, stored=0)
+        pays = deferring.dense_spills_pay(tools.cores * len(self._mirror.view.fit), len(inputs.model.counted))
         async with tools.results.claim(1, None, priority, name):
             async with tools.finishing.claim(size, None, priority, name):
-                work = partial(deferring.make, previous, totals, known, head, tools.finishers.spread)
+                work = partial(deferring.make, previous, totals, known, head, pays, tools.finishers.spread)
                 made = await tools.finishers.run(name, work, priority) if shard.number in self._wanted else None
             if made is None:
                 return False
