@@ -2,10 +2,69 @@
 
 ## The problem
 
-A pilot's round of 56 matrices took 11 to 12 s, and about two thirds of the node's 33 CPU seconds went into work on every weight: the residual, its grid, the patch and their storage.
-Each site then downloaded and decoded that patch. None of it changes much in one round, so sites need not wait for it.
+A pilot's round of 56 matrices took 11 to 12 s. By `perf`, about two thirds of the node's 33 CPU seconds went into work on every weight: the float64 product, the grid, the patch, the packed residual and their storage.
+Each site then downloaded and decoded that patch. Tuning that path was estimated to reach 6.5 s at best, since a goal of 3 s leaves the node 10 ns a weight.
+
+A round moves the residual by a quarter of a unit in the last place, or by 1.4 units after 1,000 steps. So sites need not wait for the dense work, if a few further factors stand in for the larger moves.
+This note is about the cluster's side. The journal's other notes have the spill's arithmetic and the sites' side.
 
 ## The design
 
 A *deferred* shard is published with its head and a spill, and its start borrows the grid of its parent's residual. The version's *fold* makes the residual afterwards.
-[How it works](../docs/architecture.md#a-fold) has the rules.
+[How it works](../docs/architecture.md#a-fold) has the rules. Each choice below had rivals. They were weighed on paper unless a figure says otherwise.
+
+### A fold's document is a manifest
+
+It could have been a new kind of document with routes of its own. As a second manifest of the same version, it needs none: a file's `id` already says which manifest describes it.
+Exports, audits, the next merge and a region's cache then work on it unchanged. The danger is code that reads the published manifest, finds an empty residual, and exports wrong weights without an error.
+So asking a deferred manifest for its residuals raises, in the client and on the node.
+
+### A folded version is self-contained
+
+A start needs a grid that its parent's blobs hold, for as long as the version is kept.
+
+| Option | Cost |
+|---|---|
+| Keep the parent's blobs while the child is kept | A pinned version takes two residuals. Retention, backups, salvage and recovery must all learn of blobs that belong to no kept version |
+| Store each grid as a blob of its own, owned by two versions | The same lessons, and a dense round's grid is still in its result's blob |
+| Copy the grid into the result before the publish | Dense bytes on the clock again |
+| **The fold copies the borrowed grid and patch into its own blob** | 0.15 bytes a weight, or 4% of a version, off the clock |
+
+With the last, everything that was true of a version is true again once its fold has ended. Only the newest version is ever special, and only for a while.
+
+### One barrier, and no pipeline
+
+The next round's results could wait shard by shard for their own folds. They wait for the whole fold instead, so one fact, `Version.unfolded`, answers every question, and no two folds are ever under way.
+The cores are busy either way, so rounds with no pause lose only the fold's last moments.
+
+The folds could have stayed in the ledger, one fact for each shard of each kept version. That is about 6 MB for a national model, which every node would mirror and every snapshot hold.
+They move into the exact manifest instead, as results move into the published one.
+
+### Who folds
+
+The shards' owners can change at a publish, since the nodes' weights do. So the version records who made each deferred result, and that node folds it from the sums that it still has.
+
+Summing again always would have been simpler, and for 8 sites costs only a tenth of the fold. For 5,000 sites it would repeat three quarters of the round's work. So sums are kept, as a loan of the memory for sums.
+A closed round's job may take that memory, and the fold then sums again. A job whose own model is folding may not, or it would hold the memory while it waits for the fold that needs it.
+
+### Nothing is deferred under `hold`
+
+The admin exports and scores a held version, which needs its exact weights, and no site is waiting by the second. A fold of a version that may still be withdrawn would also need rules for exclusions.
+If the policy changes after results were deferred, they stop counting and are made again.
+
+### What a publish now needs
+
+Before, an upload could be lost once it had been summed. Now the uploads and the parent are all that fixes the version, so the publish waits until a quorum holds each.
+If every copy of one is lost before the fold has ended, the fold is stuck. That takes the same two disks as the loss of a part of the newest version did.
+
+### A spill from a dense sum does not always pay
+
+The first version made a spill wherever it was shorter than the patch. With 120 sites, two matrices of 50 million weights, a move of 6e-5 and one node of 3 cores, that was a loss:
+
+| | The node's CPU on the clock | Close to publish | A site's download |
+|---|---|---|---|
+| `54fc1d94` | 6.3 and 6.6 s | 2.0 and 2.1 s | 4.8 to 5.1 MB |
+| A spill from the dense sum | 11.2 and 12.3 s | 4.3 and 4.6 s | 2.5 MB |
+
+These are single runs on a busy machine. The SVD for the basis took 85 ns a weight, and the bytes that it saves take a link of 100 Mbit/s 4 ns. So the merger makes such a spill only from about 23 cores in the cluster, or 900 sites, whose downloads cost the nodes as much.
+Sums that are still stacked factors have no such cost.

@@ -118,7 +118,7 @@ def test_a_pull_of_small_matrices_makes_two_files_for_each(cluster, tmp_path, mo
     write = site.workspace.pieces.write
     monkeypatch.setattr(site.workspace.pieces, "write", lambda name, data: (written.append(name), write(name, data)))
     site.pull(rank=4)
-    assert {name.split(".")[0] for name in written} == {"manifest", "head", "cells"}
+    assert {name.split(".")[0] for name in written} == {"manifest", "factors", "cells"}
     assert site.workspace.pieces.names() == set(os.listdir(site.workspace.pieces.folder))
 
 

@@ -39,14 +39,17 @@ class Folded:
         self.admin.create_model(self.name, base, ["up_proj"], min_sites=1, max_update=5000, **sizes, **policy)
         self.tokens = self.admin.add_sites(self.name, list(SITES))
         self.exact = {0: self._matrices(base)}  # by version
-        self._moved, self._sent = dict.fromkeys(SHAPES, 0.0), {}
+        self._moved, self._sent, self._sites = dict.fromkeys(SHAPES, 0.0), {}, {}
 
     @staticmethod
     def _matrices(folder):
         return {key.removesuffix(".weight"): values for key, values in weights(folder).items()}
 
     def site(self, name="a", folder=None):
-        return Site(self.urls, self.tokens[name], self.folder / (folder or name), progress=False)
+        """One for each folder. In the simulator, a second would wait for ever for the lock of the first's fetch."""
+        if (folder := folder or name) not in self._sites:
+            self._sites[folder] = Site(self.urls, self.tokens[name], self.folder / folder, progress=False)
+        return self._sites[folder]
 
     def status(self):
         return self.admin.model_status(self.name)

@@ -5,7 +5,7 @@ import pytest
 from exactmerge.errors import Unavailable
 from exactmerge.formats.manifest import Piece, Result
 from exactmerge.rounds import admin, folding, rules
-from exactmerge.rounds.cluster import retention
+from exactmerge.rounds.cluster import disk_room, retention
 from exactmerge.rounds.state.facts import Fold, Placed, Recorded
 from tests.rounds.toy import Toy
 
@@ -105,3 +105,12 @@ def test_a_hold_voids_deferred_results():
     assert not rules.has_result(toy.view(), toy.model(), 0) and deferring(toy, 0) is None
     toy.finish()
     assert toy.model().held and not toy.model().held.unfolded
+
+
+def test_uploads_leave_room_for_what_is_left_of_the_fold():
+    def versions_reserved():
+        return disk_room.reserve(toy.view(), "a", disk_room.Need.NEW).own_bytes / toy.model().round.version_bytes
+
+    toy = published()
+    assert versions_reserved() == 2
+    assert toy.commit(recording(toy, 0, "first")) and versions_reserved() == 1.5

@@ -1,6 +1,7 @@
 """Versions that are published before their residuals are made, while nodes fail and the admin steps in."""
 
 import asyncio
+import math
 import time
 from itertools import product
 
@@ -8,9 +9,9 @@ import pytest
 
 from exactmerge import Admin
 from exactmerge.flow.memory import MemoryPlan
-from exactmerge.server.merger import fold_job
+from exactmerge.server.merger import deferring, fold_job
 from exactmerge.server.merger.fold_job import FoldJob
-from tests.drivers.folded import DEFERRABLE, STEPS, VIOLENT, Folded
+from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
 from tests.faults import patches
 from tests.simulation.runner import Run, simulate, simulate_each
@@ -219,3 +220,73 @@ def with_every_holder_of_an_upload_down(cluster):
 
 def test_status_names_the_nodes_that_a_stuck_fold_waits_for():
     assert simulate(with_every_holder_of_an_upload_down) == []
+
+
+def with_another_models_sums_in_all_the_memory(cluster):
+    model, free = federation(cluster), hold_folds()
+    model.round()
+    for tools in (node.node._tools for node in cluster.nodes):
+        tools.kept_sums.forget(model.name)
+        tools.sums._spare = 0
+        assert tools.kept_sums.keep(("unpublished", 0), "label", [], tools.memory.sums)
+    free.update(names(cluster))
+    return wait_until(lambda: not model.is_folding(), DEADLINE_S)
+
+
+def test_sums_that_are_only_kept_give_way_to_a_fold_that_must_sum_again():
+    assert simulate(with_another_models_sums_in_all_the_memory)
+
+
+def in_random_trouble(cluster, count):
+    """One node at a time fails at some step, for up to 8 s. Rounds follow each other with no pause."""
+    rng, model, failures, away = cluster.world.random_for("trouble"), federation(cluster, nodes=4), [], []
+    if rng.random() < 0.5:
+        patches.every_rare_path_of_a_merge()
+
+    def fail(node):
+        for each in cluster.nodes:
+            each.traps.clear()
+        failures.append(node)
+        away.append(node)
+        FATES[rng.choice(sorted(FATES))](node)
+
+    def mend():
+        while True:
+            wait_until(lambda: away, math.inf)
+            time.sleep(rng.uniform(0, 8))
+            away[0].resume() if away[0].running else away[0].start()
+            time.sleep(1)
+            wait_until(lambda: not model.admin.status().blobs_short_of_copies, DEADLINE_S)
+            away.clear()
+
+    cluster.after(0, mend)
+    while len(failures) < count:
+        step = rng.choice([*STEPS, "after_record", "after_publish"])
+        for node in () if away else cluster.nodes:
+            node.traps = {step: lambda node=node: fail(node)}
+        for _ in range(2):
+            model.round(rng.choice([USUAL / 10, USUAL, USUAL, 3 * USUAL]))
+            rng.choice([model.start, model.start, model.check_export, int])()
+        assert wait_until(lambda: not away, 2 * DEADLINE_S)
+    model.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_rounds_with_no_pause_stay_exact_while_nodes_fail_at_random(seed):
+    assert simulate(in_random_trouble, 5, seed=seed) == []
+
+
+def with_dense_sums(cluster, size):
+    pays, model = deferring.dense_spills_pay, federation(cluster)
+    deferring.dense_spills_pay = pays
+    model.round(size)
+    model.start()
+    model.check_export()
+    return deferred(model)
+
+
+def test_a_small_cluster_defers_a_dense_sum_only_if_it_needs_no_spill():
+    """The sum of the matrix that is cut into three is still stacked."""
+    assert (simulate(with_dense_sums, USUAL / 10), simulate(with_dense_sums, 4 * USUAL)) == (DEFERRABLE, 3)

@@ -224,6 +224,7 @@ class Urgency(IntEnum):
     HEADS = auto()  # beyond their own share, and baselines
     OPEN_REPEAT = auto()
     OPEN = auto()  # The round is open, or waits for a fold or for lost data.
+    KEPT_SUMS = auto()  # for a fold that has yet to begin
     FOLD = auto()
     LACKS_HEADS = auto()  # Tiles of a closed round wait for heads, which they must not keep out of the memory.
     REPEAT = auto()

@@ -83,7 +83,7 @@ def record(view: View, name: str, shard: int, recorded: Recorded, placed: Placed
 
 def complete(view: View, model: Model) -> dict[int, Recorded] | None:
     """The folds of all deferred shards, once each is there and durable."""
-    if not model.is_folding or len(model.folds) < sum(map(len, model.versions[model.version].unfolded.values())):
+    if not model.is_folding or len(model.folds) < model.deferred_shards:
         return None
     is_durable = all(rules.is_durable(view, model.blob(one.blob, model.version)) for one in model.folds.values())
     return dict(model.folds) if is_durable else None

@@ -362,8 +362,8 @@ def short_for_a_fold(view: View, model: Model) -> list[BlobId]:
     """If a result is deferred, the uploads and the parent fix the version's weights. These of them are not durable."""
     if not any(map(_counts_on_a_fold, model.results.values())):
         return []
-    of_parent = (model.id, model.version, "version")
-    parent = (blob for blob, copies in view.blobs.items() if (blob.model_id, blob.round, copies.kind) == of_parent)
+    own = view.blobs_of(model).items()
+    parent = (blob for blob, copies in own if (blob.round, copies.kind) == (model.version, "version"))
     uploads = (model.blob(receipt.upload) for receipt in model.counted)
     return [blob for blob in (*uploads, *parent) if not is_durable(view, blob)]
 

@@ -154,12 +154,16 @@ class Accumulator:
     def drop_head(self) -> None:
         self._makes_head, self._outline, self._closed = False, None, None
 
+    @property
+    def is_stacked(self) -> bool:
+        """Whether the stacks hold every site so far, so that no sum is dense."""
+        return self._components <= self._most_stacked
+
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
-        is_stacked = self._components <= self._most_stacked
         sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
-        closed, self._batches = Closed(*sums, is_stacked), {}
-        self._outline = None if is_stacked else self._outline
+        closed, self._batches = Closed(*sums, self.is_stacked), {}
+        self._outline = None if self.is_stacked else self._outline
         self._closed = closed if self._makes_head else None
         for tile in self._tiles.values():
             tile.closed = closed

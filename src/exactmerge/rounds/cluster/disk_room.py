@@ -73,7 +73,8 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
     begun, idle = 0, [0]
     for model in view.models.values():
         size = model.round.version_bytes + (_uploads_to_come(view, model) if need is Need.EXTRA else 0)
-        begun += model.round.version_bytes * model.is_folding
+        if deferred := model.deferred_shards:
+            begun += model.round.version_bytes * (deferred - len(model.folds)) // deferred
         if model.version >= 0 and (model.accepted or not model.round.open):
             begun += size
         elif model.version >= 0 and model_id in (None, model.round.model_id):

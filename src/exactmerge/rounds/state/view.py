@@ -133,6 +133,11 @@ class Model:
         return self.version in self.versions and bool(self.versions[self.version].unfolded)
 
     @property
+    def deferred_shards(self) -> int:
+        """How many the fold under way has to make in all."""
+        return sum(map(len, self.versions[self.version].unfolded.values())) if self.is_folding else 0
+
+    @property
     def accepted(self) -> list[Receipt]:
         """The uploads of the round under way, in ledger order."""
         return self._by_round[self.round.number]

@@ -18,7 +18,7 @@ from exactmerge.server.merger.results import Earlier, RecordedHead, sources
 
 # Up to this, a matrix's dense work is too little to defer, and is done in a worker process.
 SMALL_WEIGHTS = 1 << 21
-# A spill from a dense sum takes a core about 90 ns a weight. It saves a clinic's link 4 ns, and the nodes 0.1 ns a site.
+# A spill from a dense sum takes a core 90 ns a weight. It saves a clinic's link 4 ns, and the nodes 0.1 ns a site.
 DENSE_SPILL_NS, LINK_NS, SERVING_NS = 90.0, 4.0, 0.1
 
 
@@ -82,7 +82,7 @@ def make(
         step = typical_step(previous.norms[at], shape.rows * shape.columns, FLOATS[shape.start_dtype])
         lag = allowed_lag(known[at : at + 1] if shard.tiles else known, shape.rows, shape.columns, step)
         heads.append(signed(total.next_head(step, spread, lag), matrix, previous.number - 1, previous.number))
-        if not (total.is_stacked or spills_dense_sums):
+        if not (spills_dense_sums or total.is_stacked):
             total.drop_head()  # and so its basis
         bases.append(total.basis(heads[-1], spread))
     means, spills = [], []

@@ -9,7 +9,7 @@ from exactmerge import failpoints
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import RETURN_S
-from exactmerge.flow.memory import finishing_bytes, sum_bytes
+from exactmerge.flow.memory import deferring_bytes, finishing_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import Buffer
@@ -85,7 +85,7 @@ class Finisher:
         known = await inputs.baselines(previous) if shard.tiles else await self._baselines_at_hand(shard)
         if shard.tiles and not known:
             return False
-        size = finishing_bytes(shard, stored=0)
+        size = deferring_bytes(shard)
         pays = deferring.dense_spills_pay(tools.cores * len(self._mirror.view.fit), len(inputs.model.counted))
         async with tools.results.claim(1, None, priority, name):
             async with tools.finishing.claim(size, None, priority, name):

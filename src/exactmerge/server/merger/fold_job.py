@@ -52,7 +52,7 @@ class Unfolded(NamedTuple):
 class FoldJob:
     def __init__(self, tools: Tools, version: Unfolded, shards: Collection[int], has_sums: bool) -> None:
         self.shards = set(shards)  # those still wanted; others may remove from it at any time
-        self._tools, self._version, self._has_sums = tools, version, has_sums
+        self._tools, self._version, self.has_sums = tools, version, has_sums
         self._store, self._catalog, self._layout = tools.store, tools.catalog, version.layout
         self._name, self._number = version.manifest.model, version.manifest.version
         self._model_id = self._model.id
@@ -71,7 +71,7 @@ class FoldJob:
 
     async def run(self) -> None:
         try:
-            await (self._fold_all({}) if self._has_sums else self._sum_and_fold())
+            await (self._fold_all({}) if self.has_sums else self._sum_and_fold())
         except asyncio.CancelledError as cancelled:  # The task keeps it, and its traceback would keep every sum.
             raise cancelled.with_traceback(None) from None
         except Exception as error:

@@ -98,6 +98,8 @@ class Folder:
             return
         fresh = self._share(missing, self._assigner.shards_in(view)).difference(*(job.shards for job in self._jobs))
         summed = {shard for shard in fresh if self._has_sums(shard)}
+        if summed or any(job.has_sums for job in self._jobs):  # New sums would take the memory of the kept ones.
+            fresh = summed
         for group in filter(None, [summed, *groups(self._version.layout, fresh - summed, tools.memory)]):
             job = FoldJob(tools, self._version, group, has_sums=group is summed)
             self._jobs[job] = spawn(job.run())

@@ -52,7 +52,7 @@ class Tools:
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
         self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS))
-        self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.FOLD)  # of deferred shards
+        self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.KEPT_SUMS)  # of deferred shards
         self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.HEADS)
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
