@@ -46,10 +46,13 @@ class Folded:
         return {key.removesuffix(".weight"): values for key, values in weights(folder).items()}
 
     def site(self, name="a", folder=None):
+        return Site(self.urls, self.tokens[name], self.folder / (folder or name), progress=False)
+
+    def _kept_site(self, name="a", folder=None):
         """One for each folder. In the simulator, a second would wait for ever for the lock of the first's fetch."""
-        if (folder := folder or name) not in self._sites:
-            self._sites[folder] = Site(self.urls, self.tokens[name], self.folder / folder, progress=False)
-        return self._sites[folder]
+        if (name, folder) not in self._sites:
+            self._sites[name, folder] = self.site(name, folder)
+        return self._sites[name, folder]
 
     def status(self):
         return self.admin.model_status(self.name)
@@ -58,12 +61,12 @@ class Folded:
         return bool(self.status().versions[-1].unfolded)
 
     def manifest(self):
-        return self.site().fetch().published.manifest
+        return self._kept_site().fetch().published.manifest
 
     def push(self, sites=SITES, size=USUAL):
         """Each site's weight is its place in the alphabet."""
         for name in sites:
-            version = (site := self.site(name)).fetch()
+            version = (site := self._kept_site(name)).fetch()
             sent = self._sent[name] = {
                 key: (
                     self.random.normal(0, size, (rows, RANK)).astype("f4"),
@@ -95,12 +98,12 @@ class Folded:
 
     def start(self, version=None):
         """Checks promise 6, and that a newcomer gets the bytes that a follower has. Returns those."""
-        new = self.site(folder=secrets.token_hex(4)).pull(rank=0, version=version)
+        new = self._kept_site(folder=secrets.token_hex(4)).pull(rank=0, version=version)
         for key, held in self._matrices(new.base).items():
             exact = self.exact[new.version][key]
             unit = np.linalg.norm(np.spacing(np.abs(exact).astype(ml_dtypes.bfloat16)).astype("f8"))
             assert np.linalg.norm(held - exact) <= unit, key
-        assert version is not None or contents(self.site().pull(rank=0).base) == contents(new.base)
+        assert version is not None or contents(self._kept_site().pull(rank=0).base) == contents(new.base)
         return contents(new.base)
 
     def check_export(self, version=None):

@@ -149,10 +149,11 @@ class FoldJob:
         self.shards.discard(shard.number)
 
     async def _record(self, shard: int, made: PackedResult) -> None:
-        if shard not in self.shards:
-            return
-        failpoints.reach("before_fold")
-        placed = await self._store.writer.put(self._model_id, self._number, made.parts, made.header)
+        async with self._tools.fold_writes.claim(made.header.total_size, None, party=self._name):
+            if shard not in self.shards:
+                return
+            failpoints.reach("before_fold")
+            placed = await self._store.writer.put(self._model_id, self._number, made.parts, made.header)
         failpoints.reach("after_fold")
         recorded = Recorded(self._version.digest, self._store.node, made.result)
         rule = partial(folding.record, name=self._name, shard=shard, recorded=recorded, placed=placed)

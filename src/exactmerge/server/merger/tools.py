@@ -10,6 +10,7 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import LANES
 from exactmerge.flow.memory import MemoryPlan, Urgency
 from exactmerge.formats.manifest import Receipt
+from exactmerge.limits import MIB
 from exactmerge.rounds.state.facts import Round
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
@@ -22,6 +23,7 @@ from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
 from exactmerge.server.workers import Workers
 
+FOLD_WRITE_BYTES = 128 * MIB  # at once, since the syncs of uploads and of the ledger queue behind them
 NICENESS = 5  # Products can catch up in any idle moment, and a link that waits for a core cannot.
 BACKLOG_S = 0.001  # for each job, for which their backlog is not counted again
 
@@ -56,6 +58,7 @@ class Tools:
         self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.HEADS)
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
+        self.fold_writes = Budget(FOLD_WRITE_BYTES, "writes of folds")
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)
         self.summing: dict[Summing, None] = {}
         self._backlog, self._backlog_at = 0.0, -math.inf
