@@ -3,7 +3,7 @@
     python -m benchmarks.deferring                                                      # the pilot
     python -m benchmarks.deferring --move 1.5e-4 --sites 24
     python -m benchmarks.deferring --national --move 6e-5 --shape 5376x4096 --tiles 2 --held 1
-    python -m benchmarks.deferring --move 1.5e-4 --shape 1024x1024 --rounds 500 --judge 10   # the promises
+    python -m benchmarks.deferring --move 1.5e-4 --shape 2048x2048 --rounds 500 --judge 25   # the promises
 
 Times are medians over the rounds after the second. It fails if a promise is broken.
 """
@@ -57,8 +57,9 @@ class Tile:
 class Matrix:
     """Goes through the calls that a merger and a site make. The head's node has only the first `held` tiles."""
 
-    def __init__(self, original, head, dtype, tiles=1, held=None):
+    def __init__(self, original, head, dtype, tiles=1, held=None, defers=True):
         self.head, self.dtype, self.number, self.held = head, dtype, 0, tiles if held is None else held
+        self.defers = defers
         parts = even_parts(len(original), 64 * math.ceil(len(original) / tiles / 64), 64)
         self.tiles = [Tile(*each, original, head, dtype) for each in enumerate(parts)]
         self.shape, self.step = original.shape, typical_step(np.linalg.norm(wide(original)), original.size, dtype)
@@ -86,7 +87,7 @@ class Matrix:
         totals = [first] * len(near) + ([self._sum(sites, far, False)] * len(far) if far else [])
         for tile, total in zip(self.tiles, totals, strict=True):
             self.timed("clock: mean", total.complete, tile.rows)
-        lag = allowed_lag([tile.baseline for tile in near if tile.baseline], *self.shape, self.step)
+        lag = allowed_lag([tile.baseline for tile in near if tile.baseline], *self.shape, self.step) * self.defers
         head = self.timed("clock: head", first.next_head, self.step, map, lag)
         head = self.timed("clock: head", signed, head, 0, self.number - 1, self.number)
         basis = self.timed("clock: basis", first.basis, head)
@@ -102,12 +103,16 @@ class Matrix:
 
     def _advance_tile(self, tile, move, basis):
         head = tile.of(self.head)
-        coded = tile.baseline and self.timed("clock: spill and check", defer_tile, tile.baseline, move, head, basis)
+        coded = None
+        if self.defers and tile.baseline:
+            coded = self.timed("clock: spill and check", defer_tile, tile.baseline, move, head, basis)
         tile.is_deferred = coded is not None
         tile.spill = self.timed("site: decode", decode_spill, coded or b"", len(tile.rows), basis)
         inputs = tile.original, tile.residual, tile.grid, move, head, self.dtype, tile.number
         done = (
-            self.timed("fold", fold_tile, *inputs) if tile.is_deferred else self.timed("at once", finish_tile, *inputs)
+            self.timed("fold", fold_tile, *inputs)
+            if tile.is_deferred
+            else self.timed("clock: dense work", finish_tile, *inputs)
         )
         tile.shared = Shared(tile.original, tile.grid if tile.is_deferred else done.grid)
         tile.residual, tile.grid = done.pieces.get("residual", b""), done.grid
@@ -172,6 +177,7 @@ def sites_of(work, number, head, tolerance=0.0):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--national", action="store_true", help="rounded uploads of mixed ranks, and heavy sites")
+    parser.add_argument("--at-once", action="store_true", help="do the dense work before the publish")
     parser.add_argument("--shape", default="4096x4096")
     parser.add_argument("--dtype", default="BF16", choices=["BF16", "F16"])
     for name, default in {"move": 3e-5, "sites": 0, "rounds": 7, "tiles": 1, "held": 99, "heavy": 5, "seed": 1}.items():
@@ -184,7 +190,7 @@ def main():
     crowd = {"heavy_sites": args.heavy, "age": 100} if args.national else {"rank": 16, "weight_sigma": 0.4, "age": 20}
     work = Workload(args.sites or (5000 if args.national else 8), (shape,), args.move, args.seed, **crowd)
     original = work.base(0).astype(np.float32).astype(dtype)
-    matrix = Matrix(original, first_head(*shape, 64, 0), dtype, args.tiles, args.held)
+    matrix = Matrix(original, first_head(*shape, 64, 0), dtype, args.tiles, args.held, not args.at_once)
     exact, travelled, is_broken = wide(original), 0.0, False
     for number in range(1, args.rounds + 1):
         sites = sites_of(work, number, matrix.head, 0.1 * args.national)

@@ -123,6 +123,14 @@ def test_a_thin_product_has_its_norm_and_its_svd(shape):
     assert size(spectrum.columns(every, np.ones(every.stop)) @ spectrum.rows(every) - dense) < 1e-6 * size(dense)
 
 
+def test_a_dense_move_of_full_rank_is_given_no_svd(monkeypatch):
+    rng = np.random.default_rng(13)
+    matrix = small_matrix(rng, (1536, 1536))
+    monkeypatch.delattr("exactmerge.arithmetic.spills.basis.randomized_svd")
+    head, basis, move = next_move(matrix, some_sites(rng, matrix.head, 3e-2, [16] * 300))
+    assert defer_tile(matrix.tiles[0].baseline, move, head, basis) is None
+
+
 def test_a_spill_is_the_same_however_the_mean_was_shared_among_sites():
     """Their components are equally strong and orthogonal, so an SVD could well return each site's own."""
     rng = np.random.default_rng(3)
@@ -239,14 +247,14 @@ def test_a_fold_keeps_the_exact_residual_whatever_the_head(scale, dtype, erases)
     assert done.grid or not done.baseline
 
 
-@pytest.mark.parametrize("count", [32, 34], ids=["stacked", "dense"])
-def test_deferring_takes_no_more_memory_than_the_plan_has_for_it(count):
+@pytest.mark.parametrize(("count", "heavy"), [(32, 32), (34, 18)], ids=["stacked", "dense"])
+def test_deferring_takes_no_more_memory_than_the_plan_has_for_it(count, heavy):
     rng, shape = np.random.default_rng(12), (2560, 2048)
     head = twin.random_head(rng, shape, 64, 10.0)
     matrix, total = Matrix(rng.normal(0, 0.02, shape).astype(BFLOAT16), head, BFLOAT16), Accumulator(head, 1)
     baseline = matrix.tiles[0].baseline
-    total.add_all((trained(rng, head, 16, 1.0, drift=0.3), 1) for _ in range(count))
-    total.close(count)
+    total.add_all((trained(rng, head, 16, 1.0, drift=0.3), 100 if at < heavy else 1) for at in range(count))
+    total.close(100 * heavy)
     mean = total.complete(total.rows)
     tracemalloc.start()
     try:
@@ -256,5 +264,5 @@ def test_deferring_takes_no_more_memory_than_the_plan_has_for_it(count):
     finally:
         tracemalloc.stop()
     (shard,) = Workload(1, (shape,), 0, 0).layout.shards
-    assert len(basis) > 400
+    assert len(basis) > 13 * heavy
     assert deferring_bytes(shard) / 4 < peak_bytes <= deferring_bytes(shard)

@@ -1,6 +1,6 @@
 /* Float64 products of a long factor, as it lies in memory. Part of loops.h.
 
-   BLAS would copy the factor first, and wait for memory while it does. That makes it 1.6 times as slow for these. */
+   BLAS would copy the factor first, and wait for memory while it does. It lost: see journal/spill.md. */
 
 /* Adds TILE_ROWS rows by two vectors of columns to `out`, and meanwhile fetches as many cache lines as it is deep. */
 TARGET INLINE void OWN(thin_tile)(const ThinProduct *job, Size row, Size first, Size depth, const double *right,

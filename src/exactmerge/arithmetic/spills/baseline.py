@@ -24,6 +24,7 @@ LEAST_MARGIN = (
 )
 BATCH = 8192  # draws, about
 LEAST_DRAWS, MOST_DRAWS = 1 << 16, 1 << 18  # A tile that has no more entries than it would have draws keeps them all.
+SPARE, ROOMY = 1.6, 0.69  # So many times more are kept if the grid takes more than this of the squared units.
 BOUND = 6.0  # about the mean bound, in squared units
 WIDEST_UNIT = 2.0**50  # Beyond this or its inverse, float32 could not hold the draws.
 
@@ -73,9 +74,9 @@ def draw(
     floor = max((unit**2 * float(np.mean(some * some)) + of_head) / 2, WIDEST_UNIT**-2)  # about the mean squared unit
     if not floor <= WIDEST_UNIT**2:
         return None
-    # A large head makes the terms scatter more. So does a grid from before spills, which leaves less room.
-    wanted = min(int(LEAST_DRAWS * (1.25 + 3 * of_head / floor)), MOST_DRAWS)
-    is_whole, total = original.size <= wanted, BOUND * original.size
+    # A large head makes the terms scatter more.
+    usual = min(int(LEAST_DRAWS * (1.25 + 3 * of_head / floor)), MOST_DRAWS)
+    is_whole, wanted, total = original.size <= usual, int(SPARE * usual), BOUND * original.size
 
     def of_strip(rows: slice) -> tuple[float, float, float, Array]:
         base = np.ascontiguousarray(original[rows])
@@ -104,4 +105,6 @@ def draw(
     # Each draw goes to a batch of its own choice, so every batch is a sample of the whole tile.
     labels = (uniform(len(entries)) * count).astype(np.uint8)
     batches = [entries.take(np.flatnonzero(labels == own)).view(ENTRY) for own in range(count)]
+    if not is_whole and errors < ROOMY * squares:
+        del batches[math.ceil(count / SPARE) :]
     return Baseline((len(original), columns), dtype, dither, errors, squares, bounds, floor, batches, is_whole)

@@ -17,7 +17,7 @@ from exactmerge.arithmetic.types import Array, Float64Matrix, Spill
 # A spill is fetched on the clock in place of the patch, which still follows. So it must be well shorter, or else tiny.
 SHARE_OF_PATCH, TINY_BITS = 0.75, 1 << 18
 COMPONENT_BITS = 0.25  # for each value, are added to a component's price, since sites must multiply by it too
-WIDTHS = (128, 256, Spill.MOST_COMPONENTS)  # of the SVDs that are tried on a dense sum
+WIDEST = 320  # SVD of a dense sum. A spill of more components would cost far more than the dense work.
 LEAST_SPREAD, LARGEST_SPREAD = 0.5, 24.0  # the RMS of a component's counts
 MOST_FOR_HEAD = 0.6  # of the squared lag. If the head's rounding takes more, the spill mends that too.
 FITS = 1.1  # times the squared lag. The check has room for so much more, which saves a spill of a few components.
@@ -51,7 +51,9 @@ def basis_of_dense(
 ) -> Array:
     """The move is the `turn` plus the dense sums. The tiles at hand stand for all, since sites' rows span them all."""
     (height, columns), norm = turn.shape, probed.norm(probed.of_target)
-    if not FITS * lag**2 < norm**2 < math.inf or not (dense := sorted(tiles(), key=lambda tile: tile[0].start)):
+    if not FITS * lag**2 < norm**2 < math.inf or (least := _least_components(probed, lag / norm)) > 0.7 * WIDEST:
+        return _none(turn.shape)
+    if not (dense := sorted(tiles(), key=lambda tile: tile[0].start)):
         return _none(turn.shape)
     held, ends = np.concatenate([rows for rows, _ in dense]), np.cumsum([len(rows) for rows, _ in dense]).tolist()
     factors = Factored((len(held), columns), [(b[held], a) for b, a in turn.pairs])
@@ -59,7 +61,7 @@ def basis_of_dense(
     images, rng = probed.of_target[held], np.random.default_rng([seed, 1])
     if not (held_norm := probed.norm(images)):
         return _none(turn.shape)
-    for width in sorted({min(width, len(held), columns) for width in WIDTHS}):
+    for width in sorted({min(width, WIDEST, len(held), columns) for width in (32 + 2 * int(least), WIDEST)}):
         start = orthonormal(rng.standard_normal((width, columns)))
         try:
             b, a = randomized_svd(factors, dense, held_norm, start, seed, spread)
@@ -69,9 +71,16 @@ def basis_of_dense(
         rest = (norm * probed.norm(images / held_norm - b @ (a @ probed.vectors.T))) ** 2
         if (spreads := _spreads(squares, rest, (height, columns), shared_step, lag)) is not None:
             return _counted(a[: len(spreads)], spreads, seed)
-        if not rest - (WIDTHS[-1] - width) * squares[-width // 4 :].mean() < lag**2:
+        if not rest - (WIDEST - width) * squares[-width // 4 :].mean() < lag**2:
             break  # No further components are stronger than these, so they cannot make up for it.
     return _none(turn.shape)
+
+
+def _least_components(probed: Probed, left: float) -> float:
+    """That could leave only this share of the norm, by Cauchy and Schwarz. The probes give it to within a third."""
+    images = probed.of_target / probed.norm(probed.of_target)
+    fourths = np.mean((images.T @ images)[np.triu_indices(len(probed.vectors), 1)] ** 2)  # of the singular values
+    return (1 - left**2) ** 2 / max(float(fourths), 1e-9)
 
 
 def _none(shape: tuple[int, int]) -> Array:

@@ -44,6 +44,7 @@ def spill_for(move: Move, basis: Array, lag: float, spread: Spread = map) -> Spi
     fitted = np.linalg.inv(gram + 1e-6 * np.eye(len(gram))) @ images
     error = max(lag**2 - (squares - float(np.vdot(fitted, images))), LEAST_ROUNDING * lag**2)
     step = _step_below(math.sqrt(12 * FITS * error / (images.shape[1] * max(gram.trace(), 1))))
+    step = _step_to_hold(fitted, gram.diagonal(), step)
     if not Spill.LEAST_STEP <= step <= Spill.LARGEST_STEP:
         return without
     fitted *= 1 / step
@@ -73,6 +74,20 @@ def _gram(counts: Array) -> Float64Matrix:
 
 def _times(dense: Float64Matrix, columns: Float64Matrix, spread: Spread) -> Float64Matrix:
     return np.vstack(list(spread(lambda rows: dense[rows] @ columns, row_blocks(dense.shape, 1 << 22, 256))))
+
+
+def _step_to_hold(fitted: Float64Matrix, weights: Array, step: float) -> float:
+    """This step or a larger one, if that adds less error than the clipping of the largest counts would."""
+    if not 0 < (most := Spill.LARGEST_B * step) < max(fitted.max(), -fitted.min()):
+        return step
+    components, rows = np.nonzero(np.abs(fitted) > most)
+    sizes, steps = np.abs(fitted[components, rows]), [_step_below(step * 1.5**power) for power in range(12)]
+
+    def error(step: float) -> float:
+        clipped = np.maximum(sizes - Spill.LARGEST_B * step, 0) ** 2 @ weights[components]
+        return float(clipped + step**2 / 12 * fitted.shape[1] * weights.sum())
+
+    return min(steps, key=error)
 
 
 def _step_below(largest: float) -> float:
