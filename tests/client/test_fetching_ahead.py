@@ -15,7 +15,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from exactmerge import ExactMergeError
+from exactmerge import ExactMergeError, Site
 from exactmerge.client.site.pull import ready, rebuilding
 from tests.client.federation import contents
 from tests.drivers.folded import USUAL, VIOLENT, Folded
@@ -47,6 +47,11 @@ def idle(site):
     """One whose process ends after each call."""
     site._ahead.begin = lambda *_: None
     return site
+
+
+def another_site(model, folder):
+    """As a new process has. The model keeps its own."""
+    return Site(model.urls, model.tokens["a"], model.folder / folder, progress=False)
 
 
 def newcomers_start(model):
@@ -122,8 +127,9 @@ def test_a_start_has_the_same_bytes_before_and_after_its_fold_and_by_every_way(m
 @pytest.mark.parametrize("memory_bytes", [1 << 30, 40_000, 0])
 @pytest.mark.parametrize("size", [SLIGHT, USUAL])
 def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes, monkeypatch):
-    """With memory enough, it reads no grid either."""
-    slow = (rebuilding.Rebuilder, "grids") if memory_bytes > 1 << 20 else (rebuilding, "follow_patch")
+    """With memory enough and no spill, it reads no grid either."""
+    is_ready = memory_bytes > 1 << 20 and size == SLIGHT
+    slow = (rebuilding.Rebuilder, "grids") if is_ready else (rebuilding, "follow_patch")
     monkeypatch.setattr(ready, "memory_bytes", lambda: memory_bytes)
     monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 40)
     model.round(size)
@@ -135,11 +141,22 @@ def test_a_trainer_decodes_no_patch_after_the_publish(model, size, memory_bytes,
         with mock.patch.object(*slow, side_effect=AssertionError), mock.patch.object(trainer.site._ahead, "begin"):
             trainer.take()
         trainer.check(model)
-    assert memory_bytes < 1 << 20 or all(trainer.were_sparse) == (size == SLIGHT)
+    assert all(trainer.were_sparse) or not is_ready
+    assert bool(bytes_of(model.manifest(), "spill")) == (size == USUAL)
+
+
+def test_a_trainer_follows_rounds_with_and_without_spills(model):
+    trainer = Trainer(model.site(folder="trainer"))
+    for size in (SLIGHT, SLIGHT, USUAL, USUAL, SLIGHT, SLIGHT):
+        trainer.take()
+        trainer.check(model)
+        trainer.site.fetch_ahead()
+        model.round(size)
 
 
 def test_no_change_is_held_while_memory_is_short(model, monkeypatch):
     monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 20)
+    model.round(SLIGHT)
     trainer = Trainer(model.site(folder="trainer"))
     trainer.take()
     assert trainer.site.fetch_ahead() and not trainer.site._ahead.ready._kept
@@ -164,7 +181,7 @@ def test_a_first_grid_that_comes_whole_is_decoded_only_ahead(folding_cluster, tm
 def test_a_site_whose_fetch_was_stopped_is_freed(model, folding_cluster):
     folding_cluster.nodes[0].order("trap", "before_fold 1 stall")
     model.round()
-    (site := model.site(folder="dropped")).pull(rank=4)
+    (site := another_site(model, "dropped")).pull(rank=4)
     site.close()
     watched = weakref.ref(site)
     del site
@@ -278,7 +295,7 @@ def test_a_command_that_waits_or_trains_fetches_ahead(model, words):
 
 def test_a_push_fetches_ahead_beside_its_upload(model):
     idle(model.site(folder="work")).pull(rank=4)
-    site, twin = model.site(folder="work"), model.site(folder="twin")
+    site, twin = another_site(model, "work"), model.site(folder="twin")
     start = twin.pull(rank=4)
     assert twin.fetch_ahead()
     site.push(start.adapter, 10, assume_start=True)

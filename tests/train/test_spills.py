@@ -37,7 +37,7 @@ def test_a_learner_that_fetches_ahead_holds_what_a_new_one_loads(folding_cluster
         newcomer = federation.learner(f"new{number}", rank=4)
         torch.testing.assert_close(frozen_part(learner), frozen_part(newcomer), rtol=0, atol=0)
         assert gap(newcomer.model, federation.merged()) < 2e-2
-        spilled += sum(b is not None and b.shape[1] > 8 - 4 for _, b, _ in frozen_part(learner).values())
+        spilled += sum(result.spill.size for result in learner.loaded.published.manifest.shards)
         fetched_bytes += learner.site.fetch_ahead()
         train(learner, round, count=1)
         round.push(examples=10)

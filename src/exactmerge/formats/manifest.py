@@ -75,6 +75,11 @@ class Result(Struct, frozen=True):
         return piece
 
     @property
+    def shared_base(self) -> object:
+        """Equal for two results of a shard only if their tiles are, without their heads."""
+        return self.base, self.grid_hash, self.spill, self.against if self.spill.size else None
+
+    @property
     def head_id(self) -> str:
         """Names its heads together with the bases of their spills."""
         return digest(f"{self.head.hash} {self.spill.hash}".encode()) if self.spill.size else self.head.hash

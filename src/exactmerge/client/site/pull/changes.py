@@ -59,7 +59,7 @@ class Change:
         return self._tiles[tile].grid if tile in self._tiles else self._version.grid(tile)
 
 
-# Gets a matrix's number, its change, and its head with the spill behind it. Several threads call it, in any order.
+# Gets a matrix's number, its change and its head. It is called from several threads, in any order.
 Each = Callable[[int, Change, Head], None]
 
 
@@ -75,7 +75,9 @@ class Changes:
         self._patched: set[int] = set()  # the shards that the last patch leads to from what the trainer holds
         if since is not None and version.published.manifest.parent == since.published.digest:
             pairs = enumerate(zip(since.published.manifest.shards, version.published.manifest.shards, strict=True))
-            self._patched = {shard for shard, (old, new) in pairs if old.base == new.base}
+            self._patched = {
+                shard for shard, (old, new) in pairs if old.base == new.base and not (old.spill.size or new.spill.size)
+            }
         self._gathered: defaultdict[int, dict[Tile, Rebuilt | None]] = defaultdict(dict)  # None if it is as it was
         self._lock = threading.Lock()
 
@@ -95,7 +97,7 @@ class Changes:
                     continue
             differing = {each: rebuilt for each in tiles if (rebuilt := gathered[each])}
             change = self._known.get(tile.matrix) or Change(self._version, tile.matrix, differing)
-            self._each(tile.matrix, change, self._version.with_spill(tile.matrix, heads[tile.matrix]))
+            self._each(tile.matrix, change, heads[tile.matrix])
             del self._gathered[tile.matrix]  # Only now, since a second try would bring this tile alone.
         for matrix in shard.matrices:  # And a second try brings a whole group again.
             if matrix not in self._gathered:

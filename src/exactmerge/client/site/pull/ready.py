@@ -60,7 +60,11 @@ class Ready:
         """The output of a fetch ahead. It goes on where an earlier one stopped."""
         specs, known = expected.layout.matrices, self._changes(expected, since)
         most_share = DENSE_SHARE if 4 * sum(spec.size for spec in specs) <= memory_bytes() else SPARING_SHARE
-        done = self._unwanted.union(known)
+        # A spill changes every weight, and a round that had one is mostly followed by another.
+        results = since.published.manifest.shards
+        done = self._unwanted.union(
+            known, (tile.matrix for tile in since.layout.tiles if results[tile.shard].spill.size)
+        )
 
         def keep(matrix: int, change: Change, _: Head) -> None:
             # The training needs its memory at the same time, and so may other sites on this machine.
@@ -93,4 +97,4 @@ def _step(version: Unfolded, since: Unfolded, matrix: int) -> object:
     """Names all that a matrix's change follows from."""
     manifests = version.published.manifest, since.published.manifest
     results = (each.shards[tile.shard] for tile in version.layout.tiles_of(matrix) for each in manifests)
-    return matrix, manifests[0].origin, *((result.base, result.grid_hash) for result in results)
+    return matrix, manifests[0].origin, *(result.shared_base for result in results)

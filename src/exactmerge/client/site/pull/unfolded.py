@@ -81,10 +81,10 @@ class Unfolded:
         if earlier is None or earlier.origin.model_id != self.origin.model_id:
             return list(range(len(self.layout.shards)))
         pairs = enumerate(zip(earlier.published.manifest.shards, self.published.manifest.shards, strict=True))
-        return [shard for shard, (old, new) in pairs if (old.base, old.grid_hash) != (new.base, new.grid_hash)]
+        return [shard for shard, (old, new) in pairs if old.shared_base != new.shared_base]
 
     def base(self, matrix: int) -> Array:
-        """The shared base, in the dtype that sites get."""
+        """The shared base, which has the grid and the spill in it, in the dtype that sites get."""
         return self.assemble(matrix, self.grid)
 
     def original(self, matrix: int) -> Array:
@@ -93,19 +93,7 @@ class Unfolded:
         return Unfolded(self._client, self._pieces, self.origin, first).base(matrix)
 
     def head(self, matrix: int) -> Head:
-        """The version's head, and behind its `layout.head_rank(matrix)` components those of the spill, if any."""
-        return self.with_spill(matrix, self._head(matrix))
-
-    def with_spill(self, matrix: int, head: Head) -> Head:
-        spills = {tile: spill.head for tile in self.layout.tiles_of(matrix) if (spill := self.spill(tile))}
-        if not spills:
-            return head
-        a = np.vstack([head.a, next(iter(spills.values())).a])  # A matrix's tiles share these rows.
-        b = np.zeros((len(head.b), len(a)), head.b.dtype)
-        b[:, : head.rank] = head.b
-        for tile, spill_head in spills.items():
-            b[tile.slice, head.rank :] = spill_head.b
-        return Head(b, a)
+        return self.start_of(matrix, self.layout.head_rank(matrix))
 
     def start_of(self, matrix: int, rank: int) -> Head:
         """The first components of a head."""
@@ -115,22 +103,19 @@ class Unfolded:
 
     def folded(self, matrix: int, stamp: Stamp) -> Array:
         """The matrix as a pull with this stamp writes it."""
-        return self.assemble(matrix, self.grid, self._head(matrix), stamp.start_rank(self.layout, matrix))
+        return self.assemble(matrix, self.grid, self.head(matrix), stamp.start_rank(self.layout, matrix))
 
     def assemble(
         self, matrix: int, grid: Callable[[Tile], Grid | None], head: Head | None = None, start_rank: int = 0
     ) -> Array:
-        """With a head, which may have the spill behind it, this is a start. Without one it is the shared base."""
-        spec, rank = self.layout.matrices[matrix], self.layout.head_rank(matrix)
-        head = head and Head(head.b[:, :rank], head.a[:rank])
+        spec = self.layout.matrices[matrix]
         whole = np.empty((spec.rows, spec.columns), FLOATS[self.layout.start_dtype(matrix)])
         for tile in self.layout.tiles_of(matrix):
             self._fold(tile, grid(tile), head, start_rank, whole[tile.slice])
         return whole
 
     def _fold(self, tile: Tile, grid: Grid | None, head: Head | None, start_rank: int, out: Array) -> None:
-        spill = self.spill(tile) if head else None
-        fold(self.layout, tile, Shared(self.dense(tile), grid), head, start_rank, out, spill)
+        fold(self.layout, tile, Shared(self.dense(tile), grid), head, start_rank, out, self.spill(tile))
 
     def dense(self, tile: Tile) -> Array:
         """What the tile's grid is added to. The thread's next call may overwrite it."""
@@ -146,9 +131,6 @@ class Unfolded:
             return None
         shard = self.layout.shards[tile.shard]
         return self._last.get("spill", shard, self._spills)[tile.number - shard.tiles[0].number]
-
-    def _head(self, matrix: int) -> Head:
-        return self.start_of(matrix, self.layout.head_rank(matrix))
 
     def _heads(self, shard: Shard) -> list[Head]:
         if (result := self.published.manifest.shards[shard.number]).head_hash:
@@ -196,7 +178,7 @@ class Unfolded:
         writer = TileWriter(folder, layout, layout.site_dtype, self._pieces.folder)
 
         def write_matrix(matrix: int) -> None:
-            head, start_rank = (self._head(matrix), stamp.start_rank(layout, matrix)) if stamp else (None, 0)
+            head, start_rank = (self.head(matrix), stamp.start_rank(layout, matrix)) if stamp else (None, 0)
             for tile in layout.tiles_of(matrix):
                 values = room.empty(tile.shape, FLOATS[layout.start_dtype(matrix)])
                 self._fold(tile, self.grid(tile), head, start_rank, values)
