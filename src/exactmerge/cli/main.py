@@ -3,6 +3,7 @@
 import argparse
 import gc
 import importlib
+import io
 import logging
 import os
 import sys
@@ -32,6 +33,7 @@ MODULES: tuple[str, ...] = (
     "site",
     "withdraw",
     "run",
+    "training.records",
     "training.train",
     "training.evaluate",
     "bench",
@@ -98,6 +100,8 @@ def main() -> None:
     for name in ("stdin", "stdout", "stderr"):
         if getattr(sys, name) is None:  # It was closed, so the next file to be opened would take its number.
             setattr(sys, name, open(os.devnull, "r+"))  # noqa: SIM115
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
+        sys.stdout.reconfigure(errors="backslashreplace")  # Users' text may have letters that the locale lacks.
     code = run()
     gc.freeze()  # The last collection would take a quarter of a short command's time.
     sys.exit(code)

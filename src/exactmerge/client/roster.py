@@ -1,6 +1,5 @@
 """Enrolling many sites from a spreadsheet's CSV file. Tokens are on disk before they take effect."""
 
-import codecs
 import csv
 import io
 import re
@@ -18,6 +17,7 @@ from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.changing import end_enrolments, enrol_all
 from exactmerge.client.http.transport import route
+from exactmerge.client.tables import DELIMITERS, WORKBOOK_STARTS, decoded, plain_heading
 from exactmerge.durable import exists
 from exactmerge.errors import Refused, quote
 from exactmerge.formats import api
@@ -76,21 +76,11 @@ def _text(path: Path, encoding: str | None) -> str:
             data = file.read(FILE_BYTES + 1)
         if len(data) > FILE_BYTES:
             raise Refused(f"{path} is over the limit of {FILE_BYTES} bytes", "too_large")
-        if data.startswith((b"PK\x03\x04", b"\xd0\xcf\x11\xe0")):
+        if data.startswith(WORKBOOK_STARTS):
             raise Refused(f'{path} is a workbook; save its sheet as "CSV UTF-8"')
-        wide = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-        return data.decode(encoding or ("utf-16" if wide else "utf-8")).removeprefix("\ufeff")
-    except UnicodeError as error:
-        raise Refused(
-            f'{path} is not {encoding or "UTF-8"} text; save it as "CSV UTF-8", or give its encoding, '
-            "such as --encoding cp1252"
-        ) from error
-    except (OSError, LookupError) as error:
+    except OSError as error:
         raise Refused(f"cannot read {path}: {error}") from error
-
-
-def _heading(cell: str) -> str:
-    return re.sub(r"[\W_]", "", cell.casefold())
+    return decoded(data, path, encoding)
 
 
 def _rows(text: str, delimiter: str) -> Iterator[Row]:
@@ -108,10 +98,10 @@ def _rows(text: str, delimiter: str) -> Iterator[Row]:
 def _table(text: str, wanted: tuple[str, ...]) -> tuple[Row, list[Row], str]:
     """The header, the rows below it, and the delimiter, which is the one that sets the names' heading apart."""
     found = []
-    for delimiter in ",;\t|":
+    for delimiter in DELIMITERS:
         with suppress(Refused):  # Quotes are out of place for this delimiter.
             for at, row in zip(range(HEADER_WITHIN_ROWS), _rows(text, delimiter), strict=False):
-                if names := [cell for cell in row.cells if _heading(cell) in wanted]:
+                if names := [cell for cell in row.cells if plain_heading(cell) in wanted]:
                     # `Hospital:,St Mary` is a title, if a header follows.
                     is_label = all(name.endswith(":") for name in names)
                     found.append((is_label, row.line, -len(row.cells), at, delimiter))
@@ -124,11 +114,11 @@ def _table(text: str, wanted: tuple[str, ...]) -> tuple[Row, list[Row], str]:
 
 def _cap_column(header: list[str], name_at: int, chosen: str | None) -> int | None:
     """A cap that is passed over lets a site claim any weight, so a heading that only might mean one is refused."""
-    headings = {at: _heading(cell) for at, cell in enumerate(header) if at != name_at}
+    headings = {at: plain_heading(cell) for at, cell in enumerate(header) if at != name_at}
     if chosen == NO_CAPS:
         return None
     if chosen is not None:
-        found = [at for at, heading in headings.items() if heading == _heading(chosen)]
+        found = [at for at, heading in headings.items() if heading == plain_heading(chosen)]
         if not found:
             raise Refused(f"no column is headed {quote(chosen)}")
     else:
@@ -186,8 +176,8 @@ def _cap(cell: str) -> int | None:
 
 def _sites(text: str, wanted: tuple[str, ...], cap_column: str | None) -> dict[str, int | None]:
     header, rows, delimiter = _table(text, wanted)
-    headings = list(map(_heading, header.cells))
-    rows = [row for row in rows if list(map(_heading, row.cells)) != headings]  # Two sheets, end to end.
+    headings = list(map(plain_heading, header.cells))
+    rows = [row for row in rows if list(map(plain_heading, row.cells)) != headings]  # Two sheets, end to end.
     name_at = next(headings.index(heading) for heading in wanted if heading in headings)
     cap_at, footer = _cap_column(header.cells, name_at, cap_column), _footer(header, rows, name_at)
     sites: dict[str, int | None] = {}
@@ -197,11 +187,11 @@ def _sites(text: str, wanted: tuple[str, ...], cap_column: str | None) -> dict[s
             if any(row.cells[len(headings) :]):
                 raise Refused("it has more cells than the header; put quotes round a cell that holds the separator")
             name = cells[name_at].replace("\xa0", " ")
-            if _heading(name) in wanted or any(_heading(cell) == "maxexamples" for cell in cells):
+            if plain_heading(name) in wanted or any(plain_heading(cell) == "maxexamples" for cell in cells):
                 raise Refused(f"it looks like a header, and so does line {header.line}; delete the one that is not")
             is_alone = sum(map(bool, cells)) == 1
             is_remark = row is footer or (is_alone and REMARK.search(name))
-            if name and (is_remark or not _heading(name) or TOTAL.fullmatch(name)):
+            if name and (is_remark or not plain_heading(name) or TOTAL.fullmatch(name)):
                 raise Refused(f"{quote(name)} does not look like a site; delete the line, or use `site add`")
             if (name := check_site_name(name)) in sites:
                 raise Refused(f"site {quote(name)} is listed twice")
@@ -219,7 +209,7 @@ def read_roster(
     """Each site's cap, by name. Other columns, a title above the header and empty rows are passed over."""
     text = _text(path, encoding)
     try:
-        sites = _sites(text, (_heading(column),) if column else NAME_HEADINGS, cap_column)
+        sites = _sites(text, (plain_heading(column),) if column else NAME_HEADINGS, cap_column)
     except Refused as error:
         raise Refused(f"{path}: {error}") from error
     if not sites:

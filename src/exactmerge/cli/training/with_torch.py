@@ -12,13 +12,19 @@ METRIC_HELP = "loss (the default), exact_match, or your own as FILE.py:FUNCTION;
 
 @contextlib.contextmanager
 def needing_torch() -> Iterator[None]:
-    try:
+    with needing_extra("train"):
         import transformers
 
         transformers.logging.disable_progress_bar()  # type: ignore[no-untyped-call]
         yield
+
+
+@contextlib.contextmanager
+def needing_extra(usual: str) -> Iterator[None]:
+    try:
+        yield
     except ModuleNotFoundError as error:
-        extra = EXTRAS.get(error.name or "", "train")
+        extra = EXTRAS.get(error.name or "", usual)
         raise Refused(
             f"this command needs {error.name}; in a checkout, run pip install '.[{extra}]' for exactmerge[{extra}]"
         ) from error

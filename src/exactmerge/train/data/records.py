@@ -36,9 +36,10 @@ Record = str | Conversation
 FILE_BYTES = 1 << 30
 JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 TABLE_SUFFIXES = (".csv", ".tsv", ".xlsx", ".xls", ".parquet")
+FROM_A_TABLE = "make JSON Lines of the columns that you choose with `exactmerge records`"
 NOT_JSON = (
-    ". If each line is a text to train on, name the file .txt, or add --lines to a command. If it is a table, save "
-    'only its column of text as JSON Lines, with one {"text": ...} for each record'
+    ". If each line is a text to train on, name the file .txt, or add --lines to a command. If it is a table, "
+    + FROM_A_TABLE
 )
 CHAT_FIELDS = ("messages", "conversations")
 TEXT_FIELDS = ("text", "content", *CHAT_FIELDS)
@@ -109,7 +110,7 @@ def read_values(
 ) -> Iterator[tuple[str, Any]]:
     """Each JSON value or line of text, after its place in the file."""
     if (suffix := path.suffix.lower()) in TABLE_SUFFIXES:
-        raise Refused(f"{path.name} is a table; save its text column as plain text or JSON Lines")
+        raise Refused(f"{path.name} is a table; {FROM_A_TABLE}")
     text, name = _read_text(path, ended_lines), path.name
     is_json = field or suffix in JSON_SUFFIXES or JSON_START.match(text)
     if is_json or not (lines or suffix == ".txt"):
@@ -117,8 +118,8 @@ def read_values(
         return ((f"{name}, {place}", value) for place, value in _json_values(text, name, field, advice))
     if separator := separator_of(text):
         raise Refused(
-            f"{name} looks like a table, with {separator} between its columns, and all of them would be trained on. "
-            'Save only the text to train on as JSON Lines, with one {"text": ...} for each record'
+            f"{name} looks like a table, with {separator} between its columns, and all of them would be trained on; "
+            + FROM_A_TABLE
         )
     return ((f"{name}, line {number}", line.lstrip("\ufeff")) for number, line in enumerate(text.split("\n"), 1))
 
@@ -142,12 +143,11 @@ def _read_text(path: Path, ended_lines: bool) -> str:
 
 def _json_values(text: str, name: str, field: str | None, advice: str) -> Iterator[tuple[str, Any]]:
     """Values one after another, however they are spread over lines. An array that is the whole file is unpacked."""
-    decoder = json.JSONDecoder(strict=False, parse_float=_Number, parse_constant=_constant)
     line, counted, end = 1, 0, 0
     while (start := _skip_space(text, end)) < len(text):
         line, counted, first = line + text.count("\n", counted, start), start, not end
         try:
-            value, end = decoder.raw_decode(text, start)
+            value, end = DECODER.raw_decode(text, start)
             if not (isinstance(value, dict | list) or END_OF_LINE.match(text, end)):  # as in a table's quoted cells
                 raise json.JSONDecodeError("Extra data", text, end)
         except json.JSONDecodeError as error:
@@ -171,7 +171,10 @@ def _constant(name: str) -> _Number | None:
     return None if name == "NaN" else _Number(name)
 
 
-def _as_written(value: Any) -> Any:
+DECODER = json.JSONDecoder(strict=False, parse_float=_Number, parse_constant=_constant)
+
+
+def as_written(value: Any) -> Any:
     """Where text is expected, a table's cell may hold a number or a truth value."""
     if isinstance(value, _Number):
         return value.text
@@ -263,7 +266,7 @@ def record_of(value: Any, field: str | None, ignore: Collection[str], where: str
 
 
 def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -> Record:
-    fields = {key: _as_written(item) if _plain(key) in PAIR_FIELDS else item for key, item in fields.items()}
+    fields = {key: as_written(item) if _plain(key) in PAIR_FIELDS else item for key, item in fields.items()}
     keys, left = {_plain(key): key for key in fields}, dict(fields)
 
     def take(*names: str) -> list[str | list[Message]]:
@@ -305,8 +308,8 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
         is_empty = not any(texts_in(left[key])) or (_plain(key) in TURNS_FIELDS and left[key] == "[]")
         if not (is_empty or is_label(_plain(key), left[key]) or _repeats(body, left, key)):
             raise Refused(
-                f"{where}: the text in the field {quote(key)} would not be trained on. Move it into the record's "
-                f"text or messages, or leave it out with --ignore {quote(key)}"
+                f"{where}: the text in the field {quote(key)} would not be trained on. Leave it out with "
+                f"--ignore {quote(key)}, or choose the fields to train on with `exactmerge records`"
             )
     if isinstance(body, str) and any(left.get(keys.get(name, "")) for name in (*ANSWER_FIELDS, *CHAT_FIELDS)):
         body = Flattened(body)
@@ -323,8 +326,8 @@ def is_figure(key: str, value: Any) -> bool:
 
 def unfollowed(key: str, where: str) -> Refused:
     return Refused(
-        f"{where}: the field {quote(key)} would be neither trained on nor followed. Move it into the record's "
-        f"text, or remove any records that it marks as bad and leave it out with --ignore {quote(key)}"
+        f"{where}: the field {quote(key)} would be neither trained on nor followed. Remove any records that it marks "
+        f"as bad, and leave it out with --ignore {quote(key)}"
     )
 
 
@@ -421,7 +424,8 @@ def _mark(value: Any) -> Any:
 
 def _lacks(wanted: str, fields: dict[str, Any], where: str) -> Refused:
     return Refused(
-        f"{where}: the record has no {wanted}. Its fields are {quote(list(fields))}; choose one with --field"
+        f"{where}: the record has no {wanted}. Its fields are {quote(list(fields))}; choose one with --field, or "
+        "several with `exactmerge records`"
     )
 
 
@@ -441,7 +445,7 @@ def _field(key: str, value: Any, ignore: Collection[str], where: str) -> str | l
         if isinstance(value, str):
             raise Refused(f"{where}: the field {quote(key)} holds a list as text that is not JSON; save it as JSON")
     return _content(
-        _history(value) if name == "history" else _as_written(value), ignore, where, f" in the field {quote(key)}"
+        _history(value) if name == "history" else as_written(value), ignore, where, f" in the field {quote(key)}"
     )
 
 
@@ -460,8 +464,8 @@ def _part_text(part: dict[str, Any], ignore: Collection[str], where: str) -> str
             raise unfollowed(key, where)
         if key != "text" and _plain(key) not in (*ignore, *MARKS) and any(prose_in({key: item})):
             raise Refused(
-                f"{where}: the text in {quote(key)}, within a message's content, would not be trained on. Move it "
-                f"into that part's 'text', or leave it out with --ignore {quote(key)}"
+                f"{where}: the text in {quote(key)}, within a message's content, would not be trained on. Leave it "
+                f"out with --ignore {quote(key)}"
             )
     return str(part["text"])
 
@@ -472,7 +476,7 @@ def _message(turn: Message, ignore: Collection[str], where: str) -> Message:
         if _plain(key) not in rest:
             rest[_plain(key)] = rest.pop(key)
     role = rest.pop("role" if "role" in rest else "from", None)
-    content = _as_written(rest.pop("content" if "content" in rest else "value", ""))
+    content = as_written(rest.pop("content" if "content" in rest else "value", ""))
     if "tool_calls" in rest:
         calls = parsed(rest["tool_calls"])
         rest["tool_calls"] = [calls] if calls and isinstance(calls, dict) else calls

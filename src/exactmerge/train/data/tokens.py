@@ -270,8 +270,8 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
         except Refused:
             return
         raise Refused(
-            f"{chat.where}: the model's chat template drops the field {quote(field)}. Move its text into a "
-            f"message's content, or leave it out with --ignore {quote(field)}"
+            f"{chat.where}: the model's chat template drops the field {quote(field)}. Leave it out "
+            f"with --ignore {quote(field)}"
         )
 
     if chat.tools:
@@ -280,7 +280,7 @@ def _check_whole(chat: Conversation, text: str, tokenizer: Any) -> None:
         if not all(_is_in(part.strip(), text) for part in TAG.split(message["content"])[::2]):
             raise Refused(
                 f"{chat.where}: the model's chat template drops content of message {number + 1}, whose role is "
-                f"{quote(message['role'], 30)}. Move that text to another message, or remove it"
+                f"{quote(message['role'], 30)}. Give that message another role, or remove it"
             )
         for field in _other_fields(message):
             messages = list(chat.messages)

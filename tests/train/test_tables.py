@@ -1,0 +1,156 @@
+"""`exactmerge records`."""
+
+import base64
+import datetime
+import gzip
+import json
+
+import openpyxl
+import pytest
+from transformers import AutoTokenizer
+
+from exactmerge import Refused
+from exactmerge.cli.main import run
+from exactmerge.train.data.records import read_records
+
+TABLE = 'MRN,Referral text,Dose,Department\n0071,"Süß, ""dry""\ncough",4.50,NA\n0072,=1+1 {Dose},007,None\n'
+PAIR = ("--prompt", "{Referral text} ({Dose})", "--answer", "Department")
+WANTED = [
+    {"prompt": 'Süß, "dry"\ncough (4.50)', "completion": "NA"},
+    {"prompt": "=1+1 {Dose} (007)", "completion": "None"},
+]
+CHAT = ("--role", "who", "--content", "said", "--roles", "Patient=user,nurse=assistant")
+
+
+def values(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+@pytest.fixture
+def convert(tmp_path, capsys):
+    """Gives the records, or the messages if the command is refused."""
+
+    def call(content, *options, name="export.csv"):
+        source, out = tmp_path / name, tmp_path / "out.jsonl"
+        out.unlink(missing_ok=True)
+        if content is not None:
+            source.write_bytes(content.encode() if isinstance(content, str) else content)
+        code = run(["records", str(source), "--out", str(out), *map(str, options)])
+        assert code == (0 if out.exists() else 3)
+        return capsys.readouterr().err if code else values(out)
+
+    return call
+
+
+@pytest.mark.parametrize(
+    "saved",
+    [
+        TABLE,
+        TABLE.replace("\n", "\r\n").encode("utf-8-sig"),
+        TABLE.replace(",", ";").replace("ß;", "ß,"),
+        TABLE.replace(",", "\t").replace("ß\t", "ß,").encode("utf-16"),
+        TABLE.replace("Referral text", " REFERRAL_TEXT "),
+        "Department\nPrinted on 4 March,,,\n\n" + TABLE.replace("NA\n", "NA\n,,,\n\n"),
+        TABLE.replace("NA\n", "NA,\n").replace("None\n", "None,\n"),
+        TABLE.replace("NA\n", "NA\n" + TABLE.partition("\n")[0] + "\n"),
+    ],
+)
+def test_a_table_gives_its_named_cells_as_written_however_it_was_saved(convert, saved):
+    assert convert(saved, *PAIR) == WANTED
+
+
+def test_an_encoding_or_a_column_is_never_guessed(convert):
+    assert "--encoding" in convert(TABLE.encode("cp1252"), *PAIR)
+    assert convert(TABLE.encode("cp1252"), *PAIR, "--encoding", "cp1252") == WANTED
+    assert "several columns headed 'Dose'" in convert(TABLE.replace("MRN", "Dose"), *PAIR)
+    assert "no column headed 'Ward'; its headings are ['MRN'" in convert(TABLE, "--text", "{Dose} {Ward}")
+    assert "0071" not in convert(TABLE.partition("\n")[2], *PAIR)
+
+
+@pytest.mark.parametrize("title", ["Note:,confidential", "Note,"])
+def test_a_title_is_not_taken_for_the_header(convert, title):
+    assert convert(f"{title}\nmrn,note\n71,cough\n", "--text", "note") == [{"text": "cough"}]
+
+
+def test_every_bad_row_is_listed_without_its_text(convert):
+    table = 'note,mrn,ward\ngood,1,A\nsecret, shifted,2,\n,3,A\nsecret,4\n"secret,5,A\n"secret",6,A\nfine,7,B\n'
+    told = convert(table, "--text", "note", "--label", "ward")
+    places = [line.split(", ")[1].partition(":")[0] for line in told.splitlines()[:-1]]
+    assert places == ["line 3", "line 4", "line 5", "lines 6 to 7"] and "secret" not in told
+    kept = convert(table, "--text", "note", "--label", "ward", "--skip-bad")
+    assert kept == [{"text": "good", "label": "A"}, {"text": "fine", "label": "B"}]
+
+
+def test_a_workbook_is_read_from_the_sheet_that_has_the_columns(convert, tmp_path):
+    book = openpyxl.Workbook()
+    book.active.append(["About this report"])
+    rows = [["Referrals"], [], ["Seen", "Age", "Dose", "Id"], [datetime.date(2026, 3, 4), 61, 0.1 + 0.2, "007"]]
+    for row in [*rows, [], [None, None, None, None, "stray"]]:
+        (book["March"] if "March" in book else book.create_sheet("March")).append(row)
+    book.save(tmp_path / "a.xlsx")
+    options = ("--text", "{seen} {age} {dose} {id}")
+    assert "a.xlsx, row 6:" in convert(None, *options, name="a.xlsx")
+    book.copy_worksheet(book["March"])
+    book.save(tmp_path / "a.xlsx")
+    assert "--sheet" in convert(None, *options, name="a.xlsx")
+    found = convert(None, *options, "--sheet", "march", "--skip-bad", name="a.xlsx")
+    assert found == [{"text": "2026-03-04 61 0.3 007"}]
+    assert "workbook" in convert((tmp_path / "a.xlsx").read_bytes()[:500], *options, name="a.xlsx")
+
+
+def test_nested_fields_are_found_and_no_object_is_written_whole(convert):
+    note = base64.b64encode("Müde".encode()).decode()
+    line = f'{{"subject": {{"id": "p1"}}, "note": [{{"text": "a"}}, {{"text": "b"}}], "v": 4.50, "data": "{note}"}}\n'
+    options = ("--prompt", r"{note[].text}\n{v}", "--answer", "{from_base64(data)}")
+    found = convert(gzip.compress(line.encode()), *options, name="a.ndjson.gz")
+    assert found == [{"prompt": "a\nb\n4.50", "completion": "Müde"}]
+    assert "holds an object" in convert(line, "--text", "subject", name="a.ndjson")
+    assert "'note[].txt' finds a value in no record" in convert(line, "--text", "{v} {note[].txt}", name="a.ndjson")
+    told = convert(f"{line[:30]}\n{line}{line.replace(note, '%')}", *options, name="a.ndjson")
+    assert "line 1: it is not valid JSON" in told and "line 3:" in told
+
+
+def test_rows_or_nested_turns_make_chats_that_train_reads(convert, tmp_path):
+    rows = "id,who,said\n1,patient,Hi\n2,patient,Ow\n1,Patient,It hurts\n1,NURSE,Rest\n2,porter,No\n2,nurse,Sit\n"
+    assert "line 6: the speaker 'porter' has no role" in convert(rows, *CHAT, "--chat", "id")
+    messages = [{"role": "user", "content": "Hi\n\nIt hurts"}, {"role": "assistant", "content": "Rest"}]
+    assert convert(rows, *CHAT, "--chat", "id", "--skip-bad") == [{"messages": messages}]
+    turns = [{"who": "patient", "said": "Hi\n\nIt hurts", "mrn": "7"}, {"who": "nurse", "said": "Rest"}]
+    convert(json.dumps([{"log": turns}]), *CHAT, "--turns", "log", "--system", "Be brief", name="a.json")
+    assert read_records(tmp_path / "out.jsonl")[0].messages == [{"role": "system", "content": "Be brief"}, *messages]
+
+
+def test_a_patient_stays_on_one_side_in_a_later_export(convert, tmp_path):
+    def sides(patients, width):
+        table = "mrn,note\n" + "".join(f"{each:0{width}},p{each}\n" for each in [*patients, *patients])
+        training = convert(table, "--text", "note", "--held-out", tmp_path / "test.jsonl", "--by", "mrn")
+        return [{each["text"] for each in side} for side in (training, values(tmp_path / "test.jsonl"))]
+
+    (training, held), (later, later_held) = sides(range(1, 501), 6), sides(range(900, 0, -1), 1)
+    assert len(training) + len(held) == 500 and 30 < len(held) < 70
+    assert training < later and held < later_held
+
+
+def test_the_table_is_never_overwritten_and_its_permissions_carry_over(convert, tmp_path):
+    (source := tmp_path / "a.jsonl").touch(0o600)
+    assert "different files" in convert('{"a": "b"}', "--text", "a", "--held-out", source, "--by", "a", name="a.jsonl")
+    assert convert(None, "--text", "a", name="a.jsonl") == [{"text": "b"}]
+    assert (tmp_path / "out.jsonl").stat().st_mode & 0o777 == 0o600
+
+
+def test_a_preview_has_the_models_template(tiny_model, tmp_path, capsys):
+    tokenizer = AutoTokenizer.from_pretrained(tiny_model())
+    tokenizer.add_tokens(["cough", "lungs", "user", "assistant"])
+    tokenizer.chat_template = "{% for it in messages %}{{ it.role }} {{ it.content }} <end> {% endfor %}"
+    tokenizer.save_pretrained(tmp_path)
+    (tmp_path / "a.csv").write_text("q,a\ncough,lungs\n")
+    assert run(["records", str(tmp_path / "a.csv"), "--prompt", "q", "--answer", "a", "--base", str(tmp_path)]) == 0
+    assert "user cough <end> assistant lungs <end>" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("value", ["A1234", 1234])
+def test_no_refusal_advises_training_on_an_id(tmp_path, value):
+    (file := tmp_path / "a.jsonl").write_text(json.dumps({"text": "cough", "mrn": value}))
+    with pytest.raises(Refused, match="--ignore 'mrn'") as refusal:
+        read_records(file)
+    assert " move " not in str(refusal.value).lower()
