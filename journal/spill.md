@@ -92,7 +92,8 @@ Entries are drawn in proportion to `y^2 + w^2 / 2` plus a typical squared unit, 
 The multiples are chosen on the clock, from the sizes of the lag and the head. Float32's rounding of the tail, a pulled `B` and the residual's rounding at the fold go into an allowance, as before.
 
 A short round takes about 36,000 draws and a long one 60,000, of the 80,000 to 110,000 that are kept. A grid from an earlier release leaves less room and takes up to 94,000, so it gets 1.6 times as many.
-If they run out, the tile is finished at once. Two nodes can therefore choose differently near the limit, and the first result wins.
+A node's sums could push baselines out of its memory, which put a dense read back on the clock. So sums now wait for each other first, while baselines take up to a sixth of that memory.
+If the draws run out, the tile is finished at once. Two nodes can therefore choose differently near the limit, and the first result wins.
 
 The tests check that the terms add up to the errors of the starts that sites make, that no term is over its bound, that the known parts cancel, and that each batch is drawn by the bounds.
 About 4,000 rounds of random harsh histories gave no deferred start over a unit off.

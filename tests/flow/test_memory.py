@@ -1,5 +1,6 @@
 """A node's plan for its memory, and the caches that keep to it."""
 
+import asyncio
 from functools import partial
 from itertools import product
 from types import SimpleNamespace
@@ -183,3 +184,23 @@ def test_a_cache_forgets_the_least_recent_by_size_and_keeps_a_few_of_any_size():
 def test_a_node_has_buffers_for_twice_its_share_of_the_sites_of_a_wide_model():
     wide = Layout(tensors=(), files=(), matrices=(Matrix("key", "module", "linear", "BF16", 21504, 5376),) * 250)
     assert 2 * 5000 / 96 * buffer_bytes(wide, 178_000_000) < MemoryPlan(16 << 30).transfers
+
+
+async def test_sums_wait_for_each_other_sooner_than_take_the_baselines_memory():
+    sums, recalled, order = SumMemory(600), [], []
+
+    def lend(number):
+        give_back = sums.lend(Urgency.BASELINES, 50, lambda: (recalled.append(number), give_back()))
+
+    async def merge(size):
+        async with sums.reserve(size, lambda: Urgency.CLOSED):
+            order.append((size, recalled.copy()))
+            await asyncio.sleep(0)
+
+    for number in range(3):
+        lend(number)
+    await asyncio.gather(merge(240), merge(241), merge(242))
+    await merge(550)
+    await merge(600)
+    # The third baseline is beyond their share. The others go only for work that could never fit beside them.
+    assert order == [(240, []), (241, [2]), (242, [2]), (550, [2, 1]), (600, [2, 1, 0])]

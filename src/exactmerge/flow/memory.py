@@ -23,6 +23,7 @@ SHARES = {"cache": 4, "bases": 2, "documents": 1, "forms": 1, "archives": 2, "he
 MERGING_PARTS = PARTS - sum(SHARES.values())
 AMPLE_BUFFER_BYTES = 6144 * MIB  # No shard is refused that leaves so much for caches and transfers.
 FINISHING_IN = 4  # One part in so many of the rest is for finishing.
+BASELINES_IN = 6  # Baselines are spared up to one part in so many of the memory for sums.
 STORED_PER_WEIGHT = 3  # bytes that a residual and its grid usually take
 OUTLINE_PER_SIDE = 3200  # bytes for each row and column while a head is chosen, whatever its rank
 COPIES_PER_SIDE = 2048  # likewise if the matrix is not cut, and so has no outline: copies of what is stacked
@@ -221,7 +222,8 @@ class Urgency(IntEnum):
     """Of work that holds memory, from the least. Whatever gives way can be done again later."""
 
     EARLY = auto()  # the previous version, read ahead
-    HEADS = auto()  # beyond their own share, and baselines
+    BASELINES = auto()  # as far as they are not `spared`
+    HEADS = auto()  # beyond their own share
     OPEN_REPEAT = auto()
     OPEN = auto()  # The round is open, or waits for a fold or for lost data.
     KEPT_SUMS = auto()  # for a fold that has yet to begin
@@ -234,6 +236,19 @@ class Urgency(IntEnum):
 class Reservation(NamedTuple):
     size: int
     urgency: int
+
+
+def spared(held: Mapping[K, Reservation], size: int, total: int) -> set[K]:
+    """The baselines that work of this size must leave alone, since it can wait for other work to end instead.
+
+    To draw a baseline again takes a read of thirty times its bytes, and after the close the sites wait for that.
+    """
+    room, kept = min(total // BASELINES_IN, total - size), set[K]()
+    for key, other in held.items():
+        if other.urgency == Urgency.BASELINES and other.size <= room:
+            room -= other.size
+            kept.add(key)
+    return kept
 
 
 def evictions(held: Mapping[K, Reservation], lacking: Reservation) -> list[K]:

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from typing import Any, cast
 
-from exactmerge.flow.memory import Reservation, Urgency, evictions
+from exactmerge.flow.memory import Reservation, Urgency, evictions, spared
 from exactmerge.server.asyncio_tools import Signal
 
 
@@ -21,14 +21,14 @@ class SumMemory:
     """Work that is no larger than the `spare` may use that too, so a small model does not wait for a large one."""
 
     def __init__(self, total: int, spare: int = 0) -> None:
-        self.free, self._spare, self._released = total, spare, Signal()
+        self.free, self._total, self._spare, self._released = total, total, spare, Signal()
         self._held: dict[_Holder, None] = {}
 
     @asynccontextmanager
     async def reserve(self, size: int, urgency: Callable[[], int]) -> AsyncIterator[None]:
         """The calling task is cancelled if more urgent work needs its room."""
         while (short := self._lack(size)) > 0:
-            self._evict(Reservation(short, urgency()))
+            self._evict(Reservation(short, urgency()), size)
             if self._lack(size) > 0:
                 await self._released.wait(1.0)  # Urgency changes with no signal.
         give_back = self._hold(_Holder(size, urgency, cast("asyncio.Task[Any]", asyncio.current_task()).cancel))
@@ -40,13 +40,16 @@ class SumMemory:
     def lend(self, urgency: int, size: int, recall: Callable[[], object]) -> Callable[[], None] | None:
         """For a cache, if so much is free or less urgent. Returns what gives it back, as `recall` must at once."""
         has_room = size <= self.free or (
-            urgency > Urgency.EARLY and self._evict(Reservation(size - self.free, urgency))
+            urgency > Urgency.EARLY and self._evict(Reservation(size - self.free, urgency), size)
         )
         return self._hold(_Holder(size, lambda: urgency, recall)) if has_room else None
 
-    def _evict(self, lacking: Reservation) -> bool:
+    def _evict(self, lacking: Reservation, size: int) -> bool:
         """Whether enough will give way."""
-        giving_way = evictions({holder: Reservation(holder.size, holder.urgency()) for holder in self._held}, lacking)
+        held = {holder: Reservation(holder.size, holder.urgency()) for holder in self._held}
+        for holder in spared(held, size, self._total):
+            del held[holder]
+        giving_way = evictions(held, lacking)
         for holder in giving_way:
             holder.recall()
         return bool(giving_way)

@@ -55,7 +55,7 @@ class Tools:
         self.sums = SumMemory(memory.sums, memory.spare)
         self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS))
         self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.KEPT_SUMS)  # of deferred shards
-        self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.HEADS)
+        self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.BASELINES)
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)
         self.results = Budget(max(LANES, 2 * cores), "results", spare=LANES // 2)  # in flight
         self.fold_writes = Budget(FOLD_WRITE_BYTES, "writes of folds")
