@@ -161,3 +161,13 @@ def test_every_machine_gets_the_floors_of_the_servers(tmp_path):
 def test_options_that_cannot_work_are_refused_before_anything_starts(options, cause, capsys):
     assert run(["bench", *options.split()]) == 3
     assert cause in capsys.readouterr().err
+
+
+def test_sites_that_sat_out_the_warm_up_begin_as_if_they_had_fetched_ahead(tmp_path):
+    model = "--shapes 2048x1152 --age 100 --residual 6e-5 --upload-tolerance 0.3"
+    sites = "--sites 24 --pulls 0 --links clinic --scale 0.01 --rank 16"
+    last = json.loads(finish(start(*model.split(), *sites.split(), "--json", "--out", tmp_path)))["rounds"][-1]
+    loads = json.loads((tmp_path / "round-2.json").read_text())["loads"]
+    (size,) = {run["received_bytes"] for load in loads for run in load["sites"]}
+    assert size == last["update_bytes"] - last["result_bytes"]["grid"]
+    assert last["breakdown"]["ends"]["fetch ahead"]["last_s"] > last["breakdown"]["ends"]["merge"]["last_s"]

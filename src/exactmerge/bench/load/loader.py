@@ -4,7 +4,6 @@ import asyncio
 import gc
 import sys
 import time
-from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import lru_cache, partial
@@ -26,7 +25,7 @@ from exactmerge.bench.records import Findings, Load, Rows, Setup, SiteRun, Versi
 from exactmerge.client.http.download import together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.uploading import HOLD_S, Body
-from exactmerge.client.http.versions import Version, get_exact, get_version
+from exactmerge.client.http.versions import Version, get_exact, get_expected, get_version
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.formats.upload import Cover
 
@@ -59,7 +58,7 @@ class Loader:
         self._matrices = [matrix for shard in self._shards for matrix in shard.heads]
         self._blank_uploads = lru_cache(maxsize=1)(blank_uploads)
         self._longest_stall_s = self._behind_s = 0.0
-        self._fetched = defaultdict[int, Fetched](Fetched)  # by site
+        self._fetched: dict[int, Fetched] = {}  # by site
 
     async def attend(self, link: Link) -> None:
         if self._setup.draft:
@@ -122,6 +121,7 @@ class Loader:
             plan.cuts(seed, training.round),
             plan.repeats(seed, training.round),
         )
+        await self._catch_up(covers.keys() - self._fetched.keys(), version)
         sites, others_done = [], asyncio.Event()
         for site in () if plan.real else covers:
             # New connections each round, as a site has after training for minutes.
@@ -139,6 +139,12 @@ class Loader:
         with held_to(self._cores):
             link.send(expected.tobytes())
             await self._play(link, sites, uploads, plan.delays_s(seed, training.round), others_done)
+
+    async def _catch_up(self, sites: set[int], start: Version) -> None:
+        """Sites that did not play the last round begin as if they had, and had then fetched ahead."""
+        expected = await get_expected(self._admin, start) if sites else None
+        hashes = {span.hash for span in expected.update_spans()} if expected else set()
+        self._fetched |= {site: Fetched(start.digest, set(hashes)) for site in sites}
 
     def _train(self, training: Training, covers: Mapping[int, Cover], heads: list[Head]) -> tuple[Uploads, Array]:
         if self._plan.code_ahead:
