@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every figure so far was for a round that moves the residual by 1e-5, in RMS. We had never measured that number. So 8 sites trained the last two layers of
+Every figure so far was for a round that moves the residual by 1e-5, in RMS. We had never measured that number. So [8 sites trained](size-of-a-round.md) the last two layers of
 pythia-410m on eight kinds of text, at rank 16 and with the default recipe, and the product's own functions made each head and residual. 1e-5 is what 50 steps give.
 
 | Steps | The mean update | The residual's move | The patch, bits a weight |

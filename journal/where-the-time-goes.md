@@ -69,7 +69,7 @@ So it was not their own work. In that phase the nodes' cores were 69% busy, 13% 
 A lock that is held 71% of the time makes threads queue while cores idle. Those two things, the products and the lock, are what a node has to do less of.
 
 **The national merge was late sums.** The median node's sums ended 27 s after the close, and the last one's 41 s. Its results then took only 4 to 7 s more.
-The last node had no more stolen time than the others, and had used the same CPU. The two nodes that lost most to their host ended first: they had been given less to do.
+The last node had no more stolen time than the others, and had used the same CPU. The two nodes that lost most to their host ended first, on a third less CPU.
 
 **The national downloads had almost no tail, and were slow for all.** A site waited as long again as its link needed. A node sent 326 MB/s, where plain TCP gave 754,
 with half of its cores busy and a third idle. Nodes were so late to answer each other that the status called up to five of them down.
@@ -80,7 +80,36 @@ An empty node took the lost one's place in the last seconds of the downloads.
 **The pilot has no tail. It is its disk.** The merge wrote 24 GB, scaled, and waited for the disk for 78% of its 285 s. The uploads and downloads ran within 8% of their links.
 In the warm-up, those writes also kept the ledger's member on the same disk from answering, again and again. The merge recorded its results at a later try. A disk that is eight times slower stalls for eight times as long, so the target's may be spared.
 
+A pilot's long round was stopped with 2 of its 28 matrices left, 306 s after its close. Its uploads had taken the same 58 s.
+
 ## What follows
 
 - A pilot's machines are busy, with a write that no site needs. No tuning passes 227 s; [publishing before the dense work](fold.md) lowers the limit to about 60.
 - The national nodes are busy too, in the uploads. Taking the patch off the clock can save most of the 125 s of downloads, but not the 233 s before them. On such machines those need fewer CPU seconds and less of the lock for each upload.
+
+## A first look at the fold
+
+The same 16 servers then ran the first commit that defers dense work, with synthetic sites only. The machines' time ran out before the report, so these are from the log, and ready and the check of exactness are missing.
+
+| | 0.8.0 | With the fold |
+|---|---|---|
+| The last receipt | 188 s | 159 s |
+| The publish | 233 s | 205 s |
+| The last site has fetched ahead | | 361 s |
+
+The merge was no shorter. Three things went wrong that had not shown on one machine:
+
+- Four nodes failed more than once to record results and folds, because "the ledger kept changing under this request".
+- Within 30 s of the publish, 15 nodes had no room on their disks of 25 GB, and some had none for 100 s. The uploads now stay until the fold has ended.
+- Nodes summed shards again for their fold 23 times, though no node was lost.
+
+Two earlier tries failed. In the first, a real site would not fetch ahead without 17.5 GB free, for about 4 GB of grids. In the second, the benchmark's 4,980 sites that had sat out the warm-up
+fetched its whole grid beside their uploads. That was our mistake, and it showed a hard case: **only 538 uploads were in after 137 s**, against 4,700 without it. Nodes give a fetch ahead no lower priority than an upload.
+
+The pilot's slice gave no figure. Four of its sites shared 16 GiB, each worked out 2 GB of changes ahead, and the kernel ended one.
+
+## What is left to measure
+
+- Both slices with the fold, for both lengths of round, in turns with 0.8.0 on one cluster.
+- The whole pilot, on a machine with 115 GB of free disk.
+- The whole national model. A real site of it needs 51 GB of memory for its weights, so on small machines it can be timed only until the sites hold the bytes.

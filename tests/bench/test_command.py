@@ -163,11 +163,9 @@ def test_options_that_cannot_work_are_refused_before_anything_starts(options, ca
     assert cause in capsys.readouterr().err
 
 
-def test_sites_that_sat_out_the_warm_up_begin_as_if_they_had_fetched_ahead(tmp_path):
-    model = "--shapes 2048x1152 --age 100 --residual 6e-5 --upload-tolerance 0.3"
-    sites = "--sites 24 --pulls 0 --links clinic --scale 0.01 --rank 16"
-    last = json.loads(finish(start(*model.split(), *sites.split(), "--json", "--out", tmp_path)))["rounds"][-1]
-    loads = json.loads((tmp_path / "round-2.json").read_text())["loads"]
-    (size,) = {run["received_bytes"] for load in loads for run in load["sites"]}
-    assert size == last["update_bytes"] - last["result_bytes"]["grid"]
-    assert last["breakdown"]["ends"]["fetch ahead"]["last_s"] > last["breakdown"]["ends"]["merge"]["last_s"]
+def test_work_that_a_round_leaves_for_later_is_reported_apart():
+    options = "--shapes 2048x1152 --age 100 --upload-tolerance 0.3 --sites 24 --pulls 0 --rank 8 --json"
+    last = json.loads(finish(start(*options.split())))["rounds"][-1]
+    ends, on_the_clock, in_all = (last["breakdown"][name] for name in ("ends", "on_the_clock", "in_all"))
+    assert ends["merge"]["last_s"] < min(ends["fold"]["last_s"], ends["fetch ahead"]["half_s"])
+    assert on_the_clock["site_bytes"] == last["update_bytes"] - last["result_bytes"]["grid"] < in_all["site_bytes"]
