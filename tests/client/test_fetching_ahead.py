@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 from exactmerge import ExactMergeError, Site
-from exactmerge.client.site.pull import ready, rebuilding
+from exactmerge.client.site.pull import ready, rebuilding, space
 from tests.client.federation import contents
 from tests.drivers.folded import USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
@@ -271,6 +271,15 @@ def test_nothing_is_fetched_ahead_into_the_room_that_the_next_pull_needs(model):
     ):
         site.fetch_ahead()
     assert site.workspace.pieces.names() == names
+
+
+def test_a_trainer_keeps_no_room_for_folders(model):
+    trainer = Trainer(idle(model.site(folder="trainer")))
+    trainer.take()
+    del trainer.site._ahead.begin
+    free = space.pull_bytes(layout := trainer.version.layout, is_first=False) + space.grid_bytes(layout)
+    with mock.patch.object(shutil, "disk_usage", lambda _: SimpleNamespace(free=free)):
+        assert trainer.site.fetch_ahead()
 
 
 def command(model, *words):

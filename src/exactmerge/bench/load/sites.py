@@ -12,7 +12,7 @@ from exactmerge.bench.load.uploads import Upload
 from exactmerge.bench.meeting import sleep_until
 from exactmerge.bench.plan import Plan
 from exactmerge.bench.records import Ahead, Call, CallKind, Outcome, SiteRun, VersionId
-from exactmerge.client.http.download import Span, download
+from exactmerge.client.http.download import LANES_AHEAD, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.client.http.versions import Version, get_expected, get_latest, get_version, wait_for_version
@@ -97,7 +97,7 @@ class LoadSite:
 
         with suppress(ExactMergeError):  # The next download then has the rest.
             if not self.run.dense and (expected := await get_expected(self._transport, start)):
-                await download(self._transport, expected.update_spans(), receive, self._plan.lanes)
+                await download(self._transport, expected.update_spans(), receive, LANES_AHEAD)
             self._fetched.after = start.digest
         return size
 

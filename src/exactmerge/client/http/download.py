@@ -20,6 +20,7 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.limits import MIB
 
 LANES = 4
+LANES_AHEAD = 1  # A busy node shares itself among its connections, and uploads may be waiting beside these.
 LANE_BYTES = MIB // 4  # Fewer come sooner on a connection that is open than a further one could shake hands.
 RUN_BYTES, LONGEST_RUN_BYTES = 4 * MIB, 16 * MIB
 RUNS_LEFT = 16  # A request longer than RUN_BYTES is at most one in this many of the bytes still to ask for.

@@ -13,7 +13,7 @@ from typing import Protocol
 
 from exactmerge.arithmetic.types import Head
 from exactmerge.client.files import need_space
-from exactmerge.client.http.download import Progress, Span, download, together
+from exactmerge.client.http.download import LANES, LANES_AHEAD, Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
 from exactmerge.client.site.pull.catchup import Ways, plan
@@ -28,7 +28,7 @@ from exactmerge.client.site.pull.pieces import (
     origin_name,
 )
 from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
-from exactmerge.client.site.pull.space import grid_bytes, pull_bytes
+from exactmerge.client.site.pull.space import grid_bytes, pull_bytes, round_bytes
 from exactmerge.client.workers import Budget, shard_threads, workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
@@ -167,7 +167,8 @@ class Pull:
         needed = sum(span.size for span in missing)
         needed += sum(self._chain[0].spans("base")[span.item].size // 2 for span in missing if span.kind == "grid")
         if self._ahead:  # It keeps a second set of grids, and must leave the room that the push and the pull need.
-            needed += pull_bytes(self._layout, is_first=False) + grid_bytes(self._layout)
+            needed += grid_bytes(self._layout)
+            needed += round_bytes(self._layout) if self._output else pull_bytes(self._layout, is_first=False)
         elif self._output and with_output:
             needed = max(needed + self._output.size, pull_bytes(self._layout, is_first=is_new))
         need_space(self._pieces.folder, needed, "this pull")
@@ -231,7 +232,7 @@ class Pull:
         chunks = [self._fixed[chunk] for chunk in sorted(self._chunks_left)]
         total = sum(size_of(shard) for _, shards in parts for shard in shards) + sum(span.size for span in chunks)
         with bars("download", sum(span.size for span in missing)) as fetching, bars("unpack", total) as building:
-            fetched = download(self._transport, arrivals, receive, progress=fetching)
+            fetched = download(self._transport, arrivals, receive, LANES_AHEAD if self._ahead else LANES, fetching)
             await together([fetched, *map(chunk, chunks), *starmap(part, parts)])
 
     def _finish_chunk(self, span: Span) -> None:
