@@ -45,7 +45,7 @@ TABLE = [
     ({"owner"}, "PATCH M/settings, PATCH M/sites/{site}/settings"),
     ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
     ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
-    ({"auditor", "owner"}, "POST /v1/backup/done"),
+    ({"auditor", "owner"}, "POST /v1/backup/done, GET /v1/backup/folds/{model}/{version}"),
     ({"owner"}, "POST M/takeover"),
     ({"owner"}, "DELETE M/sites/{site}"),
     ({"owner"}, "POST /v1/restore/log, POST /v1/restore/admins"),

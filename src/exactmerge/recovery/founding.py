@@ -52,7 +52,7 @@ class NewLedger(Protocol):
 def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, accepts_exposure: bool = False) -> View:
     """`new` has the ledger's id, and stands in for the cluster if the candidate names none."""
     old, is_lossless = chosen.view, survey.is_lossless(chosen)
-    view = View.of(Snapshot(old.revision, [] if chosen.is_snapshot else list(_inherited(old))))
+    view = survey.folded(View.of(Snapshot(old.revision, [] if chosen.is_snapshot else list(_inherited(old)))), chosen)
 
     def apply(transaction: Transaction | None) -> None:
         puts = [write for write in transaction.writes if isinstance(write, Put)] if transaction else []

@@ -1,9 +1,10 @@
 """A volume is written anew as it grows, and a version's receipts at an erasure. The earlier blob is then deleted.
 
-So an older candidate names blobs that are gone, while their successors have all that it needs. Others have expired.
+Likewise a version's fold takes the place of its uploads and its parent. So an older candidate names blobs that are
+gone, while their successors have all that it needs. Others have expired.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -11,8 +12,8 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds.archive import backup
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.state import books, key_of
-from exactmerge.rounds.state.facts import BlobId, Volume
-from exactmerge.rounds.state.ledger import Change, Delete, Put
+from exactmerge.rounds.state.facts import BlobId, Version, Volume
+from exactmerge.rounds.state.ledger import Change, Delete, Put, Snapshot
 from exactmerge.rounds.state.view import Model, View
 
 
@@ -51,18 +52,66 @@ def _successors(view: View, later: View) -> Iterator[tuple[BlobId, BlobId, Put]]
             start = replace(own, round=grown.round, hash=grown.hash, size=grown.size)
             yield books.blob_of(view, title, own), books.blob_of(later, title, grown), Put(key, encode(start))
     for model, number in _with_other_receipts(view, later):
-        theirs = later.models[model.name]
-        fact = Put(key_of.version(model.name, number), encode(theirs.versions[number]))
+        theirs, kept = later.models[model.name], model.versions[number]
+        renamed = replace(theirs.versions[number], unfolded=kept.unfolded, fold=kept.fold)  # Folds have other blobs.
+        fact = Put(key_of.version(model.name, number), encode(renamed))
         yield model.version_blob(number), theirs.version_blob(number), fact
 
 
 def _with_other_receipts(view: View, later: View) -> Iterator[tuple[Model, int]]:
-    """The versions that an erasure has changed. The manifest identifies one, also after a deletion and a restore."""
-    for name, model in view.models.items():
-        if (theirs := later.models.get(name)) and theirs.round.model_id == model.round.model_id:
-            for number, version in model.versions.items():
-                if (same := theirs.versions.get(number)) and same.manifest == version.manifest and same.moved_to:
-                    yield model, number
+    """The versions that an erasure has changed."""
+    for model in view.models.values():
+        for number in model.versions:
+            if (same := _same_version(model, number, later)) and same.moved_to:
+                yield model, number
+
+
+def _same_version(model: Model, number: int, later: View) -> Version | None:
+    """The manifest identifies one, also after a deletion and a restore."""
+    theirs = later.models.get(model.name)
+    same = theirs.versions.get(number) if theirs and theirs.id == model.id else None
+    return same if same and same.manifest == model.versions[number].manifest else None
+
+
+def _pieces(view: View, model: Model, number: int) -> set[BlobId]:
+    return {blob for blob, copies in view.blobs_of(model).items() if (blob.round, copies.kind) == (number, "version")}
+
+
+def _ended_fold(view: View, model: Model, later: View, present: Container[str]) -> Iterator[Change]:
+    """Takes the fold that `later` has ended, unless a file of it is missing and the fold can still be repeated."""
+    number, key = model.version, key_of.version(model.name, model.version)
+    if not (same := _same_version(model, number, later)) or not same.fold:
+        return
+    own, theirs = _pieces(view, model, number), _pieces(later, model, number)
+    inputs = (*folding_uploads(view, model), *_pieces(view, model, number - 1))
+    if any(str(blob) not in present for blob in theirs - own) and all(blob in later.blobs for blob in inputs):
+        return
+    yield Change(key, encode(replace(model.versions[number], unfolded={}, fold=same.fold)), view.revision_of(key))
+    yield from (Change(key_of.fold(model.name, shard), None, view.revision) for shard in model.folds)
+    unused = {model.blob(each.blob, number) for each in model.folds.values()} - theirs
+    yield from (Change(blob.key("version"), None, view.revision) for blob in unused)
+    yield from (Change(blob.key("version"), encode(later.blobs[blob]), view.revision) for blob in sorted(theirs - own))
+
+
+def with_ended_folds(view: View, laters: Iterable[View], present: Container[str]) -> View:
+    """The view, or a copy of it in which the folds have ended that have in these later ones."""
+    if any(model.is_folding for model in view.models.values()):
+        view = View.of(Snapshot(view.revision, list(view.raw.values())))
+        for later in laters:
+            under_way = (model for model in view.models.values() if model.is_folding)
+            view.apply([change for model in under_way for change in _ended_fold(view, model, later, present)])
+    return view
+
+
+def folding_uploads(view: View, model: Model) -> set[BlobId]:
+    """Those that the fold under way sums."""
+    aside = {entry.upload for site, entry in model.entries.items() if model.is_set_aside(site)}
+    return {
+        blob
+        for blob, copies in view.blobs_of(model).items()
+        if model.is_folding and (blob.round, copies.kind) == (model.version, "upload")
+        if not (copies.set_aside or blob.hash in aside)
+    }
 
 
 def changes(view: View, later: View, present: Container[str]) -> Iterator[Change]:
@@ -80,12 +129,14 @@ def let_go(view: View, later: View) -> Iterator[Delete]:
     """The uploads to published rounds that `later` has deleted on purpose. They would pass for lost.
 
     One goes even if a node still has it: it may have been erased, and its receipt then no longer names the site.
+    Those stay that a fold is still to sum, since nothing else has that version's weights.
     """
+    needed = {blob for model in view.models.values() for blob in folding_uploads(view, model)}
     published = {view.models[name].round.model_id: view.models[name].version for name in _continued(view, later)}
     erased_in = {(model.round.model_id, number) for model, number in _with_other_receipts(view, later)}
     for blob, copies in view.blobs.items():
         is_over = blob.round <= published.get(blob.model_id, -1) or (blob.model_id, blob.round) in erased_in
-        if copies.kind == "upload" and is_over and blob not in later.blobs:
+        if copies.kind == "upload" and is_over and blob not in later.blobs and blob not in needed:
             yield Delete(blob.key("upload"))
 
 

@@ -14,7 +14,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
-from exactmerge.recovery.rewritten import expired, superseded
+from exactmerge.recovery.rewritten import expired, folding_uploads, superseded, with_ended_folds
 from exactmerge.rounds.archive.migration import OldWitness
 from exactmerge.rounds.archive.witness import Witness
 from exactmerge.rounds.review.obstacles import listed
@@ -199,6 +199,10 @@ class Survey:
         whole = (other for other in self.candidates if other.is_whole and position != NOWHERE)
         return _ends(other for other in whole if other.view.lineage.includes(position))
 
+    def folded(self, view: View, candidate: Candidate) -> View:
+        """A view of the candidate's, with the folds that later histories have ended."""
+        return with_ended_folds(view, (later.view for later in self.later_than(candidate)), self.blobs)
+
     def expired(self, view: View, later: Candidate) -> list[tuple[Model, int]]:
         """The versions that a ledger from this view drops. A node that did not answer may have all their files."""
         return [] if self.unreachable_nodes else list(expired(view, later.view, self.blobs))
@@ -297,6 +301,7 @@ class Survey:
         for node, seen in (self.witnesses | self.heard).items():
             if seen.ledger and not any(seen.is_settled_by(other.view) for other in self.candidates):
                 losses.append(f"the last writes that node {node} saw, which no candidate has")
+        view = self.folded(view, candidate)
         for later in self.later_than(candidate):
             gone = self.expired(view, later)
             for name in sorted({model.name for model, _ in gone}):
@@ -347,6 +352,7 @@ def _needed_blobs(view: View) -> Iterator[str]:
     yield from (str(blob) for blob, copies in view.blobs.items() if copies.kind == "records")
     for model in view.models.values():
         yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
+        yield from map(str, folding_uploads(view, model))
         for blob, copies in view.blobs.items():
             if blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions:
                 yield str(blob)

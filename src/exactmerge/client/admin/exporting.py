@@ -129,9 +129,11 @@ def export(
         merged = client.run(last_merged(client.transport, wanted))
         exact = client.run(get_exact(client.transport, wanted))
         writer = LoraWriter(origin.layout, rank, code) if rank else None
-        job = (
-            LoraExport(origin, first, exact, writer, is_site) if writer else Export(origin, first, exact, code, adapter)
-        )
+        job: Export | LoraExport
+        if writer:
+            job = LoraExport(origin, first, exact, writer, wanted if is_site else None)
+        else:
+            job = Export(origin, first, exact, code, adapter)
         with replacing(folder, wanted) as draft, client.progress_bar("export", job.download_bytes) as bar:
             client.run(job.write(client.transport, draft, folder, bar))
             configs = draft / (CONFIGS if writer else BASE if adapter else "")
@@ -145,11 +147,16 @@ def export(
 class LoraExport:
     """Fetches none of the original weights but those that the adapter holds."""
 
-    def __init__(self, origin: Origin, first: Version, version: Version, writer: LoraWriter, is_site: bool) -> None:
+    def __init__(
+        self, origin: Origin, first: Version, exact: Version, writer: LoraWriter, pulled: Version | None
+    ) -> None:
+        """A site gives the version as it is `pulled` too, since it may read no residual."""
         self._layout, self._writer, chunks = origin.layout, writer, origin.layout.fixed_chunks()
         self._spans = [span for span in fixed_spans(origin) if writer.needs_chunk(chunks[span.item])]
-        spans_of = pulled_spans if is_site else shard_spans
-        self._spans += spans_of(self._layout, first, version, writer.needs_original)
+        if pulled:
+            self._spans += pulled_spans(self._layout, first, pulled, exact, writer.needs_original)
+        else:
+            self._spans += shard_spans(self._layout, first, exact, writer.needs_original)
         self.download_bytes = sum(span.size for span in self._spans)
 
     async def write(self, transport: Transport, folder: Path, final: Path, progress: Progress | None) -> None:

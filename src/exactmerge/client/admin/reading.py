@@ -12,14 +12,14 @@ import numpy as np
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.strips import Residual
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head, Spill
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.download import LANES, Progress, Span, download
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.versions import Version
 from exactmerge.client.workers import Scratch, jobs_at_once, useful_threads, workers
 from exactmerge.codec.residual import open_residual
-from exactmerge.codec.shard import bases_in, by_tile, grid_of, heads_in
+from exactmerge.codec.shard import bases_in, by_tile, grid_of, heads_in, spill_bases_in, spills_in
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
@@ -58,12 +58,26 @@ def shard_spans(layout: Layout, first: Version, version: Version, with_original:
     return [span for span in spans if span.size]
 
 
-def pulled_spans(layout: Layout, first: Version, version: Version, with_original: Callable[[int], bool]) -> list[Span]:
-    """The same from the pieces that a site may read: a grid, or else a dense base, stands for each residual."""
+def pulled_spans(
+    layout: Layout, first: Version, published: Version, exact: Version, with_original: Callable[[int], bool]
+) -> list[Span]:
+    """The same from the pieces that a site may read: a grid, or else a dense base, stands for each residual.
+
+    A fold may leave a tile without a grid. Unless the manifest rules that out, the start's grid and spill stand in.
+    """
     spans = []
+    folded = exact.manifest.shards
+    with_start = {
+        shard.number
+        for shard in layout.shards
+        if published.manifest.shards[shard.number].deferred
+        and (len(shard.tiles) > 1 or not folded[shard.number].grid.size)
+    }
+    with_start |= {layout.head_shard(layout.shards[number].matrices.start).number for number in with_start}
     for shard in layout.shards:
+        version = published if shard.number in with_start else exact
         original, base = first.spans("base")[shard.number], version.spans("base")[shard.number]
-        spans += [version.spans("head")[shard.number], version.spans("grid")[shard.number]]
+        spans += [version.spans(kind)[shard.number] for kind in ("head", "grid", "spill")]
         if base.hash != original.hash:
             spans += [original, base._replace(kind="dense")]
         elif any(map(with_original, shard.matrices)):
@@ -71,9 +85,11 @@ def pulled_spans(layout: Layout, first: Version, version: Version, with_original
     return [span for span in spans if span.size]
 
 
-def _pulled_residual(tile: Tile, grid: Buffer, dense: Array | None, original: Array | None) -> Float64Matrix:
+def _pulled_residual(
+    tile: Tile, grid: Buffer, spill: Spill | None, dense: Array | None, original: Array | None
+) -> Float64Matrix:
     shared = Shared(np.zeros(tile.shape, np.float32), grid_of(grid, tile))
-    residual = fold_tail(shared, None, 0, shared.base.dtype, tile.number).astype(np.float64)
+    residual = fold_tail(shared, None, 0, shared.base.dtype, tile.number, spill=spill).astype(np.float64)
     if dense is not None and original is not None:
         residual += dense
         residual -= original
@@ -83,8 +99,13 @@ def _pulled_residual(tile: Tile, grid: Buffer, dense: Array | None, original: Ar
 class _Heads:
     """A head piece. The first thread that needs it decodes it for all."""
 
-    def __init__(self, data: Buffer, shard: Shard) -> None:
+    def __init__(self, data: Buffer, spill: Buffer, shard: Shard) -> None:
         self._coded, self._lock, self._heads = (data, shard), threading.Lock(), dict[int, Head]()
+        self._spill = spill
+
+    def basis(self) -> Array:
+        """Of the spills of a matrix that is cut."""
+        return spill_bases_in(self._spill, self._coded[1])[0]
 
     def of(self, matrix: int) -> Head:
         with self._lock:
@@ -110,7 +131,7 @@ class _Reader:
         self._begun: defaultdict[int, list[asyncio.Future[None]]] = defaultdict(list)
         for shard in layout.shards:
             self._waiting[shard.part] += [shard] if shard.tiles else []
-        self._rooms = {kind: Scratch() for kind in ("base", "residual", "grid", "dense")}
+        self._rooms = {kind: Scratch() for kind in ("base", "residual", "grid", "spill", "dense")}
         self.jobs: set[asyncio.Future[None]] = set()
 
     async def receive(self, span: Span, buffers: list[Buffer]) -> None:
@@ -119,10 +140,10 @@ class _Reader:
             return
         shard = self._layout.shards[span.item]
         self._missing[span.item] -= 1
-        if span.kind == "head":
-            self._heads[shard.part] = _Heads(b"".join(buffers), shard)
-        else:
-            self._pieces[span.item][span.kind] = buffers
+        self._pieces[span.item][span.kind] = buffers
+        if shard.heads and not self._missing[span.item]:
+            own = self._pieces[span.item] if shard.tiles else self._pieces.pop(span.item)
+            self._heads[shard.part] = _Heads(b"".join(own.pop("head")), b"".join(own.get("spill", ())), shard)
         if shard.part in self._heads:
             await self._begin_arrived(shard.part)
 
@@ -157,10 +178,12 @@ class _Reader:
         data = {kind: self._joined(kind, buffers) for kind, buffers in pieces.items()}
         originals = bases_in(data["base"], shard) if "base" in data else None
         dense = bases_in(data["dense"], shard) if "dense" in data else None
+        spills = spills_in(data["spill"], shard, heads.basis()) if "spill" in data else [None] * len(shard.tiles)
         for at, (item, tile) in enumerate(by_tile(data.get("residual", data.get("grid", b"")), shard)):
             original = originals[at] if originals else None
-            if dense or "grid" in data:
-                residual: Residual | None = _pulled_residual(tile, item, dense[at] if dense else None, original)
+            residual: Residual | None
+            if data.keys() & {"dense", "grid", "spill"}:
+                residual = _pulled_residual(tile, item, spills[at], dense[at] if dense else None, original)
             else:
                 residual = open_residual(item, tile.shape) if len(item) else None
             self._sink.write_tile(Exact(tile, heads.of(tile.matrix), residual, original))

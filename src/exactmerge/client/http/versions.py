@@ -163,26 +163,26 @@ async def get_version(transport: Transport, model: str, version: int, manifest_d
     return Version.of(await get_document(transport, manifest_path(model, version, manifest_digest), manifest_digest))
 
 
-async def _wait_for_fold(transport: Transport, version: Version, log_level: int) -> Latest:
-    """For as long as the fold can go on."""
-    model, clock = version.manifest.model, asyncio.get_running_loop().time
-    path, went_on_at = route("models", model, "latest", after=version.number, folded="true", wait=POLL_S), clock()
+async def wait_for_fold(transport: Transport, model: str, number: int, log_level: int = logging.INFO) -> Latest:
+    """For as long as that version's fold can go on."""
+    clock = asyncio.get_running_loop().time
+    path, went_on_at = route("models", model, "latest", after=number, folded="true", wait=POLL_S), clock()
     while True:
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=POLL_S, probes=False))
-        if latest.fold or latest.version != version.number:
+        if latest.fold or latest.version != number:
             return latest
         if not latest.fold_lacks:
             went_on_at = clock()
         elif clock() - went_on_at > transport.patience_s:
-            raise Unavailable(f"the fold of version {version.number} cannot go on. {latest.fold_lacks}", "folding")
-        log.log(log_level, "waiting for the fold of version %d, which makes its exact weights", version.number)
+            raise Unavailable(f"the fold of version {number} cannot go on. {latest.fold_lacks}", "folding")
+        log.log(log_level, "waiting for the fold of version %d, which makes its exact weights", number)
 
 
 async def get_exact(transport: Transport, version: Version) -> Version:
     """The same version, with every residual and no spill. It waits for the fold."""
     if not version.manifest.deferred:
         return version
-    await _wait_for_fold(transport, version, logging.INFO)
+    await wait_for_fold(transport, version.manifest.model, version.number)
     path = route("models", version.manifest.model, "versions", version.number, "fold", id=version.digest)
     return Version.of(await get_document(transport, path, None))
 
@@ -194,7 +194,7 @@ async def get_expected(transport: Transport, version: Version) -> Version | None
     """
     if not version.manifest.deferred:
         return None
-    latest = await _wait_for_fold(transport, version, logging.DEBUG)
+    latest = await wait_for_fold(transport, version.manifest.model, version.number, logging.DEBUG)
     if latest.manifest != version.digest or latest.ended:
         return None
     exact = await get_version(transport, version.manifest.model, version.number, latest.fold)

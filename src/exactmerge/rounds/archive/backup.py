@@ -2,6 +2,9 @@
 
 A restore begins by creating the model as unfinished, under its old id. So its blobs are copied and never swept while
 no site can use it. The write that ends the restore moves the model to its old round, as a publish would.
+
+No stored snapshot has a fold under way, since that needs uploads which a backup may not read. A fold only works out
+what its version had fixed, so it is added to the snapshot once it has ended, and the snapshot still holds one moment.
 """
 
 from collections import Counter
@@ -24,11 +27,12 @@ from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, participation, rules
 from exactmerge.rounds.archive import going_back, safeguards
+from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.identity import erasure, expiry, identities, people, tokens
 from exactmerge.rounds.reports import history
 from exactmerge.rounds.reports.history import Point
 from exactmerge.rounds.review import returning
-from exactmerge.rounds.state import audit_log, books, key_of
+from exactmerge.rounds.state import audit_log, books, key_of, receipts
 from exactmerge.rounds.state.facts import (
     LOG_ID,
     Asked,
@@ -65,6 +69,15 @@ class SavedBlob(Struct, frozen=True, omit_defaults=True):
     kind: BlobKind
     size: int
     rows: int | None = None  # that count, of a volume of the log. After a recovery it may hold more.
+
+
+class SavedFold(Struct, frozen=True):
+    """How a version's fold stands."""
+
+    version: Version
+    blobs: list[SavedBlob]  # all of the version's pieces
+    left: int  # shards
+    lacks: str  # in words, the inputs that no live node holds
 
 
 class Life(Struct, frozen=True):
@@ -108,6 +121,19 @@ class SavedModel(Document, frozen=True):
         return self.round.number - 1
 
     @property
+    def is_folding(self) -> bool:
+        return self.version in self.versions and bool(self.versions[self.version].unfolded)
+
+    def with_fold(self, fold: SavedFold) -> "SavedModel":
+        """Refuses if anything else of the version has changed, as by an erasure or a restore."""
+        if replace(self.versions[self.version], unfolded=fold.version.unfolded, fold=fold.version.fold) != fold.version:
+            raise Refused(f"version {self.version} of model {self.name} is no longer that one", "not_found")
+        if fold.version.unfolded:
+            return self
+        others = (blob for blob in self.blobs if (blob.round, blob.kind) != (self.version, "version"))
+        return replace(self, versions=self.versions | {self.version: fold.version}, blobs=[*others, *fold.blobs])
+
+    @property
     def uploads(self) -> dict[str, Entry]:
         """Of the round under way, in ledger order."""
         return {site: entry for site, entry in self.entries.items() if entry.round == self.round.number}
@@ -140,11 +166,12 @@ class SavedModel(Document, frozen=True):
         needed = {
             (0, self.round.layout),
             *((version.moved_to or number, version.blob) for number, version in self.versions.items()),
+            *((number, version.fold.blob) for number, version in self.versions.items() if version.fold),
         }
         named = self.round.model_id.isascii() and self.round.model_id.isalnum()
         named &= all(key.startswith(books.tables_of(self.name)) for key in self.books)
         named &= all(key.rpartition("/")[2].isdecimal() for key in self.volumes)
-        if not (named and needed <= listed and {0, self.version} <= self.versions.keys()):
+        if not (named and needed <= listed and {0, self.version} <= self.versions.keys()) or self.is_folding:
             raise Refused(f"the backup of model {self.name} is not complete")
 
 
@@ -241,13 +268,17 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
     readable = () if withheld else (model.blob(receipt.upload) for receipt in model.counted)
     uploads = set(filter(view.live_holders, readable))
     lost = [receipt.site for receipt in model.counted if model.blob(receipt.upload) not in uploads]
+    # A version that is about to expire could not be copied in time.
+    going = [number for number in retention.kept_only_for_the_fold(model) if number <= receipts.last_filed(view, model)]
+    versions = {number: version for number, version in model.versions.items() if number not in going}
+    left_out = {model.blob(each.blob, model.version) for each in model.folds.values()}
+    left_out.update(map(model.version_blob, going))
     # Results of the round under way are left out, since they are recomputed from its uploads.
     blobs = [
         SavedBlob(blob.round, blob.hash, copies.kind, copies.size)
-        for blob, copies in view.blobs.items()
-        if blob in uploads
-        or (blob.model_id == model.round.model_id and copies.kind == "records")
-        or (blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions)
+        for blob, copies in view.blobs_of(model).items()
+        if blob in uploads or copies.kind == "records" or (copies.kind == "version" and blob.round in versions)
+        if blob not in left_out
     ]
     order = sorted(model.entries, key=lambda site: (view.revision_of(key_of.entry(model.name, site)), site))
     # A site that was asked to score the held version may fetch it after the backup.
@@ -261,7 +292,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         # A valid token may be used after the backup, and a restore cannot tell.
         sites={site: replace(item, unused=False) if item.token_hash else item for site, item in model.sites.items()},
         entries={site: model.entries[site] for site in order},
-        versions=dict(model.versions),
+        versions=versions,
         pins=sorted(model.pins),
         history=list(history.points(view, model.name).values()),
         blobs=blobs,
@@ -275,6 +306,15 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         asked=replace(model.asked, shown=model.round.number) if may_be_shown else model.asked,
         ranking=model.ranking,
     )
+
+
+def pieces_of(view: View, model: Model, number: int) -> list[SavedBlob]:
+    own = view.blobs_of(model).items()
+    return [
+        SavedBlob(number, blob.hash, "version", copies.size)
+        for blob, copies in own
+        if (blob.round, copies.kind) == (number, "version")
+    ]
 
 
 def last_stored(view: View) -> float:

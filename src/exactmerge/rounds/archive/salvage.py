@@ -65,7 +65,7 @@ def home_of(model: SavedModel, taken: Snapshot, snapshots: Sequence[Snapshot]) -
 def all_but(
     backup: Backup, unreadable: Collection[BlobId], earlier: Sequence[Snapshot], is_sound: Callable[[SavedModel], bool]
 ) -> Backup:
-    """A model that cannot go on without one of these blobs is as its last sound snapshot has it."""
+    """A model that cannot go on without one of these blobs, or lacks a fold, is as its last sound snapshot has it."""
     models, gaps = [], []
     for model in backup.models:
         numbers = {blob.round for blob in model.blobs if blob.kind == "version" and model.id_of(blob) in unreadable}
@@ -73,6 +73,7 @@ def all_but(
             number: BlobId(model.id, each.moved_to or number, each.blob) for number, each in model.versions.items()
         }
         numbers |= {number for number, blob in moved.items() if blob in unreadable}
+        numbers |= {model.version} if model.is_folding else set()
         gap = f"version {', '.join(map(str, sorted(numbers)))} of model {model.name}"
         records = (blob for blob in model.blobs if blob.kind == "records" and model.id_of(blob) in unreadable)
         gaps += [f"some records of model {model.name} (file {blob.hash[:8]})" for blob in records]

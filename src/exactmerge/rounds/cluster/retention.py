@@ -29,13 +29,19 @@ def uploads_expired(model: Model, number: int) -> bool:
     return number <= model.version - max(model.policy.keep_uploads, model.is_folding)
 
 
-def _needed_versions(model: Model) -> set[int | None]:
+def _needed_versions(model: Model, has_folded: bool = False) -> set[int | None]:
     """Version 0 holds the weights that every later one is built on, and a fold goes on from its version's parent."""
-    return {0, model.version - model.is_folding, model.round.restores, *model.pins}
+    return {0, model.version - (model.is_folding and not has_folded), model.round.restores, *model.pins}
 
 
-def _expired_versions(model: Model, lag: int) -> list[int]:
-    needed, newest = _needed_versions(model), model.version
+def kept_only_for_the_fold(model: Model) -> list[int]:
+    """The parent of the version that is being folded, if it expires as soon as that fold ends."""
+    expiring = _expired_versions(model, lag=0, has_folded=True) if model.is_folding else []
+    return [number for number in expiring if number == model.version - 1]
+
+
+def _expired_versions(model: Model, lag: int, has_folded: bool = False) -> list[int]:
+    needed, newest = _needed_versions(model, has_folded), model.version
     if model.policy.best:  # A version that has not been ranked may be the best.
         needed |= {model.ranking.best, model.ranking.spared, *model.ranking.unbeaten}
         needed |= model.ranking.first_scored.keys() - model.ranking.beaten

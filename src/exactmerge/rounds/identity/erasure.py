@@ -197,9 +197,9 @@ def without(receipts: Receipts, site: str, alias: str) -> Receipts:
     return replace(receipts, counted=renamed(receipts.counted), dropped=renamed(receipts.dropped), measures=measures)
 
 
-def check_upload_may_go(model: Model, number: int) -> None:
-    if model.is_folding and number == model.version:
-        raise Unavailable(f"the erasure waits for the fold of version {number}, which needs the site's upload", "busy")
+def waits_for_fold(model: Model, number: int) -> bool:
+    """Whether that version's weights still rest on its uploads."""
+    return model.is_folding and number == model.version
 
 
 def leave_version(
@@ -209,8 +209,11 @@ def leave_version(
     model, number = view.model(name), receipt.round
     if (version := model.versions.get(number)) is None:
         return None
-    check_upload_may_go(model, number)
-    if model.version_blob(number) != old or placed.blob != model.blob(placed.blob.hash):
+    if (
+        waits_for_fold(model, number)
+        or model.version_blob(number) != old
+        or placed.blob != model.blob(placed.blob.hash)
+    ):
         raise Unavailable(f"version {number} or the round changed during the erasure", "busy")
     alias = participation.alias(model, admin.enrolment_of(view, name, receipt.site))
     version = exposure.renamed(version, receipts, receipt.site, alias)

@@ -143,7 +143,7 @@ class Catalog:
         self.updates = PieceCache(store, cache_bytes, largest_bytes)
         self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
         self._documents = Recent[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]](document_bytes * 3 // 4)
-        self._files = Recent[tuple[BlobId, str, bool, bool], PieceFile](document_bytes // 4)
+        self._files = Recent[tuple[BlobId, str, bool, str | None], PieceFile](document_bytes // 4)
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
         """Its bytes, and what they say."""
@@ -222,7 +222,7 @@ class Catalog:
 
     async def file(self, model: Model, version: int, kind: Kind | None, is_exact: bool = False) -> PieceFile:
         """None stands for version 0's fixed chunks. It is kept, since each request wants few of its many pieces."""
-        key = (model.version_blob(version), kind or "", is_exact, bool(model.stored(version).unfolded))
+        key = (model.version_blob(version), kind or "", is_exact, model.stored(version).exact_manifest)
         if (found := self._files.get(key)) is None:
             results = (await self.manifest(model, version)).shards
             addresses = await (self.addresses(model, version, kind, is_exact) if kind else self.fixed_addresses(model))

@@ -14,10 +14,10 @@ from msgspec import Struct
 from exactmerge.arithmetic.grid import Grid, Shared
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.strips import strips
-from exactmerge.arithmetic.types import FLOATS, Array, Factors, Float64Matrix, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Factors, Float64Matrix, Head, Spill
 from exactmerge.codec.patch import apply_patch, plain_grid
 from exactmerge.codec.residual import Packed, open_residual
-from exactmerge.codec.shard import bases_in, grid_of, grids_in, head_piece, patched_heads
+from exactmerge.codec.shard import bases_in, grid_of, grids_in, head_piece, patched_heads, plain_heads, spills_in
 from exactmerge.errors import Damaged
 from exactmerge.formats import bundle
 from exactmerge.formats.manifest import Result
@@ -69,8 +69,8 @@ def _product(left: Sequence[Array], right: Sequence[Array]) -> Callable[[slice],
 class Sum:
     """For one matrix: the weighted sum of `scale * b @ a`, and the weight that started from each head component."""
 
-    def __init__(self, old: Head, head: Head, result: Result) -> None:
-        self.old, self.head = old, head
+    def __init__(self, old: Head, head: Head, basis: Array, result: Result) -> None:
+        self.old, self.head, self.basis = old, head, basis  # The last is of its spills.
         # 0.6.0 measured from the pull too, and earlier releases from the head. Neither recorded which.
         self._may_be_from_head = result.measured_from is None
         self._totals: dict[Tile, Float64Matrix] = {}  # of the factors that no longer fitted the stacks
@@ -147,29 +147,39 @@ class Sum:
         return MatrixCheck(module, update_norm, error / (update_norm or 1.0), exact), noise
 
 
-def compare(shard: Shard, result: Result, sums: Mapping[int, Sum], data: Mapping[str, Buffer]) -> list[tuple[int, str]]:
-    """Each problem, with its matrix or the shard's first. How exact the weights are is left in the sums."""
+def compare(
+    shard: Shard, result: Result, exact: Result, sums: Mapping[int, Sum], data: Mapping[str, Buffer]
+) -> list[tuple[int, str]]:
+    """Each problem, with its matrix or the shard's first. How exact the weights are is left in the sums.
+
+    `result` is the shard as it was published, and `exact` as its fold has left it.
+    """
     grids, first = grids_in(data["grid"], shard), shard.matrices.start
     problems = [
         (matrix, "the base that sites get is not the merged weights, rounded")
-        for matrix in _badly_rounded(shard, sums, data, grids)
+        for matrix in _badly_rounded(shard, sums, data, grids, result.deferred)
     ]
     if not _patches_hold(shard, result, [sums[matrix].old for matrix in shard.heads], data):
         problems.append((first, "the patches do not lead to the head and the grid"))
     if _hash_of(grids) != result.grid_hash:
         problems.append((first, "the grid is not the one that the manifest names"))
+    if result.head_hash and digest(*plain_heads([sums[matrix].head for matrix in shard.heads])) != result.head_hash:
+        problems.append((first, "the head is not the one that the manifest names"))
+    if result.deferred and not _next_grids_hold(shard, exact, grids, data):
+        problems.append((first, "the fold's grid or its patch is not the one that the exact manifest names"))
     return problems
 
 
 def _badly_rounded(
-    shard: Shard, sums: Mapping[int, Sum], data: Mapping[str, Buffer], grids: Sequence[Grid | None]
+    shard: Shard, sums: Mapping[int, Sum], data: Mapping[str, Buffer], grids: Sequence[Grid | None], is_deferred: bool
 ) -> Iterator[int]:
     originals, bases = bases_in(data["original"], shard), bases_in(data["base"], shard)
     stored = [bundle.split(data[name], len(shard.tiles)) for name in ("old residual", "residual")]
+    spills = spills_in(data["spill"], shard, sums[shard.matrices.start].basis)
     for at, tile in enumerate(shard.tiles):
         dtype, total = FLOATS[shard.shapes[at].start_dtype], sums[tile.matrix]
         try:
-            shared = fold_tail(Shared(bases[at], grids[at]), None, 0, dtype, tile.number)
+            shared = fold_tail(Shared(bases[at], grids[at]), None, 0, dtype, tile.number, spill=spills[at])
         except OverflowError:
             shared = np.full(tile.shape, np.inf, dtype)
         old, new = (_residual(items[at], tile) for items in stored)
@@ -178,8 +188,27 @@ def _badly_rounded(
         limits = [finfo(each) for each in dtypes]  # type: ignore[no-untyped-call]
         eps, least = max(float(each.eps) for each in limits), max(float(each.smallest_subnormal) for each in limits)
         size = norms.weights + _norm(total.head.b[tile.slice].astype(np.float64))  # Steps follow the merged weights.
-        if not norms.off_weights <= eps * size + least * math.sqrt(tile.weights):
+        if not norms.off_weights <= eps * size + least * math.sqrt(tile.weights) or (
+            is_deferred and not _starts_hold(tile, Shared(bases[at], grids[at]), spills[at], total.head, new, shared)
+        ):
             yield tile.matrix
+
+
+def _starts_hold(tile: Tile, shared: Shared, spill: Spill | None, head: Head, residual: Residual, last: Array) -> bool:
+    """Promise 6 at rank 0, and at the head's whole rank, whose start is `last`. The merger has only sampled these."""
+    head, own, whole, units = Head(head.b[tile.slice], head.a), 0.0, 0.0, 0.0
+    try:
+        first = fold_tail(shared, head, 0, last.dtype, tile.number, spill=spill)
+    except OverflowError:
+        return False
+    product = _product([head.b], [head.a])
+    for rows in strips(tile.shape):
+        frozen = shared.base[rows].astype(np.float64) + residual[rows]
+        merged = frozen + product(rows)
+        own = math.hypot(own, _norm(first[rows].astype(np.float64) - merged))
+        whole = math.hypot(whole, _norm(last[rows].astype(np.float64) - frozen))
+        units = math.hypot(units, _norm(np.spacing(np.abs(merged).astype(last.dtype)).astype(np.float64)))
+    return max(own, whole) <= units
 
 
 def _residual(item: Buffer, tile: Tile) -> Residual:
@@ -190,18 +219,30 @@ def _hash_of(grids: Sequence[Grid | None]) -> str:
     return bundle.joint_hash([digest(*plain_grid(grid)) if grid else "" for grid in grids])
 
 
-def _patches_hold(shard: Shard, result: Result, old_heads: Sequence[Head], data: Mapping[str, Buffer]) -> bool:
+def _patched(shard: Shard, grids: Sequence[Grid | None], patch: Buffer) -> list[Grid | None]:
     def patched(old: Grid | None, step: bundle.Step, tile: Tile) -> Grid | None:
         return apply_patch(old, step.patch, tile.number) if old and len(step.patch) else grid_of(step.whole, tile)
 
+    return list(map(patched, grids, bundle.split_steps(patch, len(shard.tiles)), shard.tiles))
+
+
+def _next_grids_hold(shard: Shard, exact: Result, grids: Sequence[Grid | None], data: Mapping[str, Buffer]) -> bool:
+    """Those that sites fetch ahead. The next version's audit judges the starts that use them."""
+    try:
+        if len(data["next patch"]) and _hash_of(_patched(shard, grids, data["next patch"])) != exact.grid_hash:
+            return False
+        return _hash_of(grids_in(data["next grid"], shard)) == exact.grid_hash
+    except Damaged:
+        return False
+
+
+def _patches_hold(shard: Shard, result: Result, old_heads: Sequence[Head], data: Mapping[str, Buffer]) -> bool:
     try:
         head_patch = data.get("head patch", b"")
         if len(head_patch) and digest(head_piece(patched_heads(old_heads, head_patch, shard))) != result.head.hash:
             return False
         if result.grid.size and len(data.get("patch", b"")):
-            steps = bundle.split_steps(data["patch"], len(shard.tiles))
-            grids = list(map(patched, grids_in(data["old grid"], shard), steps, shard.tiles))
-            return _hash_of(grids) == result.grid_hash
+            return _hash_of(_patched(shard, grids_in(data["old grid"], shard), data["patch"])) == result.grid_hash
     except Damaged:
         return False
     return True

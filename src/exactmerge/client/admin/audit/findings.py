@@ -5,16 +5,17 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.audit.comparing import MatrixCheck
-from exactmerge.client.admin.audit.recomputing import Counted, Recomputation
+from exactmerge.client.admin.audit.recomputing import Counted, Manifests, Recomputation
 from exactmerge.client.blas import one_blas_thread
 from exactmerge.client.http.transport import route
-from exactmerge.client.http.versions import Version, get_exact, get_origin, get_version
+from exactmerge.client.http.versions import Version, get_exact, get_origin, get_version, wait_for_fold
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import CopyCheck, ModelStatus, VersionStatus
-from exactmerge.formats.manifest import Receipt, Receipts
+from exactmerge.formats.manifest import EMPTY, Manifest, Receipt, Receipts, Result
 
 
 class Audit(Struct, frozen=True):
@@ -40,6 +41,22 @@ def _paper_problems(version: Version, receipts: Receipts) -> Iterator[str]:
         yield "a site is counted twice"
     if any(receipt.round != version.number for receipt in counted):
         yield "an upload of another round is counted"
+
+
+def _is_fold_of(exact: Version, published: Version) -> bool:
+    """Whether it changes nothing but what a fold makes."""
+
+    def fixed(result: Result, is_deferred: bool) -> Result:
+        result = replace(result, spill=EMPTY, update=(), deferred=False)
+        made = replace(result, blob="", residual=EMPTY, packed_bytes=0, grid=EMPTY, grid_hash="", patch=EMPTY)
+        return made if is_deferred else result
+
+    def papers(manifest: Manifest) -> Manifest:
+        rows = zip(manifest.shards, published.manifest.shards, strict=False)
+        shards = tuple(fixed(result, was.deferred) for result, was in rows)
+        return replace(manifest, format=Manifest.NEWEST, fold_of=None, shards=shards)
+
+    return exact.manifest.fold_of == published.digest and papers(exact.manifest) == papers(published.manifest)
 
 
 def _copy_problems(copies: list[CopyCheck], dropped: Sequence[Receipt]) -> Iterator[str]:
@@ -93,7 +110,11 @@ class _Findings:
 
     def gather(self) -> None:
         admin, number = self._admin, self._number
-        self.copies = admin.check_copies(self._model, number)  # First, since any read repairs the damage that it meets.
+        try:
+            if self._kept[number].unfolded:
+                admin.run(wait_for_fold(admin.transport, self._model, number))
+        finally:  # Before any read, since that repairs the damage that it meets.
+            self.copies = admin.check_copies(self._model, number)
         audited = self._load(number)
         path = route("models", self._model, "versions", number, "receipts")
         self.receipts = admin.run(admin.transport.get(path, Receipts))
@@ -106,8 +127,11 @@ class _Findings:
     def _recompute(self, audited: Version) -> None:
         admin, counted = self._admin, self.counted
         layout = admin.run(get_origin(admin.transport, audited.manifest)).layout
-        before, exact = (admin.run(get_exact(admin.transport, one)) for one in (self._load(self._before), audited))
-        job = Recomputation(admin.transport, layout, self._load(0), before, exact)
+        both = self._load(self._before), audited
+        before, version = (Manifests(one, admin.run(get_exact(admin.transport, one))) for one in both)
+        if audited.manifest.deferred and not _is_fold_of(version.exact, audited):
+            self.problems.append("its exact manifest does not describe the version that sites get")
+        job = Recomputation(admin.transport, layout, self._load(0), before, version)
         try:
             with admin.progress_bar("audit", sum(spec.size for spec in layout.matrices)) as bar, one_blas_thread():
                 admin.run(job.run(counted, bar))
@@ -134,7 +158,7 @@ def audit(admin: Admin, model: str, version: int | None = None) -> Audit:
     try:
         found.gather()
     except (Refused, Unavailable) as error:
-        if found.all_problems() or error.code in ("sealed", "erased"):
+        if found.all_problems() or error.code in ("sealed", "erased", "folding"):
             obstacle = str(error)
         elif (obstacle := found.expired(_kept(admin.model_status(model)))) in (None, found.expired(kept)):
             raise  # It was not for something that expired meanwhile.

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from functools import partial
 from itertools import groupby
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -16,7 +17,7 @@ from exactmerge.client.http.download import Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import Version
 from exactmerge.client.workers import jobs_at_once, workers
-from exactmerge.codec.shard import heads_in
+from exactmerge.codec.shard import heads_in, spill_bases_in
 from exactmerge.codec.upload import read_record
 from exactmerge.errors import quote
 from exactmerge.formats.documents import decode
@@ -42,6 +43,13 @@ class Counted(Struct, frozen=True):
     rounding_error: float = 0.0  # as the site measured it, relative to its update
 
 
+class Manifests(NamedTuple):
+    """Of one version. They are the same unless it has a fold."""
+
+    published: Version
+    exact: Version
+
+
 def _sum_bytes(part: Part) -> int:
     shapes = part[0].shapes
     return sum(8 * (one.rows * one.columns + comparing.STACK_COLUMNS * (one.rows + one.columns)) for one in shapes)
@@ -60,19 +68,27 @@ def _batches(layout: Layout) -> Iterator[list[Part]]:
 
 
 class Recomputation:
-    """`before` is the version whose weights, plus the mean of the uploads, `version` must have."""
+    """The `audited` version must have the weights of the `earlier` one, plus the mean of the uploads."""
 
-    def __init__(self, transport: Transport, layout: Layout, first: Version, before: Version, version: Version) -> None:
+    def __init__(
+        self, transport: Transport, layout: Layout, first: Version, earlier: Manifests, audited: Manifests
+    ) -> None:
+        (before, _), (version, self._exact) = earlier, audited
         self._transport, self._layout, self._version = transport, layout, version
-        self._heads = {"old head": before.spans("head"), "head": version.spans("head")}
+        self._heads = {"old head": before.spans("head"), "head": version.spans("head"), "spill": version.spans("spill")}
         pairs = zip(first.spans("base"), version.spans("base"), strict=True)
         self._spans = {
             "original": first.spans("base"),
             "base": [original if original.hash == base.hash else base for original, base in pairs],
-            "old residual": before.spans("residual"),
-            "residual": version.spans("residual"),
+            "old residual": earlier.exact.spans("residual"),
+            "residual": self._exact.spans("residual"),
             "grid": version.spans("grid"),
+            "spill": version.spans("spill"),
         }
+        if version.manifest.deferred:  # Other shards have the same pieces in both manifests.
+            for kind in ("grid", "patch"):
+                rows = zip(self._exact.spans(kind), version.manifest.shards, strict=True)
+                self._spans[f"next {kind}"] = [span if row.deferred else span._replace(size=0) for span, row in rows]
         if before.digest == version.manifest.parent:
             self._spans |= {"old grid": before.spans("grid"), "patch": version.spans("patch")}
             self._spans["head patch"] = version.spans("head_patch")
@@ -96,8 +112,8 @@ class Recomputation:
         room, waiting = asyncio.Semaphore(jobs_at_once(shard_bytes, per_core=2)), iter(batches)
 
         async def compare(shard: Shard, sums: Mapping[int, Sum], data: Mapping[str, Buffer]) -> None:
-            result = self._version.manifest.shards[shard.number]
-            found = await loop.run_in_executor(pool, comparing.compare, shard, result, sums, data)
+            result, exact = (each.manifest.shards[shard.number] for each in (self._version, self._exact))
+            found = await loop.run_in_executor(pool, comparing.compare, shard, result, exact, sums, data)
             self._found[shard.number] = [], [f"{self._layout.matrices[at].module}: {text}" for at, text in found]
             if progress:
                 progress(self._layout.base_bytes(shard))
@@ -140,7 +156,8 @@ class Recomputation:
             sums = dict[int, Sum]()
             for shard, data in zip(holders, pieces, strict=True):
                 empty = partial(Sum, result=self._version.manifest.shards[shard.number])
-                made = map(empty, heads_in(data["old head"], shard), heads_in(data["head"], shard))
+                heads = heads_in(data["old head"], shard), heads_in(data["head"], shard)
+                made = map(empty, *heads, spill_bases_in(data["spill"], shard))
                 sums.update(zip(shard.heads, made, strict=True))
             return sums
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -22,7 +23,7 @@ from exactmerge.client.http.download import Progress
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable, unless_landed
 from exactmerge.rounds.archive import salvage, snapshots
-from exactmerge.rounds.archive.backup import Backup, SavedModel, lasting_of, place_key, sizes_of
+from exactmerge.rounds.archive.backup import Backup, SavedFold, SavedModel, lasting_of, place_key, sizes_of
 from exactmerge.rounds.archive.snapshots import Snapshot
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.review.obstacles import counted
@@ -30,6 +31,8 @@ from exactmerge.rounds.state.facts import BlobId
 
 LOOKS = 10  # at the cluster, while blobs expire there or are pruned here
 TRIES = 2  # at a blob that cannot be read, each with all of the patience, before the backup goes on without it
+FOLD_POLL_S = 1.0
+FOLD_STANDSTILL_S = 1800.0  # without one more shard, although its inputs are there. It may have to sum a round again.
 WHY_WITHHELD = {
     "role": "only an auditor may read uploads: back up with the token of `exactmerge admin add backup --role auditor`",
     "sealed": "the policy seal_uploads lets nobody read them",
@@ -42,6 +45,20 @@ class _Unreadable(Unavailable):
     def __init__(self, blob: BlobId, error: Unavailable) -> None:
         super().__init__(str(error), error.code)
         self.blob = blob
+
+
+class _FoldWait:
+    """Decides when a backup goes on without a fold."""
+
+    def __init__(self, patience_s: float) -> None:
+        self._patience_s, self._state, self._since = patience_s, (0, False), 0.0
+
+    def why_stuck(self, fold: SavedFold, now: float) -> str:
+        if (state := (fold.left, bool(fold.lacks))) != self._state:
+            self._state, self._since = state, now
+        if now - self._since <= (self._patience_s if fold.lacks else FOLD_STANDSTILL_S):
+            return ""
+        return fold.lacks or "It stands still, and `exactmerge status` says why"
 
 
 def facts_of(admin: Client, look: bool = False) -> Backup:
@@ -69,6 +86,7 @@ class _Run:
         self._failures = Counter[BlobId]()
         self._doubtful = set[str]()  # its snapshots whose blobs a prune may delete
         self._sound = set[BlobId]()  # those that it has written, or read back whole
+        self._stuck = set[str]()  # the manifests of the versions whose folds it has waited for in vain
         self._series = archive.series() or [secrets.token_hex(8)]
         self.moved_bytes = 0
         self._last: dict[str, str] = {}  # the cluster's `last_snapshots` at the look that was saved
@@ -78,7 +96,7 @@ class _Run:
         looks, cause = 0, ""
         while looks < LOOKS:
             try:
-                if snapshot := self._save(facts_of(self._admin)):
+                if snapshot := self._save(self._with_folds(facts_of(self._admin))):
                     return snapshot
                 cause = f"{self._archive} does not list the files as they were written, or a prune keeps deleting them"
             except _Unreadable as error:  # By the next look, the cluster may know that it is lost.
@@ -91,24 +109,54 @@ class _Run:
             looks += 1
         raise Unavailable(cause)
 
+    def _with_folds(self, backup: Backup) -> Backup:
+        """Each fold is added as it ends. Nothing waits to be copied, since rounds go on and versions expire."""
+        models = {model.name: model for model in backup.models}
+        waits = {name: _FoldWait(self._admin.transport.patience_s) for name in models if models[name].is_folding}
+        if waits:
+            self._archive.begin_run(backup.sizes)
+            self._add_new(self._archive.blobs(), backup)
+        while waits:
+            for name, wait in list(waits.items()):
+                path = route("backup", "folds", name, models[name].version)
+                fold = self._admin.run(self._admin.transport.get(path, SavedFold))
+                model = models[name] = models[name].with_fold(fold)
+                if not model.is_folding:
+                    self._add_new(self._archive.blobs(), Backup(backup.time, [model], []))
+                elif fold.version.manifest not in self._stuck:
+                    if not (cause := wait.why_stuck(fold, time.monotonic())):
+                        continue
+                    log.warning("the fold of version %d of %s cannot go on. %s", model.version, name, cause)
+                    self._stuck.add(fold.version.manifest)
+                del waits[name]
+            time.sleep(FOLD_POLL_S * bool(waits))
+        return replace(backup, models=list(models.values()))
+
+    def _add_new(self, blobs: Blobs, backup: Backup) -> None:
+        sizes = {blob: size for blob, size in backup.sizes.items() if self._failures[blob] < TRIES}
+        records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
+        order = [*backup.log_sizes, *sorted(records), *sorted(sizes)]  # The newest records are soon written anew.
+        new = (blob for blob in order if blob in sizes and not blobs.will_keep(blob, sizes[blob]))
+        self._add(blobs, {blob: sizes[blob] for blob in new})
+
     def _save(self, backup: Backup) -> Snapshot | None:
         """None if a prune has come in between."""
         archive, blobs = self._archive, self._archive.blobs()
         for model in backup.models:
-            model.check()
+            if not model.is_folding:
+                model.check()
         self.lost, self._last = lost_snapshot(archive, self._series, backup), backup.last_snapshots
         backup = replace(backup, series=self._series[0], last_snapshots={})
         offered = backup.sizes
         lost = (blob for model in backup.models for blob in salvage.lost_uploads(model).values())
         found = {blob: len(data) for blob in lost if (data := blobs.get(blob))}
         backup = replace(backup, models=[salvage.with_uploads(model, found) for model in backup.models])
-        if unreadable := {blob for blob in offered if self._failures[blob] >= TRIES}:
+        unreadable = {blob for blob in offered if self._failures[blob] >= TRIES}
+        if unreadable or any(model.is_folding for model in backup.models):
             backup = salvage.all_but(backup, unreadable, archive.read().snapshots, partial(self._is_sound, blobs))
         sizes = backup.sizes
         archive.begin_run(sizes)
-        records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
-        order = [*backup.log_sizes, *sorted(records), *sorted(sizes)]  # The newest records are soon written anew.
-        self._add(blobs, {blob: sizes[blob] for blob in order if not blobs.will_keep(blob, sizes[blob])})
+        self._add_new(blobs, backup)
         reused = {blob: size for blob, size in sizes.items() if blob not in self._sound}  # Last, as new ones expire.
         damaged = self._admin.run(blobs.unsound(reused))
         self._sound |= reused.keys() - damaged

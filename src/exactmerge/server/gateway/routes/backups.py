@@ -8,14 +8,16 @@ from aiohttp import web
 from msgspec import Meta, Struct
 
 from exactmerge import limits
-from exactmerge.errors import Refused, Unavailable
+from exactmerge.errors import Refused
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import decode
 from exactmerge.formats.names import check_name
 from exactmerge.formats.people import AdminStatus
+from exactmerge.rounds import folding
 from exactmerge.rounds.archive import backup
-from exactmerge.rounds.archive.backup import Backup, SavedBlob, SavedModel
+from exactmerge.rounds.archive.backup import Backup, SavedBlob, SavedFold, SavedModel
 from exactmerge.rounds.identity import expiry, people
+from exactmerge.rounds.reports import status
 from exactmerge.rounds.state import audit_log
 from exactmerge.rounds.state.facts import Placed
 from exactmerge.server import host
@@ -31,7 +33,6 @@ T = TypeVar("T")
 
 RESTORE = "/v1/restore/models"
 FACTS_BYTES = 2048 * limits.MIB  # all that a ledger holds by default, so that no backup is too large to restore
-FOLD_WAIT_S = 2.0  # after which the caller is told to ask again
 
 routes = Routes()
 
@@ -46,17 +47,6 @@ def _check_client(headers: Mapping[str, str]) -> None:
         raise Refused("a release before 0.7.0 cannot read this cluster's snapshots; upgrade exactmerge", "upgrade")
 
 
-async def _wait_for_folds(call: Call) -> None:
-    """Until its fold has ended, a version rests on uploads that a snapshot may not have."""
-    mirror = call.services.mirror
-
-    def folding() -> list[str]:
-        return [name for name, model in mirror.view.models.items() if model.is_folding]
-
-    if not (call.query(BackupQuery).look or await mirror.milestone.until(lambda: not folding(), FOLD_WAIT_S)):
-        raise Unavailable(f"a snapshot waits for the fold of model {folding()[0]}", "busy")
-
-
 @routes.add("GET", "/v1/backup", Access.AUDITOR | Access.OWNER, query=BackupQuery, answer=Backup)
 async def snapshot(call: Call) -> Backup:
     """Every model's facts as of one revision of the ledger, and the blobs that they need.
@@ -64,14 +54,22 @@ async def snapshot(call: Call) -> Backup:
     Only an auditor's lists uploads, and none that are sealed.
     """
     _check_client(call.request.headers)
-    await _wait_for_folds(call)
     now = host.wall()
     what = (
         ("read_facts", "of all models") if call.query(BackupQuery).look else ("backup", f"snapshot {backup.stamp(now)}")
     )
     await call.services.mirror.transact(lambda _: audit_log.adding([Action(now, *what)]))
-    await _wait_for_folds(call)
     return backup.snapshot(call.services.view, now, with_uploads=call.role == "auditor")
+
+
+@routes.add("GET", "/v1/backup/folds/{model}/{version}", Access.AUDITOR | Access.OWNER, answer=SavedFold)
+async def fold_of_a_snapshot(call: Call) -> SavedFold:
+    """A version that a snapshot has as `unfolded`. Only with its fold, once that has ended, can it be restored."""
+    await call.services.mirror.sync()
+    view, number = call.services.view, call.number("version")
+    model = view.model(call.path("model"), unfinished=True)
+    version, pieces = model.kept(number), backup.pieces_of(view, model, number)
+    return SavedFold(version, pieces, folding.left(view, model), status.fold_lacks(view, model))
 
 
 @routes.add("GET", "/v1/backup/blobs/{blob}", Access.AUDITOR | Access.OWNER, answer=BYTES, current=False)

@@ -3,7 +3,8 @@
 from dataclasses import replace
 from functools import partial
 
-from exactmerge.errors import Refused, unless_landed
+from exactmerge.errors import Refused, Unavailable, unless_landed
+from exactmerge.flow.constants import LOOK_S
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
@@ -13,6 +14,7 @@ from exactmerge.formats.people import SiteHistory
 from exactmerge.rounds import admin, participation
 from exactmerge.rounds.archive import backup
 from exactmerge.rounds.identity import erasure, erasure_requests
+from exactmerge.rounds.reports import status
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.state import books, key_of, receipts
 from exactmerge.rounds.state.books import Title
@@ -135,11 +137,20 @@ async def _leave_log(store: Store, fence: Fence, name: str, site: str, whose: st
         await log_compaction.amend(store, books.LOG, through, partial(erasure.leave_line, name=name, site=site))
 
 
+async def _wait_for_fold(call: Call, number: int) -> None:
+    """It needs the site's upload, and may take minutes. One that is stuck is not waited for."""
+    mirror, name = call.services.mirror, call.model.name
+    while erasure.waits_for_fold(call.model, number):
+        if lacks := status.fold_lacks(mirror.view, call.model):
+            raise Unavailable(f"the erasure waits for the fold of version {number}, which is stuck. {lacks}", "folding")
+        await mirror.signals(name).milestone.wait(LOOK_S)
+
+
 async def _leave_version(call: Call, number: int, site: str, alias: str) -> None:
     model, catalog, store = call.model, call.services.catalog, call.services.store
     _, found = await catalog.document(old := model.version_blob(number), RECEIPTS, Receipts)
     if receipt := erasure.receipt_in(found, site):
-        erasure.check_upload_may_go(call.model, number)
+        await _wait_for_fold(call, number)
         manifest, _ = await catalog.document(old, MANIFEST, Manifest)
         parts = [bytes(manifest), encode(erasure.without(found, site, alias))]
         placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")

@@ -1,0 +1,274 @@
+"""Backups, erasures, exports, audits and rollbacks while a version's fold is under way."""
+
+import asyncio
+import dataclasses
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from safetensors.numpy import load_file
+
+from exactmerge import Refused, Unavailable
+from exactmerge.arithmetic.types import BFLOAT16
+from exactmerge.client.admin.audit import audit
+from exactmerge.client.admin.backup import back_up, restore, snapshots
+from exactmerge.client.admin.backup.taking import facts_of
+from exactmerge.client.http.transport import route
+from exactmerge.codec import finishing
+from exactmerge.server.merger import deferring, folder, results
+from exactmerge.server.merger.fold_job import FoldJob
+from tests.client.roles import auditor
+from tests.drivers.folded import DEFERRABLE, SHAPES, USUAL, VIOLENT, Folded
+from tests.drivers.programs import wait_until
+from tests.simulation.nemesis import BLOBS
+from tests.simulation.runner import simulate
+from tests.simulation.test_folds import DEADLINE_S, deferred, federation, hold_folds, names, uploads
+
+PATIENCE_S, LONG_S = 2, 60  # The second is more than such a client gives a cluster that is busy.
+
+
+def folding(cluster, **policy):
+    """Version 2 is published, and no node may fold it."""
+    model, free = federation(cluster, **policy), hold_folds()
+    free.update(names(cluster))
+    model.round()
+    model.check_export()
+    free.clear()
+    model.round()
+    time.sleep(10)  # for third copies
+    assert model.is_folding()
+    return model, free
+
+
+def another(cluster):
+    (own := cluster.folder / "letters").mkdir()
+    kind = type("Letters", (Folded,), {"name": "letters"})
+    return kind(cluster.urls, cluster.token, own, keep_versions=1, keep_uploads=0)
+
+
+def lose(cluster, blob):
+    """Every copy of it, and the sums that the nodes have kept."""
+    for node in cluster.nodes:
+        node.kill()
+        node.disk.folders[BLOBS].pop(str(blob), None)
+        node.start()
+    assert wait_until(lambda: not cluster.ledger.view().blobs[blob].holders, DEADLINE_S)
+
+
+def put_back(model, backup):
+    model.admin.delete_model(model.name, model.status().id)
+    restore(model.admin, backup, [model.name], accept_exposure=True)
+
+
+def backed_up_as_the_round_goes_on(cluster, is_sealed):
+    model, free = folding(cluster, seal_uploads=is_sealed)
+    start = model.start()
+    cluster.after(LONG_S, lambda: (model.admin.add_site(model.name, "late"), free.update(names(cluster))))
+    admin = cluster.admin(patience_s=PATIENCE_S)
+    summary = back_up(admin if is_sealed else auditor(admin), cluster.folder / "backup")
+    (saved,) = snapshots(summary.folder)[0].backup.models
+    assert (sorted(saved.versions), sorted(saved.sites)) == ([0, 2], list("abc"))
+    assert all(blob.kind != "upload" for blob in saved.blobs)
+    put_back(model, summary.folder)
+    assert not model.is_folding() and model.start() == start
+    model.check_export()
+    model.round()
+    model.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_a_snapshot_has_the_moment_at_which_it_began_and_the_fold_that_ended_later(is_sealed):
+    assert simulate(backed_up_as_the_round_goes_on, is_sealed) == []
+
+
+def backed_up_while_some_model_always_folds(cluster):
+    models, run, is_over = [federation(cluster), another(cluster)], FoldJob.run, []
+
+    async def once_the_other_folds(job):
+        while not is_over and (
+            job._name != models[0].name or not cluster.ledger.view().models[models[1].name].is_folding
+        ):
+            await asyncio.sleep(0.5)
+        await run(job)
+
+    def take_turns():
+        while not is_over:
+            time.sleep(20)
+            models[1].round()
+            assert wait_until(lambda: not models[0].is_folding(), DEADLINE_S)
+            models.reverse()
+        is_over.append(True)
+
+    FoldJob.run = once_the_other_folds
+    models[0].round()
+    cluster.after(0, take_turns)
+    summary = back_up(cluster.admin(), cluster.folder / "backup")
+    is_over.append(True)
+    assert wait_until(lambda: len(is_over) == 2, DEADLINE_S)
+    for model in models:
+        put_back(model, summary.folder)
+        model.check_export()
+    return summary.versions, cluster.world.errors
+
+
+def test_a_snapshot_is_taken_although_no_moment_is_without_a_fold():
+    assert simulate(backed_up_while_some_model_always_folds) == ({"letters": 0, "notes": 1}, [])
+
+
+def backed_up_beside_a_stuck_fold(cluster):
+    model, free = federation(cluster), hold_folds()
+    back_up(model.admin, backup := cluster.folder / "backup")
+    model.round()
+    lose(cluster, next(iter(uploads(cluster))))
+    free.update(names(cluster))
+    (other := another(cluster)).round()
+    with pytest.raises(Unavailable, match="lacks version 1 of model notes, and all else that is new"):
+        back_up(model.admin, backup)
+    put_back(other, backup)
+    other.check_export()
+    return {saved.name: saved.version for saved in snapshots(backup)[-1].backup.models}
+
+
+def test_a_stuck_fold_keeps_only_its_own_model_out_of_a_snapshot():
+    assert simulate(backed_up_beside_a_stuck_fold) == {"letters": 1, "notes": 0}
+
+
+def restored_without_its_fold(cluster):
+    model, _ = folding(cluster)
+    admin, (saved,) = model.admin, facts_of(model.admin, look=True).models
+    admin.delete_model(model.name, saved.id)
+    with pytest.raises(Refused, match="not complete"):
+        admin.run(admin.transport.ask("POST", route("restore", "models"), object, saved))
+    time.sleep(DEADLINE_S)
+    return [
+        name for node in cluster.nodes for name in node.disk.folders[BLOBS] if saved.id in name
+    ], cluster.world.errors
+
+
+def test_a_model_that_is_deleted_during_a_fold_leaves_no_file_and_its_bare_facts_are_no_snapshot():
+    assert simulate(restored_without_its_fold) == ([], [])
+
+
+def erased_during_a_long_fold(cluster):
+    model, free = folding(cluster, keep_uploads=2)
+    start, upload = model.start(), model.site("b").latest().receipt.upload
+    for node in cluster.nodes:  # So the fold has to read the upload.
+        node.kill()
+        node.start()
+    cluster.after(LONG_S, lambda: free.update(names(cluster)))
+    cluster.admin(patience_s=PATIENCE_S).erase_site(model.name, "b")
+    assert model.start() == start
+    model.check_export()
+    time.sleep(DEADLINE_S)
+    return [name for node in cluster.nodes for name in node.disk.folders[BLOBS] if upload in name], cluster.world.errors
+
+
+def test_an_erasure_waits_for_the_fold_however_long_that_takes():
+    assert simulate(erased_during_a_long_fold) == ([], [])
+
+
+def fold_without_grids():
+    for_later = finishing.for_later
+    finishing.for_later = lambda *arguments: for_later(*arguments) and None
+
+
+def error_of_a_sites_adapter(cluster, has_grids):
+    """The largest of any matrix, in units of its weights' last place."""
+    model = federation(cluster)
+    model.round(10 * USUAL)
+    model.check_export()
+    if not has_grids:
+        fold_without_grids()
+    model.round(3 * USUAL)
+    assert deferred(model) == DEFERRABLE and all(result.spill.size for result in model.manifest().shards)
+    adapter = load_file(model.site().export_lora(model.folder / "lora", 128).folder / "adapter_model.safetensors")
+    errors = []
+    for key in SHAPES:
+        b, a = (adapter[f"base_model.model.{key}.lora_{side}.weight"].astype("f8") for side in "BA")
+        unit = np.linalg.norm(np.spacing(np.abs(model.exact[2][key]).astype(BFLOAT16)).astype("f8"))
+        errors.append(np.linalg.norm(model.exact[0][key] + b @ a - model.exact[2][key]) / unit)
+    model.round()
+    model.start()
+    return max(errors)
+
+
+@pytest.mark.parametrize("has_grids", [True, False])
+def test_a_sites_adapter_is_within_a_unit_of_the_weights_even_if_the_fold_has_made_no_grid(has_grids):
+    assert simulate(error_of_a_sites_adapter, has_grids) <= 1
+
+
+def without_spills():
+    deferring.spill_piece = lambda bases, spills: b""
+
+
+def with_another_head_hash():
+    pack = deferring.pack_deferred
+
+    def packed(*arguments):
+        made = pack(*arguments)
+        return dataclasses.replace(made, result=replace(made.result, head_hash=made.result.head_hash[::-1]))
+
+    deferring.pack_deferred = packed
+
+
+def with_another_grid_hash():
+    pack = results.pack_fold
+
+    def packed(*arguments):
+        made = pack(*arguments)
+        return dataclasses.replace(made, result=replace(made.result, grid_hash=made.result.grid_hash[::-1]))
+
+    results.pack_fold = packed
+
+
+def with_other_figures():
+    folder.without_spill = lambda result: replace(result, head_norm=0.0)
+
+
+def audited(cluster, plant):
+    model, free = federation(cluster, keep_versions=8, keep_uploads=8), hold_folds()
+    plant()
+    model.round(3 * USUAL)
+    cluster.after(20, lambda: free.update(names(cluster)))
+    found = audit(auditor(model.admin), model.name)
+    return found.verdict, " ".join(found.problems)
+
+
+@pytest.mark.parametrize(
+    ("plant", "words"),
+    [
+        (without_spills, "the base that sites get is not the merged weights"),
+        (with_another_head_hash, "the head is not the one"),
+        (with_another_grid_hash, "the fold's grid or its patch"),
+        (with_other_figures, "its exact manifest does not describe"),
+    ],
+)
+def test_an_audit_finds_what_is_wrong_with_a_start_or_a_fold(plant, words):
+    verdict, problems = simulate(audited, plant)
+    assert verdict == "failed" and words in problems
+
+
+def audited_after_each_kind_of_round(cluster):
+    model, free = folding(cluster, keep_versions=8, keep_uploads=8)
+    cluster.after(20, lambda: free.update(names(cluster)))
+    checked = {copy.blob for copy in audit(auditor(model.admin), model.name).copies}
+    assert checked == {blob.hash for blob in cluster.ledger.view().blobs if blob.round == 2}
+    model.round(VIOLENT)
+    model.admin.rollback(model.name, 2)
+    model.exact[4] = model.exact[2]
+    model.round()
+    fold_without_grids()
+    model.round()
+    model.round()
+    return [
+        (found.verdict, found.problems)
+        for number in range(8)
+        for found in [audit(auditor(model.admin), model.name, number)]
+    ]
+
+
+def test_an_audit_passes_each_kind_of_round_and_reads_the_folds_copies_too():
+    assert simulate(audited_after_each_kind_of_round) == [("passed", [])] * 8
