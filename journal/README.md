@@ -80,6 +80,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Sharing out the merge
 
 - [Publishing before the dense work](fold.md)
+- [Keeping data while a fold is under way](keeping-folds.md)
 - [Even shards: tiles of large matrices, and groups of small ones](shards.md)
 - [Dealing shards](dealing.md)
 - [Not waiting for the slowest node](covering.md) (superseded)

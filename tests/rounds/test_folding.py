@@ -114,3 +114,42 @@ def test_uploads_leave_room_for_what_is_left_of_the_fold():
     toy = published()
     assert versions_reserved() == 2
     assert toy.commit(recording(toy, 0, "first")) and versions_reserved() == 1.5
+
+
+def rolling_back(toy, version=1):
+    return admin.rollback(toy.view(), "m", 3, version, False, 0)
+
+
+def with_its_upload_lost():
+    toy = published(keep_versions=8)
+    for node in "ab":
+        blobs = [toy.model().blob("upload", 2)]
+        assert toy.commit(retention.set_holding(toy.view(), blobs, node, toy.view().incarnation(node), holds=False))
+    return toy
+
+
+def test_a_rollback_waits_for_a_fold_whose_holders_are_only_down_and_a_repeat_goes_on_once_they_are_forgotten():
+    toy = published()
+    toy.start("d")
+    toy.stop("a")
+    toy.stop("b")
+    assert toy.commit(rolling_back(toy)) and rolling_back(toy) is None
+    with pytest.raises(Unavailable, match="fold of version 2"):
+        toy.recording(0, "early", nodes="cd")
+    for node in "ab":
+        assert toy.commit(admin.forget_node(toy.view(), node, 0, disk_lost=True))
+    assert toy.commit(rolling_back(toy)) and rolling_back(toy) is None
+    assert toy.commit(toy.recording(0, "in time", nodes="cd"))
+
+
+@pytest.mark.parametrize("ends_first", [True, False])
+def test_the_version_stays_if_its_fold_ends_before_the_rollback_is_published_and_else_cannot_come_back(ends_first):
+    toy = with_its_upload_lost()
+    assert toy.commit(rolling_back(toy))
+    for shard in range(2):
+        assert toy.commit(toy.recording(shard, f"again{shard}")) and toy.commit(recording(toy, shard, f"fold{shard}"))
+    first, second = [ending(toy), toy.publishing()][:: 1 if ends_first else -1]
+    assert toy.commit(first) and not toy.commit(second)
+    assert not ends_first or toy.commit(toy.publishing())
+    assert (2 in toy.model().versions, toy.model().version, toy.model().folds) == (ends_first, 3, {})
+    assert any(blob.round == 2 for blob in toy.view().blobs) == ends_first

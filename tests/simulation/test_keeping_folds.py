@@ -15,6 +15,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, snapshots
 from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.http.transport import route
+from exactmerge.client.http.versions import get_version
 from exactmerge.codec import finishing
 from exactmerge.server.merger import deferring, folder, results
 from exactmerge.server.merger.fold_job import FoldJob
@@ -272,3 +273,40 @@ def audited_after_each_kind_of_round(cluster):
 
 def test_an_audit_passes_each_kind_of_round_and_reads_the_folds_copies_too():
     assert simulate(audited_after_each_kind_of_round) == [("passed", [])] * 8
+
+
+def rolled_back_out_of_a_lost_fold(cluster, kind):
+    model, free = folding(cluster, keep_versions=8)
+    model.start()
+    model.admin.pin(model.name, 2)
+    view = cluster.ledger.view()
+    exact = model.admin.run(
+        get_version(model.admin.transport, model.name, 1, view.model(model.name).kept(1).exact_manifest)
+    )
+    parents = view.model(model.name).blob(exact.manifest.shards[-1].blob, 1)
+    lose(cluster, next(iter(uploads(cluster))) if kind == "upload" else parents)
+    free.update(names(cluster))
+    assert "round rollback notes --to" in model.status().waiting_for
+    with pytest.raises(Refused, match="roll back to version 1 or an earlier one"):
+        model.admin.discard_round(model.name)
+    model.admin.rollback(model.name, target := int(kind == "upload"))
+    assert "gives up version 2" in next(line for line in model.admin.log() if line.action == "rollback").detail
+    assert [one.version for one in model.status().versions] == [0, 1, 3] and not uploads(cluster)
+    model.exact[3] = model.exact[target]
+    model.start()
+    model.push("ab")
+    exposed = model.admin.round_report(model.name).exposed
+    model.close()
+    model.expect()
+    model.start()
+    model.check_export()
+    if kind == "upload":
+        assert "version 2 has the same start" in exposed["c"]
+        put_back(model, back_up(model.admin, cluster.folder / "backup").folder)
+        model.check_export()
+    return cluster.world.errors
+
+
+@pytest.mark.parametrize("kind", ["upload", "piece of the parent"])
+def test_a_rollback_gives_up_a_version_whose_fold_has_lost_an_input(kind):
+    assert simulate(rolled_back_out_of_a_lost_fold, kind) == []

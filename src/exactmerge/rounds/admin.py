@@ -13,7 +13,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
 from exactmerge.limits import ALL_ROUNDS
-from exactmerge.rounds import participation, rules, sampling, settings
+from exactmerge.rounds import folding, participation, rules, sampling, settings
 from exactmerge.rounds.archive import safeguards
 from exactmerge.rounds.cluster import disk_room, last_copies, placement, retention
 from exactmerge.rounds.identity import expiry, identities, tokens
@@ -453,9 +453,16 @@ def restored_by(model: Model, number: int) -> int | None:
 
 
 def rollback(view: View, name: str, number: int, version: int, discard: bool, now: float) -> Transaction | None:
-    """Make round `number` publish an earlier version's weights."""
+    """Make round `number` publish an earlier version's weights. It waits for a fold, unless that has lost an input."""
     model = view.model(name)
-    if restored_by(model, number) == version:
+    gives_up = number == model.round.number and folding.is_lost(view, model)
+    if gives_up and version == model.version:
+        raise Refused(
+            f"the fold of version {version} has lost an input, so no round can repeat its weights; "
+            f"roll back to version {version - 1} or an earlier one",
+            "conflict",
+        )
+    if restored_by(model, number) == version and (model.round.gives_up_fold or not gives_up):
         return None
     if 0 < number <= model.version and number not in model.versions and version == number - 1:
         raise _forgotten(model, number, "its round was discarded")
@@ -469,8 +476,11 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
             "wait until the round is published, or roll back with --discard-uploads (discard_uploads)",
             "conflict",
         )
-    changed = replace(model.round, open=False, closed_at=now, dropped=frozenset(), restores=version)
+    changed = replace(
+        model.round, open=False, closed_at=now, dropped=frozenset(), restores=version, gives_up_fold=gives_up
+    )
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
+    detail += f", and gives up version {model.version}, whose fold has lost an input" if gives_up else ""
     relied_on = (view.unchanged(key_of.version(name, version)), NotWritten(key_of.entry(name, ""), view.revision))
     action = "discard" if version == model.version else "rollback"
     return logged(redirect(view, model, changed, *relied_on), now, action, detail)

@@ -2,7 +2,7 @@
 
 A version may be published with shards that are deferred. Its uploads and its parent then fix its exact weights, and
 any node can make those. The next round records nothing until the fold has ended, so only the newest version has one
-under way.
+under way. If an input of it is lost, a rollback may go on without it, and its publish then deletes that version.
 """
 
 from collections.abc import Mapping
@@ -59,6 +59,11 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
                 unheld.pop(model.blob(entry.upload, entry.round), None)
         model.unreachable_for_fold = view.losses, list(unheld)
     return [blob for blob in model.unreachable_for_fold[1] if not view.live_holders(blob)]
+
+
+def is_lost(view: View, model: Model) -> bool:
+    """Whether the fold under way reads a blob that no node holds, not even one that is down."""
+    return any(view.members.keys().isdisjoint(view.blobs[blob].holders) for blob in unreachable_inputs(view, model))
 
 
 def _is_for(model: Model, manifest: str, placed: Placed) -> bool:

@@ -19,7 +19,7 @@ from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.formats.withdrawal import check_later
 from exactmerge.limits import CARRIED_VERSIONS, RECENT_ADAPTERS
 from exactmerge.rounds import participation, refusals, sampling, settings
-from exactmerge.rounds.cluster import disk_room, placement
+from exactmerge.rounds.cluster import disk_room, placement, retention
 from exactmerge.rounds.review import exposure, obstacles, outliers, precedents, report, returning
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.state import key_of
@@ -319,7 +319,7 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
         raise Refused("the result was not made from exactly the uploads of the closed round", "conflict")
     if not _fits(model, recorded):
         return None
-    if model.is_folding:
+    if model.awaits_fold:
         raise Unavailable(f"the fold of version {model.version} has yet to end", "folding")
     guards, copies = register(view, placed, "version")
     key = key_of.result(name, number)
@@ -423,7 +423,11 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
     if metrics.means or current.restores is not None:
         writes.append(Put(key_of.means(name, current.number), encode(metrics)))
-    return Transaction((*_same_results(view, model), view.unchanged(key_of.asked(name))), tuple(writes))
+    guards = (*_same_results(view, model), view.unchanged(key_of.asked(name)))
+    if model.is_folding:
+        guards += (view.unchanged(key_of.version(name, model.version)),)
+        writes += retention.forget_unfolded(model)
+    return Transaction(guards, tuple(writes))
 
 
 def _unfolded(results: Sequence[Recorded]) -> dict[str, tuple[int, ...]]:

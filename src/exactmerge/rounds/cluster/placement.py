@@ -128,7 +128,8 @@ def _unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     uploads = (model.blob(receipt.upload) for receipt in model.counted)
     own = view.blobs_of(model).items()
     earlier = (blob for blob, copies in own if copies.kind == "version" and blob.round in versions)
-    return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob)]
+    folds = {model.blob(each.blob, model.version) for each in model.folds.values()}  # They are made again, or given up.
+    return [blob for blob in (*uploads, *earlier) if not view.live_holders(blob) and blob not in folds]
 
 
 def is_merging(view: View, model: Model) -> bool:

@@ -61,6 +61,14 @@ def forget_version(model: Model, number: int) -> list[Delete]:
     return [*moved, Delete(key_of.version(model.name, number)), blobs]
 
 
+def forget_unfolded(model: Model) -> list[Delete]:
+    """The newest version, whose fold a rollback gives up. Its uploads go too, as no erasure would find them."""
+    name, number = model.name, model.version
+    prefixes = key_of.fold(name, ""), blob_prefix(model.id, number, "upload")
+    own = Delete(key_of.pin(name, number)), *(Delete(prefix, prefix=True) for prefix in prefixes)
+    return [*forget_version(model, number), *own]
+
+
 def with_expired(view: View) -> list[str]:
     """The models that may have something to collect, in one pass over the blobs."""
     by_id = {model.round.model_id: model for model in view.models.values()}

@@ -33,10 +33,12 @@ def hindrances(view: View, model: Model) -> list[str]:
         )
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
-    if lacks := fold_lacks(view, model):
+    if model.awaits_fold and (lacks := fold_lacks(view, model)):
+        is_lost = folding.is_lost(view, model)
+        first = "To" if is_lost else "If their disks are lost, use `exactmerge nodes forget --disk-lost`. Then, to"
         causes.append(
-            f"The fold of version {model.version} is stuck. {lacks}. If their disks are lost, delete the model and "
-            f"run `exactmerge restore --model {model.name}`"
+            f"The fold of version {model.version} is stuck. {lacks}. {first} give that version up, run "
+            f"`exactmerge round rollback {model.name} --to VERSION` with an earlier one that is whole"
         )
     elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
         causes.append(f"The fold of version {model.version} {troubles}")
@@ -205,7 +207,7 @@ def unmerged(view: View, model: Model, layout: Layout) -> set[int]:
 def _merge_step(view: View, model: Model, layout: Layout | None) -> str:
     if not layout:
         return "the merge. This node cannot read the model's layout just now"
-    if model.is_folding:
+    if model.awaits_fold:
         return f"the fold of version {model.version}, with {counted(folding.left(view, model), 'shard')} left"
     if missing := unmerged(view, model, layout):
         others = sorted(other.name for other in view.models.values() if other.name != model.name and _is_merging(other))

@@ -117,7 +117,9 @@ def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tu
         for earlier, version in sorted(model.versions.items())
         if earlier < number and version.members and _start(model, earlier) == start
     ]
-    held = [each for each in model.round.shown if each.round < number and each.start == start]
+    shown = [each for each in model.round.shown if each.round < number and each.start == start]
+    published += (each for each in shown if each.was_published)
+    held = [each for each in shown if not each.was_published]
     if published:
         yield from _odd_ones(model, receipts, published, _site_hash, "version {}")
     if held:
@@ -251,7 +253,15 @@ def after_publish(model: Model, following: Round) -> Round:
             kept[site] = notice
         else:
             further.append(site)
-    return replace(following, exposed=kept, also_exposed=participation.bits_of(model, further), shown=current.shown)
+    return replace(following, exposed=kept, also_exposed=participation.bits_of(model, further), shown=_shown(model))
+
+
+def _shown(model: Model) -> tuple[Shown, ...]:
+    """With the newest version, if the publish of a rollback is about to delete that for want of its fold."""
+    if not model.is_folding:
+        return model.round.shown
+    number, lost = model.version, model.versions[model.version]
+    return (*model.round.shown, Shown(number, _start(model, number), lost.members, lost.private, True))[-SHOWN_KEPT:]
 
 
 def told_to(model: Model, site: str) -> str:

@@ -107,12 +107,13 @@ class Exposure(Struct, frozen=True):
 
 
 class Shown(Struct, frozen=True):
-    """A merge that some site has fetched while it was held, and that was then withdrawn; see exposure.py."""
+    """A merge that sites have fetched, and that was then withdrawn or given up; see exposure.py."""
 
     round: int
     start: int
     members: str  # as in Version, but of the sites' numbers, which an erasure leaves as they are
     private: str
+    was_published: bool = False  # Then those two are as in Version.
 
 
 class Draw(Struct, frozen=True):
@@ -157,6 +158,7 @@ class Round(Struct, frozen=True):
     returned: int | None = None  # the last round that is held since the model was put back, or 0; see lineage.forked
     released: int = 0  # the last round whose hold an admin has ended ahead of its merge
     open_ended: bool = False  # A lost history may have gone past `returned`, so every later round is held.
+    gives_up_fold: bool = False  # It is a rollback that does not wait for the fold, since an input of that is lost.
 
     @property
     def has_returned(self) -> bool:

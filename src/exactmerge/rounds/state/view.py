@@ -133,6 +133,11 @@ class Model:
         return self.version in self.versions and bool(self.versions[self.version].unfolded)
 
     @property
+    def awaits_fold(self) -> bool:
+        """Whether the round under way can record nothing yet."""
+        return self.is_folding and not self.round.gives_up_fold
+
+    @property
     def deferred_shards(self) -> int:
         """How many the fold under way has to make in all."""
         return sum(map(len, self.versions[self.version].unfolded.values())) if self.is_folding else 0

@@ -142,7 +142,7 @@ class Job:
     def _urgency(self) -> Urgency:
         view = self._mirror.view
         model = view.models.get(self.name)
-        if model is None or model.round.open or model.is_folding or placement.unreachable_inputs(view, model):
+        if model is None or model.round.open or model.awaits_fold or placement.unreachable_inputs(view, model):
             return Urgency.OPEN_REPEAT if self.is_repeat else Urgency.OPEN
         return Urgency.LACKS_HEADS if self.lacks_heads() else Urgency.REPEAT if self.is_repeat else Urgency.CLOSED
 

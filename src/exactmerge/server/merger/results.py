@@ -88,7 +88,8 @@ async def read_earlier(
     parent, norms = await parent_of(catalog, model, number, shard), (await catalog.origin(model)).norms
 
     async def read(version: int, *kinds: Kind, **options: bool) -> dict[Kind, Buffer]:
-        if (await catalog.manifest(model, version)).shards[shard].base == parent.original:
+        may_be_lost = model.round.gives_up_fold and version == model.version  # Sites then get the grid whole.
+        if not may_be_lost and (await catalog.manifest(model, version)).shards[shard].base == parent.original:
             kinds += ("grid",)
         found = await catalog.stored(model, version, shard, kinds, at_hand.pieces, **options)
         return dict(zip(kinds, found, strict=True))

@@ -185,9 +185,9 @@ class Catalog:
         return (await self.exact_document(model, version))[1]
 
     async def folded(self, name: str) -> None:
-        """Waits until the model has no fold under way."""
+        """Waits until no fold holds up the model's round."""
         mirror = self._store.mirror
-        await mirror.signals(name).milestone.until(lambda: not mirror.view.model(name).is_folding, None)
+        await mirror.signals(name).milestone.until(lambda: not mirror.view.model(name).awaits_fold, None)
 
     async def receipts(self, model: Model, version: int) -> Receipts:
         return (await self.document(model.version_blob(version), RECEIPTS, Receipts))[1]

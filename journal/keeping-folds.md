@@ -1,0 +1,57 @@
+# Keeping data while a fold is under way
+
+## The problem
+
+Until its [fold](fold.md) has ended, the newest version's exact weights rest on its uploads and on its parent. Everything that copies, deletes or checks data had assumed that a published version stands by itself.
+Each of those parts was run with a fold held back, in the simulator or on a real node. This is what the code did then.
+
+| Part | With a fold under way |
+|---|---|
+| A recovery from that moment, after the fold had ended | It struck the fold's uploads from the ledger, as "deleted on purpose", and left out the fold. An export then waited without end. |
+| The same, after an erasure | It took the later version's record, which names the fold, without listing the fold's files. The sweep deleted them. |
+| A site's `--lora`, where the fold made no grid | It lacked the residual, and said nothing. The error was 3.9 units in the last place, where a start may have 1. |
+| A backup | It needed a moment at which no model folds. With two models that take turns, it gave up after 602 s. |
+| An erasure | It answered `busy`, so the client gave up after 20 times its patience. |
+| An audit | It passed a version that was published without its spills. It skipped the patches of any version whose parent had a fold, because it knew the parent by the wrong digest. |
+| A lost upload | The model could only be deleted and restored, although every earlier version was whole. |
+
+Deletion and retention were right, also with `keep_uploads` 0 and `keep_versions` 1.
+
+## Backups
+
+| Option | Why not |
+|---|---|
+| Wait for a moment without folds | With many models there is none, and one stuck fold stops every backup. |
+| Take each model at a moment of its own | A site that moves between two models could be in both or in neither, and snapshots are compared by one position in the ledger. |
+| Store the fold's uploads, and fold after the restore | Only an auditor may read uploads, and nobody may read sealed ones. An owner's backup would lack the newest weights. |
+| Store the round as closed, before its publish | It needs the same uploads, and a second merge need not have the hash that sites have seen. |
+
+The snapshot keeps its moment, and each fold is added once it has ended. A fold changes one field of one version and adds files. It decides nothing, so the result is the state of that moment with its work done.
+If anything else in that version's record has changed, as by an erasure, the backup looks again.
+
+Two things keep it from running after versions that expire. All other files are copied before the wait, and each fold's as soon as it ends. And the snapshot leaves out a parent that only the fold keeps, since that goes the moment the fold ends.
+
+A stuck fold counts like a newest version that cannot be read: that model stays as its last snapshot had it, and the command exits with 4. So no restore ever meets a fold, and the restore's code did not change.
+
+## Recovery
+
+A fold takes the place of its inputs, as a rewritten volume does of its earlier file. So a candidate takes over the fold that a later history has ended, with its files. It repeats the fold only if one of those is missing and the inputs are not.
+If no later history still has the version, its uploads stay listed. Then any copy that is left is used, and the others are named as lost, by the recovery and by `status`.
+
+## A site's adapter
+
+The fold's grid is nearer to the residual than the start's, so it is used wherever the manifest shows that each tile has one. Otherwise the export takes the start's grid and spill, which keep promise 6.
+
+## A fold that cannot end
+
+A rollback needs nothing of the lost version but its heads, so it can go on. Two questions were left.
+
+*When may it skip the fold?* Never by itself, and not while the holders are merely down, since the version would be lost for nothing. The admin's command records the decision in the round, and only if no node holds some input.
+If the fold ends all the same before the rollback is published, the version stays.
+
+*What becomes of the version?* If it were kept, it would have a start and no exact weights, and every reader of versions would have to know that. So the rollback's publish deletes it, with its uploads.
+Only the fingerprint of its sites stays, since the next round starts from the same weights, and could give a site's update away beside it.
+
+## Wrong guesses
+
+A first test dropped the spills of a usual move, and the audit passed. That was right: the merger makes a spill whenever its bound is in doubt, and those starts still kept promise 6. At three times that move they do not.
