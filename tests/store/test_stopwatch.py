@@ -3,8 +3,12 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from exactmerge.flow.fitness import UNKNOWN, Standing
 from exactmerge.server.store import stopwatch
+from exactmerge.server.store.health import Health
+from exactmerge.server.store.meter import Meters
 
 
 class Machine:
@@ -12,14 +16,16 @@ class Machine:
         self.now = self.own_s = 0.0
         self.naps_take = self.products_take = 1  # times as long as they should
         self.products = 0
+        self.stall_s = 0.0  # of the next product, which the thread's own clock counts too
 
     def sleep(self, seconds):
         self.now += seconds * self.naps_take
 
     def __matmul__(self, _):
         self.products += 1
-        self.own_s += 0.03
-        self.now += 0.03 * self.products_take
+        self.own_s += 0.03 + self.stall_s
+        self.now += 0.03 * self.products_take + self.stall_s
+        self.stall_s = 0.0
 
 
 @pytest.fixture
@@ -45,3 +51,12 @@ def test_a_crowded_core_that_delays_no_nap_is_found_in_the_end(machine):
     free, machine.products_take = timing(), 10
     machine.now += stopwatch.TRUSTED_S
     assert timing() == pytest.approx(free / 10)
+
+
+def test_one_slow_timing_does_not_confirm_itself(machine, monkeypatch):
+    """A page that the host has to find stalls a product on its thread's own time."""
+    monkeypatch.setattr(stopwatch.wall_flops, "_trusted_until", 0.0)
+    health, free, machine.stall_s = Health("a", None, None, None, Meters()), 2 * stopwatch.SIDE**3 / 0.03, 0.3
+    health._check.usual = replace(UNKNOWN, core_flops=free)
+    health._time_a_core(0.0, Standing(8, 7, 0, 3, 2))
+    assert not health._check.is_degraded(0.0) and stopwatch.wall_flops() == pytest.approx(free)

@@ -221,6 +221,8 @@ class Health:
             while fitness is Fitness.SUSPECT:
                 timings.append(stopwatch.wall_flops())
                 fitness = self._check.observe_timings(now, timings, standing)
+                if fitness is not Fitness.FIT:
+                    stopwatch.distrust()
             if fitness is Fitness.DEGRADED:
                 self._working_as = None
                 self.hang_up()

@@ -23,6 +23,10 @@ class _Stopwatch:
     def __init__(self) -> None:
         self._flops = self._trusted_until = 0.0
 
+    def distrust(self) -> None:
+        """The last timing was slow. Only a new product can confirm that."""
+        self._trusted_until = 0.0
+
     def __call__(self) -> float:
         """It blocks."""
         if time.monotonic() < self._trusted_until and _naps_end_in_time():
@@ -37,3 +41,4 @@ class _Stopwatch:
 
 
 wall_flops = _Stopwatch()
+distrust = wall_flops.distrust
