@@ -234,6 +234,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Training records
 
 - [Records from a clinic's table](clinic-tables.md)
+- [Classifiers without code at the site](classifier-commands.md)
 - [Which tokens are a conversation's answers](answer-mask.md)
 - [Where a record starts and ends](formatted-records.md)
 - [Giving a template its tool calls](tool-calls.md)

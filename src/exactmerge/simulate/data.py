@@ -31,7 +31,13 @@ Data = str | Path | Iterable[Any]  # a file, or the values that its lines would 
 
 
 def read(
-    data: Data, field: str | None, ignore: Collection[str], split: Split, draw: np.random.Generator, lines: bool = False
+    data: Data,
+    field: str | None,
+    ignore: Collection[str],
+    split: Split,
+    draw: np.random.Generator,
+    lines: bool = False,
+    classifies: bool = False,
 ) -> tuple[list[Record], list[Hashable]]:
     if isinstance(data, str | Path):
         values = list(read_values(Path(data).expanduser(), field, lines))
@@ -42,7 +48,8 @@ def read(
     label = split.field
     if split.kind == "dirichlet" and not label:
         label = next((name for name in LABEL_FIELDS if all(key_in(value, name) for _, value in values)), None)
-    if label and (outer := label.partition(".")[0]).lower() not in (*TEXT_FIELDS, *TURNS_FIELDS, *SYSTEM_FIELDS):
+    trained = (*TEXT_FIELDS, *TURNS_FIELDS, *SYSTEM_FIELDS, *["label"] * classifies)
+    if label and (outer := label.partition(".")[0]).lower() not in trained:
         ignore = [*ignore, label, outer]
     kept = [(record, where, value) for where, value in values if (record := record_of(value, field, ignore, where))]
     if not (records := [record for record, _, _ in kept]):

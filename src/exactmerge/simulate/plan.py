@@ -13,12 +13,14 @@ from exactmerge.client.settings import Count, Settings
 from exactmerge.errors import Refused, quote
 from exactmerge.simulate import splits
 
-LISTS = ("ranks", "metrics", "baselines", "ignore", "extras")
+LISTS = ("ranks", "metrics", "baselines", "ignore", "extras", "labels")
 
 
 class Plan(Settings, frozen=True):
     ranks: tuple[Annotated[int, Meta(ge=1, le=limits.RANK)], ...] = ()  # dealt to the sites in turn; else `rank`
     extras: tuple[str, ...] = ()
+    task: Literal["text-classification"] | None = None
+    labels: tuple[str, ...] = ()  # of that task; else those of the records
     sites: Annotated[int, Meta(ge=1, le=splits.MOST_SITES)] | None = None
     split: str = "iid"
     rounds: Annotated[int, Meta(ge=1, le=10_000)] = 5

@@ -44,7 +44,8 @@ def prepare(
     """What it returns takes whether to show progress."""
     plan = Plan.of(options)
     split = splits.Split.parse(plan.split)
-    records, labels = read(data, plan.field, plan.ignore, split, np.random.default_rng(plan.seed), plan.lines)
+    draw = np.random.default_rng(plan.seed)
+    records, labels = read(data, plan.field, plan.ignore, split, draw, plan.lines, classifies=bool(plan.task))
     plan.deal(labels)
     out, export = _writable(out), _writable(export)
     if export and export.exists() and any(export.iterdir()):

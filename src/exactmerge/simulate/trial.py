@@ -19,6 +19,7 @@ from exactmerge.simulate.results import Results, SiteRow
 from exactmerge.simulate.stage import Stage, open_stage
 from exactmerge.train import metrics
 from exactmerge.train.command import steps
+from exactmerge.train.data.labels import labelled
 from exactmerge.train.data.records import Record
 from exactmerge.train.data.tokens import Piece
 from exactmerge.train.model.loading import language_loader, recompute_activations
@@ -34,6 +35,7 @@ def run(
     began_at, chosen, count = time.monotonic(), _chosen(plan), len(plan.deal(labels))
     load, max_rank = language_loader(plan.device, plan.dtype, plan.quantize), max(HEAD_RANK, plan.rank, *plan.ranks)
     model = {"targets": plan.targets, "extras": plan.extras, "upload_tolerance": plan.upload_tolerance}
+    model |= {"task": plan.task, "labels": plan.labels or (_classes(records) if plan.task else None)}
     log.info("starting a node, and loading the model")
     with open_stage(base, count, load, max_rank=max_rank, max_update=plan.max_update, **model) as stage:
         if plan.gradient_checkpointing:
@@ -61,6 +63,14 @@ def run(
     rows = [SiteRow(it.name, it.rank, it.records, len(it.held_out), len(it.rounds), taken[it.number]) for it in sites]
     options = asdict(plan) | {"metrics": list(chosen)}
     return Results(options, plan.rounds, rows, comparison.scores, dict(comparison.seconds))
+
+
+def _classes(records: Sequence[Record]) -> list[str]:
+    """The records' labels. Those that differ only in case are one."""
+    names = sorted({record.label.casefold(): record.label for record in labelled(records)}.values())
+    if len(names) < 2:
+        raise Refused(f"a classifier needs two labels or more, and the records have only {quote(names[0])}")
+    return names
 
 
 def _chosen(plan: Plan) -> dict[str, metrics.Metric]:

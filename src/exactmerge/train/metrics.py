@@ -6,6 +6,7 @@ import importlib.util
 import inspect
 import math
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -16,7 +17,8 @@ from exactmerge.client.site.notes import checked_metrics
 from exactmerge.errors import Refused, quote
 from exactmerge.train.command import steps
 from exactmerge.train.data.frames import Frame, answer_in, frame_of
-from exactmerge.train.data.records import Record
+from exactmerge.train.data.labels import is_classifier
+from exactmerge.train.data.records import Labelled, Record
 from exactmerge.train.data.tokens import question_of
 from exactmerge.train.group import Group
 
@@ -49,7 +51,7 @@ def loss(
     completions_only: bool = False,
     group: Group | None = None,
 ) -> float:
-    """The mean loss of a token."""
+    """The mean loss of a token, or of a classifier's record."""
     pieces = steps.pieces_for(model, records, tokenizer, length, completions_only)
     with evaluating(model):
         return steps.evaluate(model, pieces, batch_size, group)
@@ -59,6 +61,20 @@ def exact_match(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_
     """The share of the records whose last answer the model gives word for word."""
     found = predictions(model, tokenizer, records, batch_size=batch_size)
     return sum(said == wanted for said, wanted in found) / len(found)
+
+
+def classification(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_size: int = 8) -> dict[str, float]:
+    """A classifier's accuracy, and its macro F1 over the classes that the records have or the model names."""
+    if not is_classifier(model.config):
+        raise Refused("accuracy and f1 are for a classifier; for a language model's answers, give exact_match")
+    pieces = sorted(steps.pieces_for(model, records, tokenizer, 512), key=lambda piece: len(piece.tokens))
+    with evaluating(model):
+        batches = steps.in_passes(pieces, batch_size)
+        said = [each for batch in batches for each in steps.class_logits(model, batch).argmax(-1).tolist()]
+    wanted = [piece.label for piece in pieces]
+    right, both = Counter(a for a, b in zip(said, wanted, strict=True) if a == b), Counter([*said, *wanted])
+    f1 = sum(2 * right[label] / count for label, count in both.items()) / len(both)
+    return {"accuracy": right.total() / len(said), "f1": f1}
 
 
 def predictions(model: Any, tokenizer: Any, records: Sequence[Record], *, batch_size: int = 8) -> list[Prediction]:
@@ -143,19 +159,20 @@ def named(
     completions_only: bool = False,
     group: Group | None = None,
 ) -> dict[str, Metric]:
-    """Each is `loss`, `exact_match` or `FILE.py:FUNCTION`, which goes by the function's name."""
+    """Each is `loss`, `exact_match`, `accuracy`, `f1` or `FILE.py:FUNCTION`, which goes by the function's name."""
     own: dict[str, Metric] = {
         "loss": functools.partial(
             loss, length=length, batch_size=batch_size, completions_only=completions_only, group=group
         ),
         "exact_match": functools.partial(exact_match, batch_size=batch_size),
+        "accuracy": functools.partial(classification, batch_size=batch_size),
     }
     chosen: dict[str, Metric] = {}
-    for spec in dict.fromkeys(specs):
+    for spec in dict.fromkeys("accuracy" if each == "f1" else each for each in specs):  # One pass gives both.
         file, _, name = spec.rpartition(":")
         name = name if file else name.replace("-", "_")
         if not file and name not in own:
-            raise Refused(f"there is no metric {quote(spec)}; give loss, exact_match or FILE.py:FUNCTION")
+            raise Refused(f"there is no metric {quote(spec)}; give loss, exact_match, accuracy, f1 or FILE.py:FUNCTION")
         if name in chosen:
             raise Refused(f"two metrics have the name {quote(name)}; rename one of the functions")
         chosen[name] = _from_file(Path(file).expanduser().absolute(), name) if file else own[name]
@@ -203,6 +220,9 @@ def measure(model: Any, tokenizer: Any, records: Sequence[Record], chosen: Mappi
         if twice := figures.keys() & found.keys():
             raise Refused(f"two metrics give a figure named {quote(min(twice))}")
         found |= figures
+    if "accuracy" not in chosen and any(isinstance(it, Labelled) for it in records) and is_classifier(model.config):
+        figures = classification(model, tokenizer, records)
+        found |= {name: value for name, value in figures.items() if name not in found}  # The user's own come first.
     return found
 
 

@@ -24,6 +24,8 @@ def register(commands: Commands) -> None:
     add = parser.add_argument
     add("file", type=Path, help="the records of all sites: UTF-8 text with one on each line, or JSON Lines")
     add("--base", required=True, metavar="MODEL", help="a checkpoint's folder, or its name on the Hugging Face Hub")
+    add("--task", choices=["text-classification"], help="train a classifier on records of text and label")
+    add("--labels", type=names, help="its classes, as for `model create` (default: those of the records)")
     add_reading(add)
     add("--sites", type=int, metavar="N", help="default: 8")
     add("--split", help="iid (the default), dirichlet:ALPHA, dirichlet:ALPHA:FIELD, or field:FIELD")

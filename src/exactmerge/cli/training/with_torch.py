@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from exactmerge.errors import Refused
 
 EXTRAS = {"opacus": "privacy", "dp_accounting": "privacy", "bitsandbytes": "quantize"}
-METRIC_HELP = "loss (the default), exact_match, or your own as FILE.py:FUNCTION; may be repeated"
+METRIC_HELP = "loss (the default), exact_match or FILE.py:FUNCTION; may be repeated. A classifier adds accuracy and f1"
 
 
 @contextlib.contextmanager

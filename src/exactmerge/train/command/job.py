@@ -332,7 +332,8 @@ class Job:
         self._pieces = steps.pieces_for(learner.live.model, self._source.records, learner.tokenizer, *cut)
         chats = ((number, each) for number, each in enumerate(self._source.records) if not isinstance(each, str))
         marks = (encode((number, chat.untrained)) for number, chat in chats if chat.untrained)
-        self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces), *marks)
+        labels = (encode(piece.label) for piece in self._pieces if piece.label is not None)
+        self._records_digest = digest(*(encode(piece.tokens) for piece in self._pieces), *marks, *labels)
         if self._held_out:
             pieces = steps.pieces_for(learner.live.model, self._held_out.records, learner.tokenizer, *cut)
             learner.held_out = lambda model: steps.evaluate(model, pieces, self._settings.batch_size, self._group)

@@ -1,4 +1,4 @@
-"""A plain next-token training loop, for sites that have no trainer of their own."""
+"""A plain training loop of next tokens or classes, for sites that have no trainer of their own."""
 
 import itertools
 import math
@@ -11,6 +11,7 @@ import torch
 
 from exactmerge.client.settings import Settings
 from exactmerge.train.command.recoverable_refusals import Mendable
+from exactmerge.train.data.labels import is_classifier, labelled_pieces
 from exactmerge.train.data.records import Record
 from exactmerge.train.data.tokens import IGNORED, Piece, tokenize
 from exactmerge.train.group import Group
@@ -26,7 +27,10 @@ def longest(model: Any, length: int) -> int:
 def pieces_for(
     model: Any, records: Sequence[Record], tokenizer: Any, length: int, completions_only: bool = False
 ) -> list[Piece]:
-    return tokenize(records, tokenizer, longest(model, length), completions_only, longest(model, sys.maxsize))
+    length, most = longest(model, length), longest(model, sys.maxsize)
+    if is_classifier(model.config):
+        return labelled_pieces(records, tokenizer, model.config, length, most)
+    return tokenize(records, tokenizer, length, completions_only, most)
 
 
 def passes(batches: Iterable[Sequence[Piece]]) -> Iterator[Sequence[Piece]]:
@@ -127,7 +131,7 @@ def train(
 
 
 def evaluate(model: Any, pieces: Sequence[Piece], batch_size: int = 16, group: Group | None = None) -> float:
-    """The mean loss of a token."""
+    """The mean loss of a token, or of a classifier's record."""
     model.eval()
     total, own = torch.zeros((), dtype=torch.float64, device=model.device), own_part(pieces, group)
     with torch.no_grad():
@@ -143,6 +147,9 @@ def summed_losses(model: Any, pieces: Sequence[Piece], batch_size: int) -> Itera
     """Each piece's, over its tokens."""
     model.eval()
     for batch in in_passes(pieces, batch_size):
+        if is_classifier(model.config):
+            yield from _class_losses(model, batch).tolist()
+            continue
         for piece, logits in zip(batch, _forward(model, batch).logits, strict=True):
             wanted = torch.tensor(piece.labels[1:], device=logits.device)
             yield torch.nn.functional.cross_entropy(logits[: len(wanted)].float(), wanted, reduction="sum").item()
@@ -161,16 +168,35 @@ def gradients(parameters: Sequence[torch.Tensor]) -> list[torch.Tensor]:
 
 
 def mean_loss(model: Any, batch: Sequence[Piece]) -> Any:
-    """Of the next token. Some classes, such as BART's decoder, would score the `labels` without shifting them."""
+    """Of the class or the next token. Some models, such as BART's decoder, would not shift the `labels`."""
+    if is_classifier(model.config):
+        return _class_losses(model, batch).mean()
     if getattr(model.config.get_text_config(), "output_router_logits", False):  # The class adds its router's loss.
         return _forward(model, batch, labels=_padded(model, [piece.labels for piece in batch], IGNORED)).loss
     wanted = _padded(model, [[*piece.labels[1:], IGNORED] for piece in batch], IGNORED)
     return torch.nn.functional.cross_entropy(_forward(model, batch).logits.flatten(0, 1).float(), wanted.flatten())
 
 
+def class_logits(model: Any, batch: Sequence[Piece]) -> Any:
+    """As (pieces, classes). A classifier on a decoder finds a text's end by the config's padding token."""
+    tokens = _padded(model, [piece.tokens for piece in batch], model.config.get_text_config().pad_token_id or 0)
+    with _autocast(model):
+        mask = _padded(model, [[1] * len(piece.tokens) for piece in batch], 0)
+        return model(input_ids=tokens, attention_mask=mask).logits.float()
+
+
+def _class_losses(model: Any, batch: Sequence[Piece]) -> torch.Tensor:
+    wanted = torch.tensor([piece.label for piece in batch], device=model.device)
+    return torch.nn.functional.cross_entropy(class_logits(model, batch), wanted, reduction="none")
+
+
+def _autocast(model: Any) -> torch.autocast:
+    return torch.autocast(model.device.type, torch.bfloat16, enabled=model.dtype == torch.bfloat16)
+
+
 def _forward(model: Any, batch: Sequence[Piece], labels: torch.Tensor | None = None) -> Any:
     # Padding is on the right, where causal attention already hides it, so no mask and no pad token are needed.
-    with torch.autocast(model.device.type, torch.bfloat16, enabled=model.dtype == torch.bfloat16):
+    with _autocast(model):
         return model(input_ids=_padded(model, [piece.tokens for piece in batch], 0), labels=labels, use_cache=False)
 
 

@@ -31,6 +31,14 @@ class Flattened(str):
     field: str
 
 
+class Labelled(str):
+    """A classifier's record: a text, with its class beside it."""
+
+    where: str
+    label: str
+    is_only_text: bool  # The label is empty or in the text, so a language model loses nothing without it.
+
+
 Record = str | Conversation
 
 FILE_BYTES = 1 << 30
@@ -301,6 +309,8 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
         tools = parsed(left.pop(keys.get("tools", ""), None)) or None
         if tools and not isinstance(tools, list):
             raise Refused(f"{where}: the field 'tools' must be a list")
+    if isinstance(body, str) and "label" in keys:
+        body = _labelled(body, keys["label"], left.pop(keys["label"]), where)
     _check_marks(left, ignore, where)
     for key in left:
         if is_figure(key, left[key]):
@@ -311,10 +321,23 @@ def _whole_record(fields: dict[str, Any], ignore: Collection[str], where: str) -
                 f"{where}: the text in the field {quote(key)} would not be trained on. Leave it out with "
                 f"--ignore {quote(key)}, or choose the fields to train on with `exactmerge records`"
             )
-    if isinstance(body, str) and any(left.get(keys.get(name, "")) for name in (*ANSWER_FIELDS, *CHAT_FIELDS)):
+    has_turns = any(left.get(keys.get(name, "")) for name in (*ANSWER_FIELDS, *CHAT_FIELDS))
+    if isinstance(body, str) and has_turns and (not isinstance(body, Labelled) or body.is_only_text):
         body = Flattened(body)
         body.where, body.field = where, keys[bodies[0]]
     return _as_record(body, tools, where, may_be_padded=isinstance(fields.get(keys.get("tools", "")), list))
+
+
+def _labelled(text: str, key: str, value: Any, where: str) -> Labelled:
+    if isinstance(value, dict | list):
+        raise Refused(
+            f"{where}: {quote(key)} must be one name or number, and several labels need a Learner. For a language "
+            f"model, leave it out with --ignore {quote(key)}"
+        )
+    record = Labelled(text)
+    record.where, record.label = where, (as_written(value) or "").strip()
+    record.is_only_text = isinstance(value, str | None) and _repeats(text, {key: value}, key)
+    return record
 
 
 def is_figure(key: str, value: Any) -> bool:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from exactmerge.client.site.push.basis import Basis, Withdrawn
 from exactmerge.errors import Refused
-from exactmerge.train.data.records import FILE_BYTES, Record, read_records
+from exactmerge.train.data.records import FILE_BYTES, Labelled, Record, read_records
 
 log = logging.getLogger(__name__)
 
@@ -145,4 +145,6 @@ def _hashes(records: list[Record]) -> bytes:
 
 def _hash(record: Record) -> bytes:
     content = ascii(record if isinstance(record, str) else (record.messages, record.tools, record.untrained))
+    if isinstance(record, Labelled) and record.label:
+        content += ascii(record.label)
     return hashlib.sha256(content.encode()).digest()[:HASH_BYTES]

@@ -20,6 +20,7 @@ from exactmerge.train.data.records import (
     ROLES,
     Conversation,
     Flattened,
+    Labelled,
     Message,
     Place,
     Record,
@@ -40,10 +41,11 @@ class Piece(NamedTuple):
     labels: list[int]
     record: int  # its position among the records
     is_long: bool = False  # It is over the length, since its prompt is. So it shares no pass through the model.
+    label: int | None = None  # its class, which a classifier predicts in place of the `labels`
 
     @property
     def predicted(self) -> int:
-        return sum(label != IGNORED for label in self.labels[1:])
+        return sum(label != IGNORED for label in self.labels[1:]) if self.label is None else 1
 
 
 class Question(NamedTuple):
@@ -106,6 +108,11 @@ def _cuts(labels: list[int], length: int, most: int, where: str) -> Iterator[tup
 
 
 def _encode(record: Record, tokenizer: Any, answers: Answers, completions_only: bool) -> tuple[list[int], list[int]]:
+    if isinstance(record, Labelled) and not record.is_only_text:
+        raise Refused(
+            f"{record.where}: its label would not be trained on, since the model is no classifier. For one, give "
+            "--task text-classification to `model create` or `simulate`. To learn the text alone, add --ignore 'label'"
+        )
     if isinstance(record, Flattened) and completions_only:
         raise Refused(
             f"{record.where}: --completions-only cannot find the answer within the field {quote(record.field)}. To "

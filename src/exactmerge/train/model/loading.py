@@ -13,10 +13,12 @@ from exactmerge.checkpoints.loaded_config import config_options
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.hub import are_kernels_wanted
+from exactmerge.train.data.labels import is_classifier
 from exactmerge.train.group import own_group
 
 Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
+OTHER_WAYS = "it needs a Learner, or --task text-classification for `model create` or `simulate`"
 OWN_CODE = "to allow custom code to be run"  # A kernel that cannot be fetched names `trust_remote_code` too.
 
 
@@ -86,18 +88,26 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
 
     def load(folder: Path, extras: Sequence[str]) -> Any:
         config = without_code(transformers.AutoConfig, folder)
-        if config.is_encoder_decoder or not any(type(config) in mapping for mapping in _language_models()):
-            raise Refused(f"this command trains causal language models only, and {config.model_type} needs a Learner")
-        causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
-        kind = transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
+        kind = _auto_class(config)
         if quantize:
             options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
         model = without_code(kind, folder, **options)
-        if _attends_both_ways(model.config):
-            raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; it needs a Learner")
+        if not is_classifier(config) and _attends_both_ways(model.config):
+            raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; {OTHER_WAYS}")
         return model
 
     return LanguageLoader(load)
+
+
+def _auto_class(config: Any) -> Any:
+    if is_classifier(config):
+        if config.num_labels < 2 or config.problem_type not in (None, "single_label_classification"):
+            raise Refused("a regression, or a classifier with several labels a record, needs a Learner")
+        return transformers.AutoModelForSequenceClassification
+    if config.is_encoder_decoder or not any(type(config) in mapping for mapping in _language_models()):
+        raise Refused(f"{config.model_type} is neither a causal language model nor a text classifier; {OTHER_WAYS}")
+    causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
+    return transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
 
 
 def _attends_both_ways(config: Any) -> bool:

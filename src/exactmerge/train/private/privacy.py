@@ -222,7 +222,8 @@ def step_s(model: Any, batch_size: int, length: int, group: Group) -> float:
 
     def timed(records: int) -> float:
         began_at = time.monotonic()
-        train(model, iter([[Piece(tokens, tokens, number) for number in range(records)]]), trial, 0.0, group)
+        batch = [Piece(tokens, tokens, number, label=0) for number in range(records)]  # for either kind of model
+        train(model, iter([batch]), trial, 0.0, group)
         if model.device.type == "cuda":
             torch.cuda.synchronize(model.device)
         return time.monotonic() - began_at
