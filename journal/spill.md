@@ -37,6 +37,7 @@ The worst start was 0.951 units off, in round 25 of the short rounds. That fell 
 
 **Real factors.** [Eight sites](code/spill/real_factors.py) trained four matrices of SmolLM2-135M, for eight rounds of 150 steps at 2e-3. Their factors were then widened four times.
 The moves were 1.1 to 1.8 units, and the heads grew to 56% of the weights. All 32 tiles were deferred, with 84 to 102 components, and the starts that we made were at most 0.952 units off. A spill took 12 to 18% of its patch's bytes.
+At 200 steps and 3e-4, none of those matrices needed a spill in four rounds.
 
 **A crowd.** 5,000 rounded uploads with five heavy sites were summed on 5376 x 4096, in two tiles. At 1e-5 no spill was needed. At 6e-5 the head's node had only one of the tiles, and both were deferred
 with 88 components. They took 248 kB beside a head of 324, where the patch takes 1,936, and the starts were 0.953 units off. At a load of 90, the check took 11 ns a weight, or 19 with the spill, and the basis 27 for each weight at hand.
@@ -102,6 +103,7 @@ About 4,000 rounds of random harsh histories gave no deferred start over a unit 
 
 - **We expected a native Gram product to win.** [One](code/spill/thin.h) that reads the stacks in place was 1.6 times as quick as OpenBLAS in a loop of its own.
   With odd sizes handled, it was 1.1 to 1.4 times as quick at 128 components and 1.5 times as slow at 384. It saved about 6 ms of 100, and was dropped.
+- **Skipping the zeros in a draw's tails** spares three of every eight additions, and gained only 1.3 ms. It was dropped too.
 - **The first tie-break did nothing for narrow matrices,** where it gave every column the same extra weight. The weights now rise along the columns.
 - **We tried widths of 128, 256 and 512 in turn** on a dense sum. For a crowd without heavy sites that took 85 ns a weight, twice the dense work that it put off.
   The probes' images give the move's fourth moment, and so the fewest components that could do. The SVD now starts at twice that, stops at 320, and is skipped if that is hopeless.

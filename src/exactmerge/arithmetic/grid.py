@@ -29,6 +29,7 @@ SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
 LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
 # Of the limit. The rest lets a grid last while the weights drift, and is room for the lag of a deferred start.
 AIM, AIM_FOR_LAG = 0.92, 0.825
+LEAST_DEFERRED = 1 << 20  # weights. For fewer, the check takes about as long as the dense work that it puts off.
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
 SLIGHT_HEAD = 1 / 16  # of the median weight, in RMS. Such a head hardly changes the units, and its product is dear.
@@ -84,6 +85,11 @@ def typical_step(weights_norm: float, entries: int, dtype: np.dtype[Any]) -> flo
     return 2.2 * float(finfo(dtype).eps) * weights_norm / math.sqrt(entries)  # type: ignore[no-untyped-call]
 
 
+def is_worth_deferring(rows: int, columns: int, dtype: np.dtype[Any]) -> bool:
+    """In a wider dtype, a unit is so small that no spill could be near enough to the move."""
+    return rows * columns >= LEAST_DEFERRED and dtype.itemsize == 2
+
+
 def survey(
     original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], allowance: float = 0.0, spread: Spread = map
 ) -> Survey:
@@ -106,7 +112,7 @@ def survey(
     allowed = unit**2 * squares * max(LIMIT - reserved - chance, LEAST_LIMIT)
     # A line's size is the square of its mean root, which neither a few huge weights nor many zeros move far.
     typical = max((float(np.median(by_row)) / len(by_column)) ** 2, least)
-    aim = min(AIM - chance, AIM_FOR_LAG if dtype.itemsize == 2 else 1)
+    aim = min(AIM - chance, AIM_FOR_LAG if is_worth_deferring(len(by_row), len(by_column), dtype) else 1)
     steps = _steps(by_row, by_column, allowed * max(aim, 1 / 2), COARSEST * unit * typical)
     return Survey(unit**2 * squares, chance, allowed, steps, head.rank > 0)
 

@@ -42,7 +42,8 @@ class Turn(Panelled):
     """From a matrix's target, as far as that is in factors, to one next head."""
 
     def __init__(self, target: Thin, following: Head) -> None:
-        self.following, self.thin = following, target.plus([(-following.b.astype(np.float32), following.a)])
+        b, a = following.b.astype(np.float64), following.a.astype(np.float32)  # Bfloat16 is slow to transpose.
+        self.following, self.thin = following, target.plus([(np.negative(b, out=b), a)])
         super().__init__(self.thin.factored())
 
 

@@ -17,13 +17,7 @@ from exactmerge.codec.residual import open_residual
 from exactmerge.codec.spill import encode_spill
 from exactmerge.formats.pack import Buffer
 
-LEAST_WEIGHTS = 1 << 20  # For fewer, the check takes about as long as the dense work that it puts off.
 USUAL_LAG = 0.075  # of a typical step, in RMS. That is a quarter of a unit.
-
-
-def is_worth_deferring(rows: int, columns: int, dtype: np.dtype[Any]) -> bool:
-    """In a wider dtype, a unit is so small that no spill could be near enough to the move."""
-    return rows * columns >= LEAST_WEIGHTS and dtype.itemsize == 2
 
 
 def baseline_of(

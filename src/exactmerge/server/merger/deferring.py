@@ -4,12 +4,12 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.grid import typical_step
+from exactmerge.arithmetic.grid import is_worth_deferring, typical_step
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import FLOATS, Array, Head
-from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile, is_worth_deferring
+from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile
 from exactmerge.codec.shard import spill_piece
 from exactmerge.formats.manifest import Result
 from exactmerge.formats.shards import Shard
