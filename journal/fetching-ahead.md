@@ -35,7 +35,7 @@ The manifest now also has the hash of the plain factors, so the site keeps those
 
 ## Figures
 
-All are from a machine at four times its load, so trust the CPU seconds and the ratios. No quiet run was made of these.
+All are from a machine with four times as many busy threads as cores, so trust the CPU seconds and the ratios. No quiet run was made of these.
 
 A pilot's site, which keeps its weights in memory. This is the third round of `exactmerge bench --preset pilot --matrices 7 --width 4096 --links none`:
 
