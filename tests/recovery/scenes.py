@@ -1,6 +1,7 @@
 """Real clusters whose ledgers are lost, rolled back and recovered with the real command."""
 
 import json
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -94,7 +95,8 @@ class Scene(Federation):
     def unlock(self):
         self.admin.confirm_sites(self.model)
         if (status := self.admin.model_status(self.model)).returned and status.open:
-            self.admin.approve(self.model, "all", accept_exposure=True)
+            told = re.search(r"--round (?:(\d+)|(all))", status.waiting_for)  # No later round may then be held.
+            self.admin.approve(self.model, told and (told[2] or int(told[1])), accept_exposure=True)
         shutil.rmtree(self.folder / "other", ignore_errors=True)  # `advance` then begins in a new folder.
 
     def state(self):

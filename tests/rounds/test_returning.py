@@ -236,6 +236,8 @@ def restored_unknowing():
     saved = saved_of(toy := Toy())
     toy.round(), toy.round(), toy.delete()
     del toy.keys["reached/m1"], toy.keys["followed/m1"]
+    while transaction := migration.next_write(toy.view()):
+        assert toy.commit(transaction)
     toy.restore(saved, accepts_exposure=False)
     return toy, saved
 

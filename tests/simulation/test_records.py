@@ -40,7 +40,7 @@ def long_life(cluster):
     assert admin.verify_log(head) and sum(line.action == "close" for line in admin.log()) == ROUNDS
     keys = [key for key in saved.backup.models[0].books if key.startswith("row/")]
     rows = Counter(key.split("/")[2] for key in keys)
-    assert "receipts" in rows and max(rows.values()) <= books.LOOSE_ROWS
+    assert rows.keys() > {"receipts"} and max(rows.values()) <= books.LOOSE_ROWS
     loose = max(len(saved.backup.log), len(keys) - rows["receipts"])
     return [each.version for each in before[0].versions], loose, cluster.world.errors
 

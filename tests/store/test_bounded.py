@@ -140,6 +140,7 @@ def test_callers_without_a_token_give_way_and_no_others(start_cluster, tmp_path,
         assert (status(public, "/live", "any"), status(wrong, "/v1/me", "any")) == (200, 401)
         for _ in range(most_files):
             links.enter_context(connect(node.url))
+        new.timeout = 3
         assert status(new, "/live") == status(known, "/v1/me", cluster.admin_token) == 200
         assert public.sock.recv(1) == wrong.sock.recv(1) == b""
 
