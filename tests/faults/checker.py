@@ -43,6 +43,7 @@ def check(record: Record, least: Traffic) -> list[Violation]:
         *_exactly_once(record),
         *_chain(record),
         *_forward(record),
+        *_folds(record),
         *_downloads(record),
         *_weights(record, exact),
         *_starts(record, exact),
@@ -149,9 +150,12 @@ def _chain(record: Record) -> Iterator[Violation]:
         if (manifest.sites, manifest.examples) != (len(version.counted), sum(r.examples for r in version.counted)):
             yield Violation("wrong manifest", f"the totals of version {number} are not those of its receipts")
         parent = version.digest
-    for seen in (*record.newest, *record.downloads):
+    for seen in record.newest:
         if seen.version < len(record.versions) and seen.manifest not in (None, record.versions[seen.version].digest):
             yield Violation("two histories", f"{seen.client} got another manifest for version {seen.version}")
+    for got in record.downloads:
+        if got.version < len(record.versions) and got.manifest not in record.versions[got.version].manifests:
+            yield Violation("two histories", f"{got.client} got another manifest for version {got.version}")
 
 
 def _forward(record: Record) -> Iterator[Violation]:
@@ -165,10 +169,23 @@ def _forward(record: Record) -> Iterator[Violation]:
             yield Violation("stale version", f"{seen.client} got {seen.version} at {seen.end:.1f}, after {known}")
 
 
+def _folds(record: Record) -> Iterator[Violation]:
+    """A version has one exact manifest. Once anyone has been told of it, the fold is never under way again."""
+    ended: dict[int, float] = {}
+    for seen in sorted(record.newest, key=lambda seen: seen.end):
+        if seen.fold is None and seen.start > ended.get(seen.version, np.inf):
+            yield Violation("fold undone", f"{seen.client} found version {seen.version} unfolded at {seen.end:.1f}")
+        if seen.fold and seen.version < len(record.versions):
+            ended.setdefault(seen.version, seen.end)
+            if seen.fold != [*record.versions[seen.version].manifests][-1]:
+                yield Violation("two folds", f"{seen.client} got another exact manifest for version {seen.version}")
+
+
 def _downloads(record: Record) -> Iterator[Violation]:
     for download in record.downloads:
         if download.version < len(record.versions):
-            results = record.versions[download.version].manifest.shards
+            version = record.versions[download.version]
+            results = version.manifests.get(download.manifest, version.manifest).shards
             if download.hashes != tuple(result.piece(download.kind).hash for result in results):
                 yield Violation("wrong download", f"{download.kind} of {download.version} by {download.client}")
 
@@ -231,6 +248,18 @@ def _traffic(record: Record, least: Traffic) -> Iterator[Violation]:
     rounds = [push.receipt.round for push in record.pushes if push.outcome == "done"]
     if (reached := max([*rounds, *(seen.version for seen in record.newest)], default=0)) >= len(record.versions):
         yield Violation("unfinished", f"round {reached} was reached, but its version was never read")
+
+
+def folds(record: Record) -> dict[str, int]:
+    """How much of a run bore on folds. A start is *early* if a node later said that its fold was still under way."""
+    under_way = {seen.version: seen.start for seen in record.newest if seen.fold is None}
+    shards = [result for version in record.versions for result in version.manifest.shards]
+    return {
+        "folds": sum(version.manifest.deferred for version in record.versions),
+        "deferred shards": sum(result.deferred for result in shards),
+        "spills": sum(result.deferred and result.spill.size > 0 for result in shards),
+        "early starts": sum(start.end < under_way.get(start.version, -np.inf) for start in record.starts),
+    }
 
 
 def traffic(record: Record) -> Traffic:

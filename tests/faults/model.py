@@ -15,7 +15,7 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.rounding import fold_tail
-from exactmerge.codec.shard import bases_in, grids_in
+from exactmerge.codec.shard import bases_in, grids_in, spill_bases_in, spills_in
 from exactmerge.errors import Damaged
 from tests.faults.record import Weights
 
@@ -124,8 +124,8 @@ class Adapter:
 
 
 def shared_hashes(layout, manifest, files) -> frozenset[str]:
-    """Of each matrix's shared base, from a version's whole files, with no patch and no workspace."""
-    found, left = defaultdict(list), dict(files)
+    """Of each matrix's shared base with its spill, from a version's whole files, with no patch and no workspace."""
+    found, left, bases = defaultdict(list), dict(files), {}
     for shard, result in zip(layout.shards, manifest.shards, strict=True):
         pieces = {kind: data[: result.piece(kind).size] for kind, data in left.items()}
         left = {kind: data[result.piece(kind).size :] for kind, data in left.items()}
@@ -134,6 +134,8 @@ def shared_hashes(layout, manifest, files) -> frozenset[str]:
             continue  # Only what the manifest names is published, so a site that holds these bytes is reported.
         with suppress(Damaged):  # Then no site's base will match, and the weights are still checked.
             shared = map(Shared, bases_in(pieces["base"], shard), grids_in(pieces["grid"], shard))
-            for tile, each in zip(shard.tiles, shared, strict=True):
-                found[tile.matrix].append(fold_tail(each, None, 0, each.base.dtype, tile.number))
+            bases.update(zip(shard.heads, spill_bases_in(pieces["spill"], shard), strict=True))
+            spills = spills_in(pieces["spill"], shard, bases.get(shard.matrices.start))
+            for tile, each, spill in zip(shard.tiles, shared, spills, strict=True):
+                found[tile.matrix].append(fold_tail(each, None, 0, each.base.dtype, tile.number, spill=spill))
     return frozenset(hash_of(*tiles) for tiles in found.values())

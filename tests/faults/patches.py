@@ -22,7 +22,7 @@ from exactmerge.rounds.state.view import Model, View
 from exactmerge.server.asyncio_tools import Budget, spawn
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.gateway.upload import upload_batches
-from exactmerge.server.merger import deferring, job, keeping, results, summing
+from exactmerge.server.merger import deferring, fold_job, job, keeping, results, summing
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.writing import Writer
 
@@ -191,6 +191,20 @@ def back_up_no_uploads() -> None:
         return replace(whole, blobs=blobs, lost=[receipt.site for receipt in model.counted])
 
     backup._saved = giving_up
+
+
+def leave_out_spills() -> None:
+    """A tile is checked with its spill, and published without it."""
+    spill_piece = deferring.spill_piece
+    deferring.spill_piece = lambda bases, spills: spill_piece(bases, [b""] * len(spills))
+
+
+def fold_a_short_set() -> None:
+    """A node that must sum again for a fold misses the round's last upload."""
+    replay = fold_job.replay
+    fold_job.replay = lambda store, model, receipts, *args: replay(
+        store, model, replace(receipts, counted=receipts.counted[:-1]), *args
+    )
 
 
 def one_merger() -> None:

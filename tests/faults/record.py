@@ -61,6 +61,7 @@ class Newest:
     end: float
     version: int
     manifest: str | None  # None where the answer does not name it
+    fold: str | None = ""  # the exact manifest; None while the fold is under way, and empty if the answer does not say
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,7 @@ class Start:
     digest: str  # of the base's and the adapter's tensors
     shared: dict[str, str]  # by module, the hash of each base matrix that has no tail folded in
     weights: Weights  # base + s B A
+    end: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -94,6 +96,12 @@ class Version:
     dropped: tuple[Receipt, ...]
     weights: Weights  # the float64 export
     shared: frozenset[str] = frozenset()  # the hash of each matrix's shared base, as the published files give it
+    folded: tuple[str, Manifest] | None = None  # the digest of its exact manifest, and that, if it deferred a shard
+
+    @property
+    def manifests(self) -> dict[str, Manifest]:
+        """By digest. The last is the exact one."""
+        return dict([(self.digest, self.manifest), *filter(None, [self.folded])])
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """Sites, an admin and plain HTTP readers that keep one model busy and write down all that they see."""
 
+import ast
 import http.client
 import random
 import shutil
@@ -272,8 +273,8 @@ class Workload:
         changes[changes.index(change)] = replace(change, end=call.end, outcome=call.outcome)
         return call, result
 
-    def saw(self, call: Call, version: int, manifest: str | None) -> None:
-        self.record.newest.append(Newest(call.client, call.start, call.end, version, manifest))
+    def saw(self, call: Call, version: int, manifest: str | None, fold: str | None = "") -> None:
+        self.record.newest.append(Newest(call.client, call.start, call.end, version, manifest, fold))
         if version > self.newest:
             self.newest = version
             self.tell()
@@ -299,14 +300,38 @@ class Workload:
                 receipts = json.decode(self.get(url, f"versions/{number}/receipts"), type=Receipts)
             weights = model.read_matrices(folder, self.record.base)
             decoded = json.decode(manifest, type=Manifest)
-            files = {kind: self.get(url, f"versions/{at}/{kind}") for kind, at in (("base", 0), ("grid", number))}
+            kinds = {"base": 0, "grid": number, "spill": number}
+            files = {kind: self.get(url, f"versions/{at}/{kind}") for kind, at in kinds.items()}
             shared = model.shared_hashes(json.decode(self.get(url, "origin"), type=Origin).layout, decoded, files)
-            return Version(digest(manifest), decoded, receipts.counted, receipts.dropped, weights, shared)
+            exact = self.get(url, f"versions/{number}/fold") if decoded.deferred else None
+            folded = exact and (digest(exact), json.decode(exact, type=Manifest))
+            if folded:
+                self._pull_again(number)
+            return Version(digest(manifest), decoded, receipts.counted, receipts.dropped, weights, shared, folded)
 
         if version := self.call("exporter", "export", read)[1]:
             self.record.versions.append(version)
             self.tell()
         return version is not None
+
+    def _pull_again(self, number: int) -> None:
+        """After the fold, and with nothing at hand, as the first site to pull this version did."""
+        if first := next((start for start in self.record.starts if start.version == number), None):
+            target, folder, settings = self.target, self.folder / "newcomer", ast.literal_eval(first.settings)
+            shutil.rmtree(folder, ignore_errors=True)
+            with Site(target.urls, self.tokens["site0"], folder, ca=target.ca, patience_s=PATIENCE_S) as site:
+                if start := self.call("newcomer", "pull", site.pull, version=number, **settings)[1]:
+                    self.note_start("newcomer", start, settings)
+
+    def note_start(self, client: str, start, settings: dict) -> Adapter:
+        base = model.read_matrices(start.base, self.record.base)
+        adapter = Adapter.read(start.adapter) if start.adapter else Adapter({}, {})
+        weights = {module: (base[module] + adapter.product(module)).astype(np.float32) for module in base}
+        whole = model.hash_of(*base.values(), *(factor for pair in adapter.factors.values() for factor in pair))
+        untailed = base if settings["rank"] == model.MAX_RANK else {}
+        shared = {module: model.hash_of(matrix) for module, matrix in untailed.items()}
+        self.record.starts.append(Start(client, start.version, str(settings), whole, shared, weights, time.monotonic()))
+        return adapter
 
     def spawn(self, name: str, turn: Callable, *args) -> None:
         def loop() -> None:
@@ -348,6 +373,8 @@ class Workload:
     def _download(self, name: str, url: str, version: int, kind: str) -> bool:
         def download() -> Download:
             manifest = self.get(url, f"versions/{version}/manifest")
+            if kind == "residual" and json.decode(manifest, type=Manifest).deferred:
+                manifest = self.get(url, f"versions/{version}/fold")
             data = self.get(url, f"versions/{version}/{kind}")
             sizes = [result.piece(kind).size for result in json.decode(manifest, type=Manifest).shards]
             cuts = [*accumulate(sizes[:-1], initial=0), len(data)]
@@ -362,7 +389,7 @@ class Workload:
         call, answer = self.call(name, "latest", self.get, url, "latest")
         if answer:
             latest = json.decode(answer, type=Latest)
-            self.saw(call, latest.version, latest.manifest)
+            self.saw(call, latest.version, latest.manifest, latest.fold)
             version = max(0, latest.version - rng.choice([0, 0, 1, 2]))
             self._download(name, url, version, rng.choice(KINDS))
         self.stopped.wait(rng.uniform(0.05, self.shape.pause_s))
@@ -429,13 +456,7 @@ class Trainer:
             return False
         self.start = start
         self.load.saw(call, start.version, start.stamp.manifest)
-        base = model.read_matrices(start.base, self.load.record.base)
-        adapter = self.adapter = Adapter.read(start.adapter) if start.adapter else Adapter({}, {})
-        weights = {module: (base[module] + adapter.product(module)).astype(np.float32) for module in base}
-        whole = model.hash_of(*base.values(), *(factor for pair in adapter.factors.values() for factor in pair))
-        untailed = base if self.settings["rank"] == model.MAX_RANK else {}
-        shared = {module: model.hash_of(matrix) for module, matrix in untailed.items()}
-        self.load.record.starts.append(Start(self.name, start.version, str(self.settings), whole, shared, weights))
+        self.adapter = self.load.note_start(self.name, start, self.settings)
         return True
 
     def train(self) -> None:

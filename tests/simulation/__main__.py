@@ -61,7 +61,7 @@ def spread(args: argparse.Namespace) -> bool:
 def seeds(args: argparse.Namespace) -> bool:
     """Run seeds of combined faults, and print those that break a promise."""
     runs = (
-        Run(combined, (args.bug, args.faults, args.admins, args.shards), seed)
+        Run(combined, (args.bug, args.faults, args.admins, args.shards, args.folds), seed)
         for seed in range(args.first, args.first + args.count)
     )
     failed, counts = [], Counter()
@@ -89,6 +89,7 @@ def main() -> int:
 
     seeded = add(seeds, first=0, count=100, processes=4)
     seeded.add_argument("--shards", action="store_true", help="cut a matrix into tiles, and group others")
+    seeded.add_argument("--folds", action="store_true", help="defer shards, and aim faults at their folds")
     seeded.add_argument("--bug", help="a function of tests/faults/patches.py, to plant in the nodes")
     seeded.add_argument("--faults", nargs="+", default=(), choices=FAULTS, help="instead of those that are drawn")
     seeded.add_argument("--admins", nargs="+", default=(), choices=ADMINS, help="likewise")

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 
+from tests.drivers.folded import STEPS as FOLD_STEPS
 from tests.faults.cluster import is_whole_pack
 from tests.faults.launcher import STEPS
 from tests.faults.stewards import FAIR_REFUSALS, Steward
@@ -47,9 +48,10 @@ def names(things: list) -> str:
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, load: Workload, rng: random.Random) -> None:
+    def __init__(self, cluster: Cluster, load: Workload, rng: random.Random, folds: bool = False) -> None:
         self.cluster, self.load, self.record, self.rng = cluster, load, load.record, rng
         self.nodes, self.network, self.ledger = cluster.nodes, cluster.network, cluster.ledger
+        self.folds = folds
         self.harmed: Server | None = None
         self._harmed_blobs: set[str] = set()
         self._held_down: Counter[Server] = Counter()
@@ -60,6 +62,9 @@ class Nemesis:
     def some(self, things: list) -> list:
         """At least one, and not all."""
         return self.rng.sample(things, self.rng.randint(1, len(things) - 1))
+
+    def steps(self, usual: list[str]) -> list[str]:
+        return FOLD_STEPS if self.folds and self.rng.random() < 0.7 else usual
 
     def harm(self) -> Server:
         self.harmed = self.harmed or self.rng.choice(self.nodes)
@@ -171,18 +176,18 @@ class Nemesis:
             yield from self.lose_ledger_quorum()
 
     def crash_at_step(self) -> Fault:
-        return self._trap(STEPS + OTHER_STEPS, partial(Server.kill, loses_power=self.rng.random() < 0.5))
+        return self._trap(self.steps(STEPS + OTHER_STEPS), partial(Server.kill, loses_power=self.rng.random() < 0.5))
 
     def cut_all_power_at_step(self) -> Fault:
         def spring(_: Server) -> None:
             for node in self.nodes:
                 node.kill(loses_power=True)
 
-        return self._trap([step for step in STEPS if step.startswith("after")], spring)
+        return self._trap([step for step in self.steps(STEPS) if step.startswith("after")], spring)
 
     def freeze_at_step(self) -> Fault:
         steps = self.rng.choice([STEPS, ["before_exclude", "before_approve", "before_close", "before_refuse"]])
-        return self._trap(steps, partial(Server.pause, whole_machine=True), self.nodes)
+        return self._trap(self.steps(steps), partial(Server.pause, whole_machine=True), self.nodes)
 
     def freeze_under_an_upload(self) -> Fault:
         """A node freezes as it is about to accept. Its site is capped until just before the node thaws."""
@@ -317,9 +322,11 @@ class Nemesis:
         def spring(node: Server) -> None:
             self.harmed = self.harmed or node
             self.harm().kill(loses_power=True)
-            self.harmed.disk.replace({})
+            self.harmed.disk.replace(self._earlier.get(self.harmed, {}) if is_old else {})
 
-        return self._trap(["after_reply", "after_reply", "after_record", "after_publish"], spring, self.nodes)
+        is_old = self.folds and self.rng.random() < 0.5
+        steps = self.steps(["after_reply", "after_reply", "after_record", "after_publish"])
+        return self._trap(steps, spring, self.nodes)
 
     def roll_back_node_disk(self) -> Fault:
         node = self.harm()

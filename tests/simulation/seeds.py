@@ -7,12 +7,14 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 
 import aiohttp
 from blake3 import blake3
 
 from exactmerge import Unavailable
+from exactmerge.server.merger import deferring, results
 from tests.drivers.programs import wait_until
 from tests.faults import checker, patches
 from tests.faults.record import Violation
@@ -25,6 +27,8 @@ from tests.simulation.world import Event, Hardware, Thread
 SITE = Hardware(up=2e6, down=10e6, latency_s=0.01, callback_s=0.0)
 LEAST = checker.Traffic(versions=2, acknowledged=2, starts=2, downloads=0)
 PAST_THE_LEASE_S = 5.0
+ARMED_S = 10.0  # for which a trap is waited for
+AT_STEPS = ("crash_at_step", "cut_all_power_at_step", "freeze_at_step", "lose_disk_at_step")
 LARGE_SHARE = 0.125  # of the seeds have 9 to 12 nodes, and lose many of them in each episode
 
 
@@ -84,6 +88,21 @@ def draw_shape(rng: random.Random, seed: int, admins: Sequence[str]) -> Shape:
     )
 
 
+def with_folds(cluster: Cluster, shape: Shape, rng: random.Random) -> Shape:
+    """Matrices are wide enough for spills. Some tiles may fail their check, and the next round may overtake a fold."""
+    fold, defer_tile, luck = results.fold, deferring.defer_tile, cluster.world.random_for("checks")
+    seconds, failing_share = rng.choice([0.0, 0.5, 2.0]), rng.choice([0.0, 0.0, 0.25])
+
+    def slow_fold(*args):
+        cluster.world.sleep(seconds)
+        return fold(*args)
+
+    patches.fold_small_matrices()
+    results.fold = slow_fold
+    deferring.defer_tile = lambda *args: None if luck.random() < failing_share else defer_tile(*args)
+    return replace(shape, width=40, long_side=max(64, shape.long_side), policy=shape.policy | {"keep_uploads": 0})
+
+
 def add_nodes(cluster: Cluster, rng: random.Random, is_large: bool) -> None:
     hardware = Hardware(sync_s=rng.choice([0.002, 0.03]))
     if is_large and rng.random() < 0.5:
@@ -99,6 +118,7 @@ def combined(
     faults: Sequence[str] = (),
     admins: Sequence[str] = (),
     shards: bool = False,
+    folds: bool = False,
 ) -> Outcome:
     """One or two episodes of two to four faults at once, and sometimes one that lasts. Then rounds must go on.
 
@@ -110,9 +130,10 @@ def combined(
     is_large = rng.random() < LARGE_SHARE
     add_nodes(cluster, rng, is_large)
     shape = draw_shape(rng, cluster.world.seed, admins)
+    shape = with_folds(cluster, shape, rng) if folds else shape
     say(str(shape := shape.in_shards() if shards else shape))
     with SimulatedWorkload(cluster, shape) as load:
-        nemesis = Nemesis(cluster, load, rng)
+        nemesis = Nemesis(cluster, load, rng, folds)
         load.until(lambda: load.newest, rng.uniform(0, 4))
         nemesis.remember_disks()
         load.record.calm_until = time.monotonic()
@@ -126,6 +147,7 @@ def combined(
             time.sleep(rng.uniform(0, 2))
             load.closing = rng.random() < 0.6  # What a frozen node holds matters most while its round stays open.
             drawn = [*rng.sample(list(FAULTS), rng.randint(2, 4)), *["lose_many_nodes"] * is_large]
+            drawn = [rng.choice(AT_STEPS), *drawn[1:]] if folds else drawn
             with load.record.storm():
                 injected.update(episode(nemesis, faults or drawn, rng))
         time.sleep(rng.uniform(0, 2))
@@ -152,6 +174,10 @@ def episode(nemesis: Nemesis, kinds: Sequence[str], rng: random.Random) -> list[
         active.append(fault := FAULTS[kind](nemesis))
         say(f"{kind} {(detail := fault.__enter__())}")
         details.append(detail)
+        if nemesis.folds and kinds[0] == kind in AT_STEPS:  # The others would keep most rounds from their folds.
+            is_closing, nemesis.load.closing = nemesis.load.closing, True
+            wait_until(partial(has_acted, detail), ARMED_S)
+            nemesis.load.closing = is_closing
     if any(kind.startswith("freeze") for kind in kinds):
         time.sleep(rng.uniform(PAST_THE_LEASE_S, 20))  # for callers to give up on the node, and change their minds
     else:
@@ -171,7 +197,7 @@ def judge(cluster: Cluster, load: Workload, injected: Counter[str]) -> Outcome:
     for call in record.calls:
         say(f"{call.start:.3f} to {call.end:.3f} {call.client} {call.action} {call.outcome} {call.detail}")
     calls = [(call.client, call.action, call.start, call.end, call.outcome) for call in record.calls]
-    counts = injected + Counter(vars(checker.traffic(record)))
+    counts = injected + Counter(vars(checker.traffic(record)) | checker.folds(record))
     counts.update(f"{change.subject[0]} {change.outcome}" for change in record.changes)
     counts.update(f"push {push.code or 'done'}" for push in record.pushes)
     counts.update(backups=len(record.backups), restores=len(record.restores), seconds=round(time.monotonic() - 1000))

@@ -26,7 +26,7 @@ from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.gateway.upload import validation
-from exactmerge.server.merger import results
+from exactmerge.server.merger import deferring, results
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.store import stopwatch
 from tests.simulation.network import Connector, Network, Socket
@@ -40,6 +40,7 @@ TIMED_SPEED = 484e9 / (4 * CORE_FLOPS)
 COUNTED_DECODE_S_PER_VALUE, COUNTED_CHECK_S_PER_VALUE = 2.5e-9 * TIMED_SPEED, 3e-9 * TIMED_SPEED
 COUNTED_S_PER_OPERATION = 7.5 / 3.7e12 * TIMED_SPEED  # a node's products in that round
 FINISH_S_PER_ENTRY = 1.3 / 4096**2 * TIMED_SPEED  # from a sum to a head, a residual, a grid and their patches
+DEFER_SHARE, BASELINE_SHARE = 0.2, 0.1  # of that, for a head with a spill, and for what the next spill is checked by
 SCALED = ("exactmerge.flow", "exactmerge.server", "exactmerge.client.http", "exactmerge.client.admin.creating")
 UNSCALED = ("exactmerge.server.ledger", "PROBLEM_BYTES", "FACTS_BYTES")  # They are about JSON.
 
@@ -89,7 +90,7 @@ def _no_sockets(*_: object) -> None:
 
 def _charge_for_arithmetic(world: World) -> None:
     """A real matrix stands for one whose sides and ranks are each larger by the root of the scale."""
-    add, judge, make = Accumulator.add_all, validation.decode_to_judge, results.make
+    add, judge = Accumulator.add_all, validation.decode_to_judge
 
     def values(factors) -> float:
         return (factors.a.size + factors.b.size) * world.scale
@@ -112,9 +113,12 @@ def _charge_for_arithmetic(world: World) -> None:
                 world.compute((DECODE_S_PER_VALUE + CHECK_S_PER_VALUE) * values(factors))
         return decoded
 
-    def charged_make(earlier, *args, **options):
-        world.compute(FINISH_S_PER_ENTRY * earlier.shard.weights * world.scale)
-        return make(earlier, *args, **options)
+    def charged(work, share: float):
+        def call(earlier, *args, **options):
+            world.compute(share * FINISH_S_PER_ENTRY * earlier.shard.weights * world.scale)
+            return work(earlier, *args, **options)
+
+        return call
 
     def wall_flops() -> float:
         """Checks and sums are nicer than its thread, so it gets a whole core."""
@@ -125,7 +129,10 @@ def _charge_for_arithmetic(world: World) -> None:
         return flops
 
     stopwatch.wall_flops = wall_flops
-    Accumulator.add_all, validation.decode_to_judge, results.make = charged_add, charged_judge, charged_make
+    Accumulator.add_all, validation.decode_to_judge = charged_add, charged_judge
+    results.make, results.fold = charged(results.make, 1), charged(results.fold, 1)
+    deferring.make = charged(deferring.make, DEFER_SHARE)
+    deferring.baselines = charged(deferring.baselines, BASELINE_SHARE)
 
 
 def _scale_sizes(scale: int) -> None:

@@ -11,7 +11,7 @@ from tests.drivers.programs import wait_until
 from tests.faults.workload import ADMINS, DEADLINE_S, Shape
 from tests.simulation.nemesis import FAULTS, Nemesis, has_acted
 from tests.simulation.runner import simulate
-from tests.simulation.seeds import PAST_THE_LEASE_S, SimulatedWorkload, conclude, say
+from tests.simulation.seeds import ARMED_S, PAST_THE_LEASE_S, SimulatedWorkload, conclude, say
 
 # In force from first to last. None of them stops a round by itself.
 THROUGHOUT = ("lose_replies_to_sites", "lose_replies_to_nodes", "lose_ledger_replies", "skew_clock")
@@ -30,7 +30,6 @@ CHANGES = {
     "archivist": {"create", "backup", "delete", "restore"},
 }
 LONGEST_S = 1200.0  # of virtual time, for all that is demanded
-ARMED_S = 10.0  # after which another step is drawn
 
 
 def unmade(record, admins, since):

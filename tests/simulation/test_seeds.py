@@ -32,6 +32,22 @@ def test_they_keep_them_when_heads_are_given_up_and_sums_are_made_again():
     assert {one.seed: one.violations for one in simulate_each(runs, PROCESSES) if one.violations} == {}
 
 
+@pytest.mark.parametrize("shards", [False, True])
+@pytest.mark.long
+def test_they_keep_them_when_faults_strike_folds(shards):
+    runs = (Run(combined, (None, (), (), shards, True), seed) for seed in range(100 + 6 * shards, 106 + 6 * shards))
+    outcomes = list(simulate_each(runs, PROCESSES))
+    assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
+    counts = sum((outcome.counts for outcome in outcomes), Counter())
+    assert min(counts["folds"], counts["spills"], counts["early starts"]) >= 6
+
+
+@pytest.mark.parametrize(("bug", "rule"), [("leave_out_spills", "wrong start"), ("fold_a_short_set", "inexact")])
+def test_a_bug_that_is_planted_in_folds_breaks_the_rule_that_it_should(bug, rule):
+    runs = (Run(combined, (bug, ["lose_disk_at_step", "cut_power"], (), False, True), n) for n in range(MOST_SEEDS))
+    assert any(violation.rule == rule for outcome in simulate_each(runs, PROCESSES) for violation in outcome.violations)
+
+
 def test_a_seed_gives_the_same_history_again_and_another_seed_does_not():
     histories = [outcome.history for outcome in simulate_each([Run(combined, seed=n % 4) for n in range(8)], PROCESSES)]
     assert histories[:4] == histories[4:]
