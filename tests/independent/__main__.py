@@ -14,6 +14,7 @@ from pathlib import Path
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
 from tests.independent.crowded import Crowded, Overlapping
+from tests.independent.folded import Folded, FoldedWhole
 from tests.independent.governed import Governed
 from tests.independent.large import Large, Tiled
 from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd
@@ -24,10 +25,10 @@ from tests.independent.steering import hold, note_faults, read, show_progress
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
-LOADS = {kind.name: kind for kind in (Load, Governed, Large, Tiled, Crowded, Overlapping)}
+LOADS = {kind.name: kind for kind in (Load, Governed, Large, Tiled, Crowded, Overlapping, Folded, FoldedWhole)}
 STORIES = {"walk": walk, "outbox": outbox}
 PARTS = [*LOADS, *STORIES]
-USUAL_PARTS = [Load.name, Governed.name, Large.name, *STORIES]
+USUAL_PARTS = [Load.name, Governed.name, Large.name, Folded.name, *STORIES]
 LEDGERS = {
     "sqlite": OnSqlite,
     "etcd-3": partial(OnEtcd, "abc"),
@@ -62,6 +63,7 @@ def local(args):
     processes = []
     for part in args.only or USUAL_PARTS:
         command = [sys.executable, "-m", "tests.independent", "inside", part, "--seed", str(args.seed)]
+        environment["CHECK_TRAPS"] = str(args.dir / part / "traps")
         command += ["--model", args.model, "--away", str(args.away), "--faults", *args.faults]
         # The shell is process 1 there, and reaps the orphans that a kill leaves.
         shell = ["sh", "-c", '"$@"; exit $?', "sh"]

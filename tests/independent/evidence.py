@@ -26,10 +26,10 @@ class Evidence:
         self.restores = {e["round"]: e["to"] for e in self.done("rollback")}
         self.excluded = {(e["site"], e["round"]) for e in self.done("exclude")}
         self.counts = Counter(r["examples"] for receipts in self.counted.values() for r in receipts)
-        self.sightings = self.done("latest") + self.done("pull")
+        self.sightings = self.done("latest") + self.done("look") + self.done("pull")
         # A file that a site was served, and an approval, show as well as any answer that their version is out.
         self.proofs = self.done("early") + [{**e, "version": e["round"]} for e in self.done("approve")]
-        self.starts = self.done("pull") + self.done("archive")
+        self.starts = self.done("pull") + self.done("archive") + self.done("pull again")
         self.exports = {0: {key: weights for key, (weights, _) in oracle.first(self.base).items()}}
         self.exports |= {e["version"]: e["tensors"] for e in self.done("export")}
         self.decoded = {e["version"]: e["tensors"] for e in self.done("sent")}

@@ -129,6 +129,28 @@ def identical(seen):
     return disagreements(files + pulls), repeats, "comparisons"
 
 
+def folds(seen):
+    """6 A version has one fold, which stays ended, and its start has the same bytes before and after that"""
+    told = [e for e in seen.sightings if "fold" in e]
+    faults, ended, under_way = disagreements((e["version"], e["fold"]) for e in told if e["fold"]), {}, {}
+    for event in sorted(told, key=lambda e: e["ended"]):
+        version = event["version"]
+        if event["fold"]:
+            ended.setdefault(version, event["ended"])
+        else:
+            under_way[version] = max(event["began"], under_way.get(version, 0))
+    faults += [f"version {v} was unfolded again" for v, began in under_way.items() if began > ended.get(v, np.inf)]
+    after = {(e["version"], e["settings"]): e["digest"] for e in seen.done("pull again")}
+    early = [e for e in seen.done("pull") if e["ended"] < under_way.get(e["version"], 0)]
+    pairs = [(e, after[key]) for e in early if (key := (e["version"], e["settings"])) in after]
+    faults += [f"the fold of version {e['version']} changed the start" for e, later in pairs if e["digest"] != later]
+    manifests = [e for e in seen.done("file") if "spills" in e]
+    deferred, spills = (sum(bool(e[key]) for e in manifests) for key in ("deferred", "spills"))
+    if manifests and not spills:
+        faults.append("no version had a spill")
+    return faults, len(pairs), f"starts from before a fold; {deferred} versions deferred, {spills} with spills"
+
+
 def whole_start(seen):
     """3, 6 A site starts within one unit in the last place of the whole version"""
     faults, errors = [], []
@@ -208,7 +230,7 @@ def repaired(seen):
 
 PROMISES = [
     *(durable, once, refusals, forward, not_early, one_chain, exact, closed, quorum, identical, whole_start, repaired),
-    *(guarded, honest_errors, live),
+    *(folds, guarded, honest_errors, live),
     *rounding.PROMISES,
     *decisions.PROMISES,
     *overlap.PROMISES,

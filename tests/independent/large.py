@@ -12,13 +12,13 @@ PULLS = [
     {"rank": 64},
     {"rank": 16, "targets": ["q_proj", "v_proj"]},
 ]
-TOLERANCES = (0, 0.1, 0, 0.02)
 SENDING_AFTER_S = 1.0
 
 
 class Large(Load):
     name, sites, modules, max_rank, pulls = "large", 5, tensors.LARGE, 64, PULLS
     files = ("manifest", "receipts", "patch")
+    tolerances = (0, 0.1, 0, 0.02)
 
     def create(self, **options):
         super().create(keep_versions=3, group_weights=0, **options)
@@ -40,7 +40,7 @@ class Large(Load):
 
     def decide(self, number):
         super().decide(number)
-        value = TOLERANCES[number % len(TOLERANCES)]
+        value = self.tolerances[number % len(self.tolerances)]
         change = {"subject": "upload_tolerance", "value": value}
         self.insist("change", lambda _: self.admin.set_policy(self.model, upload_tolerance=value), **change)
 

@@ -32,13 +32,14 @@ PULLS = [
 ]
 FLAWS = ["nan", "huge", "unstamped", "stale", "revoked", "unmoved", "afresh"]
 SHORT = ("too_few_sites", "exposed_update")
-VERSION_FILES = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch")
+VERSION_FILES = ("manifest", "head", "base", "residual", "receipts", "patch", "grid", "head_patch", "spill")
 
 
 class Load:
     """A bfloat16 model with lossless uploads, whose admin only closes rounds."""
 
     name, sites, modules, max_rank, pulls, files = "plain", 12, tensors.SMALL, 32, PULLS, VERSION_FILES
+    phases = ("uploading", "half uploaded", "merging", "published")  # from which a ledger's faults draw theirs
 
     def __init__(self, folder, urls, token, ca, sites=None, seed=0, given=None):
         """The sites and the admin get the `given` URLs, by default all. The observers ask each of `urls` by itself."""
@@ -87,6 +88,10 @@ class Load:
         while not condition() and self.now() < deadline and not self.stopped.wait(0.02):
             pass
         return condition()
+
+    def leaving_room(self):
+        """For third copies, which wait until the sites' transfers do. A small model always leaves it."""
+        return contextlib.nullcontext()
 
     def create(self, dtype="BF16", **options):
         folder, rng = self.folder / "base", np.random.default_rng(self.seed)
@@ -355,7 +360,7 @@ class Load:
         while not self.stopped.wait(0.1):
             with self.call("latest", url) as event:
                 latest = json.loads(line.ask(f"{self.path}/latest"))
-                event.update(version=latest["version"], manifest=latest["manifest"])
+                event.update(version=latest["version"], manifest=latest["manifest"], fold=latest["fold"])
             if event["outcome"] != "done" or event["version"] == fetched:
                 continue
             fetched = event["version"]

@@ -11,6 +11,7 @@ import psutil
 
 from tests.drivers.programs import paused, run
 from tests.independent.evidence import RECOVERY_S
+from tests.independent.folded import Folded
 from tests.independent.governed import Governed
 from tests.independent.hosts import build, cut_power, programs_of
 from tests.independent.large import Large
@@ -152,6 +153,12 @@ def plan(hosts, load, rng):
             one("rolled-back ledger member of", roll_back_member, members),
             worst,
         ]
+    elif isinstance(load, Folded):
+        steps = [("power cut of all", "folding", power(hosts), 1) for _ in range(2)]
+        kinds = {"power cut of": power, "kill of": kill, "pause of": pause, "two-way partition of": cut_off}
+        steps += [one(name, fault, phase="folding") for name, fault in kinds.items()]
+        steps.append(("kill of all ledger members", "folding", kill_programs(members, "ledger"), 4))
+        losses = [(worst[0], "folding", *worst[2:]), one("emptied folder of", empty_folder, phase="folding")]
     elif isinstance(load, Large):
         steps = [("power cut of all", phase, power(hosts), 1) for phase in ("sending", "uploading", "merging")]
         steps += [

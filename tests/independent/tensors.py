@@ -13,7 +13,8 @@ SMALL = {f"model.layers.{i}.self_attn.{name}": shape for i in range(2) for name,
 # Thin matrices make uploads large and dense arithmetic cheap. The last is too large for a node's worker processes.
 LARGE_SHAPES = {"q_proj": (1024, 1024), "k_proj": (256, 1024), "v_proj": (72, 24576), "o_proj": (65536, 72)}
 LARGE = {f"model.layers.2.self_attn.{name}": shape for name, shape in LARGE_SHAPES.items()}
-MODULES = SMALL | LARGE
+DEFERRED = {"model.layers.3.self_attn.q_proj": (1536, 1376)}  # just over the 2^21 weights from which nodes defer
+MODULES = SMALL | LARGE | DEFERRED
 FIXED = "model.norm.weight"
 EXTRAS = {"classifier.weight": (5, 64), "classifier.bias": (5,)}
 PREFIX = "base_model.model."
@@ -82,10 +83,11 @@ def train(start, rng, dtype=np.float32):
         config = {"peft_type": "LORA", "r": 6, "lora_alpha": 9, "use_rslora": False, "target_modules": list(SHAPES)}
         factors = {m: (np.zeros((rows, 6)), rng.normal(0, 0.1, (6, columns))) for m, (rows, columns) in SMALL.items()}
         start = {"config": config, "factors": factors, "whole": {}}
-    step = 4e-3 / scale(start)
-    factors = {
-        module: ((b + rng.normal(0, step, b.shape)).astype(dtype), (a + rng.normal(0, 2e-3, a.shape)).astype(dtype))
-        for module, (b, a) in start["factors"].items()
-    }
+    factors = {}
+    for module, (b, a) in start["factors"].items():
+        # The first leaves several units that no head takes up, so that a start without its spill is wrong.
+        of_b, of_a = (1e-2, 1e-2) if module in DEFERRED else (4e-3, 2e-3)
+        b, a = b + rng.normal(0, of_b / scale(start), b.shape), a + rng.normal(0, of_a, a.shape)
+        factors[module] = b.astype(dtype), a.astype(dtype)
     whole = {key: (x + rng.normal(0, 2e-3, x.shape)).astype(dtype) for key, x in start["whole"].items()}
     return {"config": start["config"], "factors": factors, "whole": whole}

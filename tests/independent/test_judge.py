@@ -196,7 +196,7 @@ CORRUPTIONS = {
 @pytest.mark.long
 def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
     # One test, so that parallel workers do not each start a cluster.
-    assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS, *overlap.PROMISES} == set(judge.PROMISES)
+    assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS, *overlap.PROMISES, judge.folds} == set(judge.PROMISES)
     for name, corruptions in (("plain", CORRUPTIONS), ("governed", misdeeds.CORRUPTIONS)):
         verdicts = judge.judge(true_records[name])
         broken = {promise: verdict for promise, verdict in verdicts.items() if verdict[0]}

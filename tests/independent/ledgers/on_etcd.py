@@ -1,6 +1,7 @@
 """Dead, emptied and rolled-back members, and recoveries, on hosts that each have a node and a member."""
 
 import shutil
+import signal
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -24,6 +25,7 @@ class OnEtcd(Trial):
         *("most_members_emptied", "all_members_emptied", "all_members_rolled_back"),
         *("needless_recovery", "recovery_of_a_working_ledger", "recovery_behind_a_partition", "recovery_cut_short"),
         *("old_disks_after_a_recovery", "two_recoveries_at_once", "reboots_during_rejoins"),
+        *("members_restarted_in_turn", "all_members_restarted", "members_rolled_back_in_turn"),
     )
 
     def __init__(self, letters, args, seats=None):
@@ -37,9 +39,9 @@ class OnEtcd(Trial):
         token = (cluster / "admin-token").read_text().strip()
         super().__init__(args.load(args.dir / "load", urls, token, ca, seed=args.seed), cluster)
 
-    def settle(self):
+    def await_repair(self):
         storm.wait_until_ready(self.load.urls, self.load.ca)
-        super().settle()
+        super().await_repair()
 
     def draw(self, count):
         """Some hosts, and the others."""
@@ -271,6 +273,77 @@ class OnEtcd(Trial):
         self.boot(victims, "old")
         self.outage(8)
         self.boot(rest)
+
+    def restart_members(self, hosts, how=None):
+        """Their nodes keep running, and so resume their watches."""
+        killed = storm.kill_programs(hosts, "ledger")
+        self.at(partial(next, killed))
+        self.counts["member's restart"] += len(hosts)
+        for host in hosts if how else ():
+            self.spoil_member(host, how)
+        next(killed, None)
+        self.rounds("restarted")
+        self.await_repair()
+
+    def members_restarted_in_turn(self):
+        for host in self.draw(len(self.hosts))[0]:
+            self.restart_members([host])
+
+    def all_members_restarted(self):
+        self.restart_members(self.hosts)
+
+    def members_rolled_back_in_turn(self):
+        for host in self.draw(len(self.hosts))[0]:
+            self.copy_members([host])
+            self.rounds("copied")
+            self.restart_members([host], "old")
+
+    def host_of(self, config):
+        return next(host for host in self.hosts if host.settings == config.parent)
+
+    def away_at_each_step(self, make):
+        """Rounds must go on without the host, and so the others must end the fold."""
+
+        def fault(config):
+            host = self.host_of(config)
+            node, steps = host.programs["node"], make(host)
+            next(steps)
+            if node.running and self.fault != "paused_in_folds":
+                node.process.send_signal(signal.SIGCONT)
+            self.rounds("one host is away")
+            next(steps, None)
+
+        self.at_each_step(fault)
+
+    def killed_in_folds(self):
+        self.away_at_each_step(lambda host: storm.kill_programs([host], "node"))
+
+    def paused_in_folds(self):
+        self.away_at_each_step(lambda host: storm.pause([host]))
+
+    def cut_off_in_folds(self):
+        self.away_at_each_step(lambda host: storm.partition([host], set(self.hosts) - {host}, both_ways=True))
+
+    def power_cuts_in_folds(self, how=None, prepare=lambda: None):
+        """Of all hosts. The one that was at the step may come back on an old or an empty disk."""
+
+        def fault(config):
+            cut_power(self.hosts)
+            self.boot([host := self.host_of(config)], how)
+            self.boot([other for other in self.hosts if other is not host])
+            self.rounds("booted")
+
+        self.at_each_step(fault, prepare)
+
+    def empty_disks_in_folds(self):
+        self.power_cuts_in_folds("empty")
+
+    def old_disks_in_folds(self):
+        def snapshot_all():
+            for host in self.hosts:
+                host.disk.snapshot()
+
+        self.power_cuts_in_folds("old", lambda: self.at(snapshot_all, "published"))
 
     def planted_loss(self):
         """Every disk goes back by a few uploads. Nothing can survive that, so the judge must find the loss."""

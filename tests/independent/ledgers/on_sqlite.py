@@ -5,10 +5,12 @@ import shutil
 import sqlite3
 from contextlib import closing, suppress
 from functools import partial
+from urllib.parse import urlsplit
 
 import psutil
 
 from tests.drivers.disks import Disk
+from tests.drivers.firewall import Firewall, drop
 from tests.drivers.programs import run
 from tests.independent.hosts import EXACTMERGE, prepare
 from tests.independent.ledgers.trial import Trial
@@ -31,6 +33,13 @@ class OnSqlite(Trial):
         urls, given = [node["url"] for node in told["nodes"]], told["url"].split(",")
         load = args.load(args.dir / "load", urls, told["admin_token"], None, seed=args.seed, given=given)
         super().__init__(load, self.cluster)
+
+    def run(self, names):
+        """The disk goes with the run, so the nodes' logs are copied from it."""
+        events = super().run(names)
+        for log in self.cluster.glob("node*/*.log"):
+            shutil.copy(log, self.disk.mount.parent / f"{log.parent.name}-{log.name}")
+        return events
 
     def up(self):
         return run(*EXACTMERGE, "up", "--dir", self.cluster, "--json")
@@ -92,6 +101,60 @@ class OnSqlite(Trial):
 
     def empty_node(self):
         self.lose_node("empty")
+
+    def paused_in_folds(self):
+        def fault(config):
+            family = self.stop([config.parent.name])
+            self.rounds("one node is paused")
+            tell(family, psutil.Process.resume)
+
+        self.at_each_step(fault)
+
+    def cut_off_in_folds(self):
+        """Nothing reaches the node. It still has the ledger, which is a file."""
+
+        def fault(config):
+            port = urlsplit(self.load.urls[NODES.index(config.parent.name)]).port
+            with Firewall([]).rules(drop(f"tcp {end} {port}" for end in ("sport", "dport"))):
+                tell(self.stop([config.parent.name]), psutil.Process.resume)
+                self.rounds("one node is cut off")
+
+        self.at_each_step(fault)
+
+    def power_cuts_in_folds(self):
+        def fault(_):
+            self.cut_power()
+            self.disk.attach()
+            self.up()
+            self.rounds("booted")
+
+        self.at_each_step(fault)
+
+    def killed_in_folds(self, how=None, prepare=lambda: None):
+        def fault(config):
+            self.kill([config.parent.name])
+            self.rounds("one node is away")
+            if how:
+                shutil.rmtree(config.parent / "data")
+            if how == "old":
+                (self.old / config.parent.name).rename(config.parent / "data")
+            self.up()
+
+        self.at_each_step(fault, prepare)
+
+    def empty_disks_in_folds(self):
+        self.killed_in_folds("empty")
+
+    def old_disks_in_folds(self):
+        def copy_all():
+            shutil.rmtree(self.old, ignore_errors=True)
+            family = self.stop(NODES)
+            for node in NODES:
+                shutil.copytree(self.cluster / node / "data", self.old / node)
+            tell(family, psutil.Process.resume)
+
+        self.killed_in_folds("old", lambda: self.at(copy_all, "published"))
+        shutil.rmtree(self.old)
 
     def delete_ledger(self):
         for ending in ("", "-wal", "-shm"):

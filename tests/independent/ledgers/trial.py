@@ -1,18 +1,20 @@
 """The steps that faults on a ledger are made of. Each fault is a method, which runs under load and ends healed."""
 
 import json
+import os
 import random
 import subprocess
 import time
 from collections import Counter
 from contextlib import suppress
+from pathlib import Path
 
 from exactmerge import ExactMergeError
+from tests.drivers.folded import STEPS
 from tests.independent.evidence import RECOVERY_S
 from tests.independent.hosts import EXACTMERGE
 from tests.independent.storm import at_phase
 
-PHASES = ("uploading", "half uploaded", "merging", "published")
 REPAIR_S = 150
 
 
@@ -49,19 +51,39 @@ class Trial:
     def say(self, text):
         print(f"{time.strftime('%X')} {self.load.now():6.1f} s  {self.fault}: {text}", flush=True)
 
-    def expect(self, condition, failure, seconds=RECOVERY_S):
+    def expect(self, condition, failure, seconds=RECOVERY_S, interval_s=0.2):
         deadline = self.load.now() + seconds
         while not condition():
             if self.load.now() > deadline:
                 raise Stuck(failure)
-            time.sleep(0.2)
+            time.sleep(interval_s)
 
     def at(self, action, phase=None):
         """The moment that a client has had its answer."""
-        phase = phase or self.rng.choice(PHASES)
+        phase = phase or self.rng.choice(self.load.phases)
         if not at_phase(self.load, phase, action):
             raise Stuck("the fault was never made")
         self.say(f"struck at '{phase}'")
+
+    def node_at(self, step):
+        """The settings file of the first node to reach that step, where it has stopped. See strict/sitecustomize.py."""
+        (traps := Path(os.environ["CHECK_TRAPS"])).mkdir(exist_ok=True)
+        (traps / step).touch()
+        self.expect(lambda: not (traps / step).exists(), f"no node reached {step}", interval_s=0.005)
+        (sprung,) = traps.iterdir()
+        sprung.unlink()
+        return Path(sprung.name.replace("%", "/"))
+
+    def at_each_step(self, fault, prepare=lambda: None):
+        """`fault` is given that file, and has healed once it returns. It needs a model that folds."""
+        for step in STEPS:
+            prepare()
+            config = self.node_at(step)
+            self.say(f"{config} is at {step}")
+            self.counts[self.fault] += 1
+            fault(config)
+            self.load.note("fault", name=f"{self.fault}: {step}", outage=False, tolerated=False)
+            self.await_repair()
 
     def rounds(self, state):
         began, goal = self.load.now(), self.load.newest + 2
@@ -75,6 +97,10 @@ class Trial:
         self.load.note("fault", name=self.fault, began=began, outage=True, tolerated=False)
 
     def settle(self):
+        self.await_repair()
+        self.rounds("repaired")
+
+    def await_repair(self):
         """The promises are for one lost disk at a time, which means until the repair is done."""
 
         def is_whole():
@@ -83,8 +109,8 @@ class Trial:
                 are_voting = all(member.state == "voting" for member in status.ledger_members)
                 return are_voting and not (status.problem or status.blobs_short_of_copies)
 
-        self.expect(is_whole, "a member does not vote, or copies stay missing", REPAIR_S)
-        self.rounds("repaired")
+        with self.load.leaving_room():
+            self.expect(is_whole, "a member does not vote, or copies stay missing", REPAIR_S)
 
     def start_recovery(self, *options):
         command = [*EXACTMERGE, "recover", "--dir", self.cluster, "--json", *options]
