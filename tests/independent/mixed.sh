@@ -14,7 +14,7 @@ mkdir -p "$folder"
 check sqlite sqlite
 check disks etcd-3 old_disks_in_a_power_cut empty_disks old_disks_beside_laggards all_members_rolled_back \
     most_members_emptied empty_disks_beside_laggards old_disks
-check absences etcd-3 paused_past_removal dead_then_old deaf_past_removal dead_then_empty unheard_past_removal \
+check absences etcd-3 paused_for_long dead_then_old deaf_for_long dead_then_empty unheard_for_long \
     reboots_during_rejoins
 for run in "${runs[@]}"; do
     wait "$run" || status=1

@@ -14,6 +14,7 @@ import aiohttp
 from blake3 import blake3
 
 from exactmerge import Unavailable
+from exactmerge.codec import finishing
 from exactmerge.server.merger import deferring, results
 from tests.drivers.programs import wait_until
 from tests.faults import checker, patches
@@ -89,17 +90,28 @@ def draw_shape(rng: random.Random, seed: int, admins: Sequence[str]) -> Shape:
 
 
 def with_folds(cluster: Cluster, shape: Shape, rng: random.Random) -> Shape:
-    """Matrices are wide enough for spills. Some tiles may fail their check, and the next round may overtake a fold."""
-    fold, defer_tile, luck = results.fold, deferring.defer_tile, cluster.world.random_for("checks")
-    seconds, failing_share = rng.choice([0.0, 0.5, 2.0]), rng.choice([0.0, 0.0, 0.25])
+    """Matrices are wide enough for spills, and the next round may overtake a fold.
+
+    In some seeds, tiles fail their check, and folds make new steps or no grid. Two folds of a shard then differ.
+    """
+    fold, defer_tile, for_later = results.fold, deferring.defer_tile, finishing.for_later
+    seconds, odd_share = rng.choice([0.0, 0.5, 2.0]), rng.choice([0.0, 0.25])
+    luck = cluster.world.random_for("folds")
+
+    def is_odd() -> bool:
+        return luck.random() < odd_share
+
+    def odd_grid(original, residual, head, last, *args):
+        grid = for_later(original, residual, head, None if is_odd() else last, *args)
+        return None if is_odd() else grid
 
     def slow_fold(*args):
         cluster.world.sleep(seconds)
         return fold(*args)
 
     patches.fold_small_matrices()
-    results.fold = slow_fold
-    deferring.defer_tile = lambda *args: None if luck.random() < failing_share else defer_tile(*args)
+    results.fold, finishing.for_later = slow_fold, odd_grid
+    deferring.defer_tile = lambda *args: None if is_odd() else defer_tile(*args)
     return replace(shape, width=40, long_side=max(64, shape.long_side), policy=shape.policy | {"keep_uploads": 0})
 
 
