@@ -20,7 +20,7 @@ The two libraries are an extra, since a node needs neither. `site import` and th
 - A row of another width is bad, even if the cells beyond the header are empty. One comma without quotes moves every later cell, so an id could stand under the note's heading.
 - Quotes are strict. An open one would otherwise swallow the next rows, ids and all.
 - A JSON object is never written, since nobody has named its fields.
-- Of the rows that could be the header, the widest wins. The first draft took the first, so a title `Note:,confidential` above `mrn,note` would have made the ids the text.
+- Two rows that could be the header, with other columns, are refused. [Choosing between them](bugs/ids-in-records.md) made ids the text.
 
 A patient is held out by a hash of the id. A shuffle gives the exact share, but moves patients from the test into the training with each new export. Leading zeros are dropped first, since spreadsheets drop them.
 

@@ -328,6 +328,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [An edit of the last line passed for an append](edit-taken-for-an-append.md)
 - [An edit of a chat's tools dropped no work](edited-tools-drop-no-work.md)
 - [A table's empty columns had a conversation refused](empty-columns-refused.md)
+- [`records` took ids for notes](ids-in-records.md)
 - [A field of numbers or truth values was dropped silently](fields-without-text-dropped.md)
 - [A text file that kept growing was never uploaded](growing-file-never-uploads.md)
 - [After one edit, `train` left out the last record of every later batch](last-record-of-each-batch.md)

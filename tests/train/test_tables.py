@@ -4,6 +4,7 @@ import base64
 import datetime
 import gzip
 import json
+import zipfile
 
 import openpyxl
 import pytest
@@ -154,3 +155,74 @@ def test_no_refusal_advises_training_on_an_id(tmp_path, value):
     with pytest.raises(Refused, match="--ignore 'mrn'") as refusal:
         read_records(file)
     assert " move " not in str(refusal.value).lower()
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        ("Note,confidential\nmrn,note\nA0071,cough\n", "line 2 looks like a header"),
+        ("mrn,note\nA0071,cough\n" + "A0073,ache\n" * 200 + "note,mrn\nrash,A0072\n", "line 203 looks like a header"),
+        ("Note #,Note text\nA0071,cough\n", "no column headed"),
+        ("mrn,note,more\n1,A0071,cough,x\n2,A0072,rash,x\n3,A0073,rash,\n", "most rows"),
+        ("ward,note,mrn,age\nA,cough,A0071,5,\nB,rash,A0072,6,\nrash,A0073,7,\n", "most rows"),
+        ('mrn,note,ward\nA0071,"cough,A\nA0072,5 ft 6",B\n', "lines 2 to 3: each of these lines looks like a row"),
+    ],
+    ids=["title", "second table", "numbers", "row names", "ragged", "two stray quotes"],
+)
+def test_no_id_is_taken_for_a_note(convert, table, cause):
+    told = convert(table, "--text", "note", "--skip-bad")
+    assert cause in told and "A007" not in told
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "Note:,confidential,printed today\nmrn,note,\nA0071,cough,\n",
+        "\ufeffmrn,note\nA0071,cough\n\ufeffMRN,Note\n",
+        "mrn,kind,note\nA0071,Note,cough\n",
+    ],
+)
+def test_what_only_resembles_a_header_is_none(convert, table):
+    assert convert(table, "--text", "note") == [{"text": "cough"}]
+
+
+def test_a_note_of_several_lines_is_not_taken_for_rows(convert):
+    assert convert('mrn,note\n1,"cough\nfever, rash"\n', "--text", "note") == [{"text": "cough\nfever, rash"}]
+
+
+def test_no_patient_is_listed_as_the_headings(convert):
+    assert "A0071" not in convert("A0071,Note,cough\n", "--text", "text", "--label", "note")
+    assert "A0071" not in convert('{"A0071": {"note": "cough"}}', "--text", "note", name="a.json")
+
+
+@pytest.mark.parametrize("bad", ["B,patient,5, or 50?", 'B,patient,"5" or 50?', ",patient,5 or 50?"])
+def test_a_conversation_that_may_lack_a_turn_is_left_out(convert, bad):
+    rows = f"id,who,said\nA,patient,Hi\nB,patient,Ow\nB,nurse,Yes?\n{bad}\nB,nurse,50\nA,nurse,Rest\n"
+    (kept,) = convert(rows, *CHAT, "--chat", "id", "--skip-bad")
+    assert [turn["content"] for turn in kept["messages"]] == ["Hi", "Rest"]
+
+
+def test_a_merged_cell_is_in_each_of_its_rows_and_in_no_other_column(convert, tmp_path):
+    book = openpyxl.Workbook()
+    for row in [["mrn", "age", "note"], ["A0071", 61, "cough"], [None, None, "rash"], ["A0072", None, "ache"]]:
+        book.active.append(row)
+    book.active.merge_cells("B2:B3"), book.active.merge_cells("A4:B4")
+    book.save(tmp_path / "a.xlsx")
+    found = convert(None, "--text", "{age} {note}", name="a.xlsx")
+    assert [each["text"] for each in found] == ["61 cough", "61 rash", "ache"]
+
+
+def test_an_id_that_became_a_decimal_is_the_same_patient(convert, tmp_path):
+    table = "mrn,note\n" + "".join(f"{each},p{each}\n{each}.0,p{each}\n" for each in range(1, 100))
+    training = convert(table, "--text", "note", "--held-out", tmp_path / "test.jsonl", "--by", "mrn")
+    assert not [each for each in values(tmp_path / "test.jsonl") if each in training]
+
+
+def test_an_open_document_is_read(convert, tmp_path):
+    cell = '<table:table-cell office:value-type="string"><text:p>{}</text:p></table:table-cell>'
+    rows = "".join(f"<table:table-row>{cell.format(text)}</table:table-row>" for text in ("note", "cough"))
+    with zipfile.ZipFile(tmp_path / "a.ods", "w") as book:
+        book.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
+        book.writestr("META-INF/manifest.xml", "<manifest:manifest/>")
+        book.writestr("content.xml", f'<office:body><table:table table:name="a">{rows}</table:table></office:body>')
+    assert convert(None, "--text", "note", name="a.ods") == [{"text": "cough"}]

@@ -1,5 +1,6 @@
 """Makes records of rows, from the named columns alone. No I/O."""
 
+import bisect
 import hashlib
 import re
 from collections import defaultdict
@@ -10,10 +11,11 @@ from typing import Any, NamedTuple
 
 from exactmerge.errors import Refused, quote
 from exactmerge.train.data.records import ROLES, Message, as_written
-from exactmerge.train.data.rows import BadRow, Row, field_of
+from exactmerge.train.data.rows import FIGURE, BadRow, Row, field_of
 
 TEMPLATE_PART = re.compile(r"\{\{|\}\}|\\n|\{([^{}]+)\}|[{}]")
 ESCAPES = {"{{": "{", "}}": "}", "\\n": "\n"}
+WORD = re.compile(r"\w+")
 CHAT_ROLES = ("user", "assistant", "system")
 
 
@@ -72,22 +74,30 @@ class Form:
         return list(dict.fromkeys([*found, *filter(None, [self.turns])]))
 
     def records(self, rows: Sequence[Row]) -> tuple[list[Made], list[Fault]]:
-        """A conversation with a bad row is left out whole."""
+        """A conversation that has a bad row, or may have one, is left out whole."""
         values = [row.value for row in rows if not row.fault]
         _check_found(self.names, values)
         groups, faults = defaultdict[object, list[Row]](list), list[Fault]()
-        for row in rows:
+        strays = list[int]()
+        for at, row in enumerate(rows):
             try:
                 if row.fault:
                     raise BadRow(row.fault)
                 groups[self.chat.fill(row.value) if self.chat else row.where].append(row)
             except BadRow as cause:
                 faults.append(Fault(row.where, str(cause)))
+                strays.append(at)
+        doubtful = _suspects(rows, strays, self.chat) if self.chat and strays else {}
+        for at, stray in enumerate(strays if doubtful else ()):
+            if firsts := [groups[chat][0].where for chat in doubtful[stray]]:
+                said = f"{faults[at].cause}. It may belong to the conversation from {' or from '.join(firsts)}"
+                faults[at] = Fault(faults[at].where, f"{said}, which is left out too")
+        broken = {chat for chats in doubtful.values() for chat in chats}
         if self.turns:
             lists = (_field_or_none(value, self.turns) for value in values)
             turns = [turn for each in lists if isinstance(each, list) for turn in each]
             _check_found([name for each in self.fields.values() for name in each.names], turns)
-        made = [record for group in groups.values() if (record := self._made(group, faults))]
+        made = [it for chat, group in groups.items() if (it := self._made(group, faults)) and chat not in broken]
         order = {row.where: at for at, row in enumerate(rows)} if faults else {}
         return made, sorted(faults, key=lambda fault: order[fault.where])
 
@@ -97,8 +107,8 @@ class Form:
         for row in rows:
             try:
                 parts += map(self._filled, self._turns_in(row.value) if self.turns else [row.value])
-                # A spreadsheet drops an id's leading zeros.
-                patients.add(self.by.fill(row.value).casefold().lstrip("0") if self.by else "")
+                # A spreadsheet drops an id's leading zeros, and pandas may make it a decimal.
+                patients.add(self.by.fill(row.value).casefold().lstrip("0").removesuffix(".0") if self.by else "")
             except BadRow as cause:
                 faults.append(Fault(row.where, str(cause)))
         if len(faults) > before:
@@ -126,6 +136,22 @@ class Form:
         return part
 
 
+def _suspects(rows: Sequence[Row], strays: Sequence[int], chat: Template) -> dict[int, list[str]]:
+    """For each row whose conversation is unknown, those whose id is in its text, or else those on either side of it."""
+    places = sorted(set(range(len(rows))).difference(strays))
+    chats = [chat.fill(rows[at].value) for at in places]
+    by_word = defaultdict[str, list[tuple[str, set[str]]]](list)
+    for key, at in dict(zip(chats, places, strict=True)).items():
+        words = WORD.findall(" ".join(_text(field_of(rows[at].value, name), name) for name in chat.names))
+        by_word[words[-1] if words else ""].append((key, set(words)))
+    found = {}
+    for at in strays:
+        said, after = set(WORD.findall(rows[at].text)), bisect.bisect(places, at)
+        named = [key for word in said for key, words in by_word.get(word, ()) if words <= said]
+        found[at] = sorted(set(named or chats[max(0, after - 1) : after + 1]))
+    return found
+
+
 def _messages(turns: Sequence[Message]) -> list[Message]:
     """Turns of one role in a row are joined, since many chat templates want the roles to alternate."""
     messages: list[Message] = []
@@ -149,7 +175,8 @@ def _check_found(names: Iterable[str], values: Sequence[Any]) -> None:
     """A mistyped field would otherwise pass for one that is always empty."""
     for name in names if values else ():
         if all(_field_or_none(value, name) in (None, []) for value in values):
-            fields = f"; the first has {quote(list(values[0]), 600)}" if isinstance(values[0], dict) else ""
+            keys = [key for key in values[0] if not FIGURE.search(key)] if isinstance(values[0], dict) else []
+            fields = f"; the first has {quote(keys, 600)}" if keys else ""
             raise Refused(f"{quote(name)} finds a value in no record{fields}")
 
 

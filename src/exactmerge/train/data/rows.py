@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import jmespath
 from jmespath.functions import Functions, signature
-from python_calamine import CalamineError, CalamineWorkbook
+from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook, MergedCellsNotSupported
 
 from exactmerge.client.tables import DELIMITERS, WORKBOOK_STARTS, decoded, plain_heading
 from exactmerge.errors import Refused, quote
@@ -25,6 +25,9 @@ from exactmerge.train.data.records import DECODER, FILE_BYTES, JSON_START, key_i
 
 HEADER_WITHIN_ROWS = 100
 OTHER_FORMATS = {b"PAR1": "Parquet", b"%PDF": "PDF"}
+FIGURE = re.compile(r"\d{3}|\A\d+\Z")  # as in an id, a date or an age, and in few headings
+
+Merged = list[tuple[tuple[int, int], tuple[int, int]]]  # the first and last cell of each range, as row and column
 
 
 class BadRow(Exception):
@@ -35,6 +38,7 @@ class Row(NamedTuple):
     where: str
     value: Any  # a table's named cells by name, or a JSON value
     fault: str | None = None  # why it could not be read
+    text: str = ""  # of such a row, as the file has it
 
 
 class Header(NamedTuple):
@@ -90,9 +94,9 @@ def _json_row(where: str, text: str) -> Row:
         return Row(where, DECODER.decode(text))
     except json.JSONDecodeError as error:
         place = f"line {error.lineno}, " * ("\n" in text) + f"column {error.colno}"
-        return Row(where, None, f"it is not valid JSON ({error.msg.removesuffix(' at')} at {place})")
+        return Row(where, None, f"it is not valid JSON ({error.msg.removesuffix(' at')} at {place})", text)
     except (ValueError, RecursionError):
-        return Row(where, None, "it is not valid JSON (it is too deep or too long)")
+        return Row(where, None, "it is not valid JSON (it is too deep or too long)", text)
 
 
 def _csv_rows(text: str, name: str, names: Collection[str]) -> Iterator[Row]:
@@ -103,18 +107,55 @@ def _csv_rows(text: str, name: str, names: Collection[str]) -> Iterator[Row]:
     delimiter = min(headers, key=lambda each: (len(headers[each].missing), -len(headers[each].cells)))
     header = headers[delimiter]
     columns = _columns(header, names, name)
-    rows = [row for row in itertools.islice(_split(lines, delimiter), header.at + 1, None) if row.value != header.cells]
-    # Some programs end the header with a delimiter and not the rows, or the other way round.
-    widths = Counter(len(row.value) for row in rows if len(row.value) >= header.width)
-    width = next((each for each, count in widths.items() if count == len(rows)), len(header.cells))
+    rows = _body(itertools.islice(_split(lines, delimiter), header.at + 1, None), header, columns, name)
+    width, advice = len(header.cells), f"a cell with {quote(delimiter)} or a line break needs quotes"
+    widths = Counter(len(row.value) for row in rows if not row.fault)
+    if widths[usual := max([width, *widths], key=widths.__getitem__)] > widths[width]:
+        # Some programs end the header with a delimiter and not the rows, or the other way round.
+        if len(widths) > 1 or usual < header.width or any(any(row.value[width:]) for row in rows):
+            first = next(row.where for row in rows if len(row.value) == usual)
+            raise Refused(
+                f"most rows of {name} have {usual} cells, as {first} has, and the header has {width}; each column "
+                f"needs a heading, and {advice}"
+            )
+        width = usual
     for row in rows:
         if row.fault:
             yield row
-        elif len(row.value) != width or any(row.value[len(header.cells) :]):
-            counts = f"it has {len(row.value)} cells, and the header has {len(header.cells)}"
-            yield Row(row.where, None, f"{counts}; a cell with {quote(delimiter)} or a line break needs quotes")
+        elif len(row.value) != width:
+            yield row._replace(fault=f"it has {len(row.value)} cells, and the header has {width}; {advice}")
+        elif _has_swallowed_rows(row.text, delimiter, width):
+            yield row._replace(fault="each of these lines looks like a row, so a quotation mark may be a stray one")
         else:
             yield Row(row.where, {name: row.value[at] for name, at in columns.items()})
+
+
+def _has_swallowed_rows(text: str, delimiter: str, width: int) -> bool:
+    """Two stray quotation marks make one cell of all that is between them. Prose has a space after its commas."""
+    lines = [line for line in text.split("\n") if line]
+    return min(len(lines), width) > 1 and all(
+        line.count(delimiter) - line.count(f"{delimiter} ") >= width - 1 for line in lines
+    )
+
+
+def _body(rows: Iterable[Row], header: Header, columns: Mapping[str, int], file: str) -> list[Row]:
+    """The rows below the header, without its repeats. Each row's value is the list of all its cells."""
+    body = []
+    for row in rows:
+        if _is_a_patients(row.value, header) or not all(_headed(row.value, name) for name in columns):
+            body.append(row)
+        elif any(at not in _headed(row.value, name) for name, at in columns.items()):
+            raise Refused(
+                f"in {file}, {row.where} looks like a header, and so does an earlier row with other columns; delete "
+                "the one that is a title, or save each table in a file of its own"
+            )
+    return body
+
+
+def _is_a_patients(cells: Sequence[str], header: Header) -> bool:
+    """Whether the row fits under the header, and has a figure that is none of its headings."""
+    figure = next(filter(FIGURE.search, cells), None)
+    return figure is not None and figure not in header.cells and not any(cells[header.width :])
 
 
 def _split(lines: Sequence[str], delimiter: str) -> Iterator[Row]:
@@ -127,15 +168,15 @@ def _split(lines: Sequence[str], delimiter: str) -> Iterator[Row]:
             cells, fault = [], f"a quotation mark is not closed, or not doubled within its cell ({error})"
         if fault or any(cells):
             where = f"line {first}" if first == reader.line_num else f"lines {first} to {reader.line_num}"
-            yield Row(where, cells, fault)
+            yield Row(where, cells, fault, "".join(lines[first - 1 : reader.line_num]))
 
 
 def _workbook_rows(data: bytes, name: str, names: Collection[str], chosen: str | None) -> list[Row]:
     try:
         book = CalamineWorkbook.from_filelike(io.BytesIO(data))
         titles = [title for title in book.sheet_names if chosen is None or title.casefold() == chosen.casefold()]
-        opened = (book.get_sheet_by_name(title, load_merged_cells=False) for title in titles)
-        sheets = {sheet.name: sheet.to_python(skip_empty_area=False) for sheet in opened}
+        opened = {title: _sheet(book, title) for title in titles}
+        sheets = {title: sheet.to_python(skip_empty_area=False) for title, (sheet, _) in opened.items()}
     except CalamineError as error:
         raise Refused(f"{name} cannot be read as a workbook ({error}); save it again, with no password") from error
     if not sheets:
@@ -146,11 +187,25 @@ def _workbook_rows(data: bytes, name: str, names: Collection[str], chosen: str |
     title = min(headers, key=lambda each: len(headers[each].missing))
     header, rows = headers[title], sheets[title]
     columns = _columns(header, names, name)
-    return [
-        Row(f"row {number}", {name: _shown(row[at]) for name, at in columns.items()})
-        for number, row in enumerate(rows[header.at + 1 :], header.at + 2)
-        if row != rows[header.at] and any(map(_shown, row))
-    ]
+    filled = {at: cells for at in range(header.at + 1, len(rows)) if any(cells := list(map(_shown, rows[at])))}
+    _fill_merged_cells(filled, opened[title][1])
+    body = _body((Row(f"row {at + 1}", cells) for at, cells in filled.items()), header, columns, name)
+    return [Row(row.where, {name: row.value[at] for name, at in columns.items()}) for row in body]
+
+
+def _sheet(book: CalamineWorkbook, title: str) -> tuple[CalamineSheet, Merged]:
+    try:
+        return (sheet := book.get_sheet_by_name(title, load_merged_cells=True)), sheet.merged_cell_ranges or []
+    except MergedCellsNotSupported:  # in an .ods file
+        return book.get_sheet_by_name(title, load_merged_cells=False), []
+
+
+def _fill_merged_cells(rows: Mapping[int, list[str]], merged: Merged) -> None:
+    """Downwards only, since a column beside the cell has another heading."""
+    for (top, left), (bottom, _) in merged:
+        if top in rows and left < len(rows[top]):
+            for at in filter(rows.__contains__, range(top + 1, bottom + 1)):
+                rows[at][left] = rows[top][left]
 
 
 def _shown(cell: Any) -> str:
@@ -168,24 +223,29 @@ def _header(rows: Iterable[list[str]], names: Collection[str]) -> Header:
         Header(at, cells, [name for name in names if not _headed(cells, name)])
         for at, cells in enumerate(itertools.islice(rows, HEADER_WITHIN_ROWS))
     )
-    return min(headers, key=_unlikeness, default=Header(0, [], list(names)))
+    return min(headers, key=lambda each: _unlikeness(each, names), default=Header(0, [], list(names)))
 
 
-def _unlikeness(header: Header) -> tuple[int, int, bool]:
-    return len(header.missing), -header.width, any(cell.endswith(":") for cell in header.cells)
+def _unlikeness(header: Header, names: Collection[str]) -> tuple[int, bool, bool]:
+    is_alone = sum(map(bool, header.cells)) == 1
+    is_label = any(header.cells[at].endswith(":") for name in names for at in _headed(header.cells, name))
+    return len(header.missing), is_alone, is_label
 
 
 def _headed(cells: Sequence[str], name: str) -> list[int]:
-    plain = plain_heading(name)
-    alike = [at for at, cell in enumerate(cells) if plain and plain_heading(cell) == plain]
+    plain, is_number = plain_heading(name), "#" in name  # `Referral #` heads ids, and `Referral` does not.
+    alike = [
+        at for at, cell in enumerate(cells) if plain and plain_heading(cell) == plain and ("#" in cell) == is_number
+    ]
     return [at for at, cell in enumerate(cells) if cell == name] or alike
 
 
 def _columns(header: Header, names: Collection[str], file: str) -> Mapping[str, int]:
     if header.missing:
-        # A row that has none of the names may be a patient's.
+        # A row that has a figure, or none of the names, may be a patient's.
+        is_header = len(header.missing) < len(names) and not any(map(FIGURE.search, header.cells))
         known = f"its headings are {quote(header.cells, 600)}"
-        advice = known if len(header.missing) < len(names) else f"none of its first {HEADER_WITHIN_ROWS} rows has it"
+        advice = known if is_header else f"none of its first {HEADER_WITHIN_ROWS} rows has it"
         raise Refused(f"{file} has no column headed {quote(header.missing[0])}; {advice}")
     found = {name: _headed(header.cells, name) for name in names}
     if twice := [name for name in names if len(found[name]) > 1]:
