@@ -51,7 +51,7 @@ By the medians, 24 nodes cost 0.48 of what they did, which just meets the goal o
 | A batch in the ledger | One blob and one guard for a range of sites; a key for each site | A key for each site, so exactly-once keeps its one guard. The other was not built. |
 | The largest upload in a batch | 128 KiB; 1 MiB; any | 1 MiB. A stream is read in steps of at least that, so a batch leaves a resume no less. Larger uploads would wait whole in memory. |
 | Finding a start | Ask all; holders announce their starts; holders follow from the upload's name | By the name. Announcing takes four requests for each slow upload, which is about what asking all takes at 2% of cuts. If the likely nodes lack over 4 MiB of what was sent, or the site cannot name its gateways, all are asked as before. |
-| Trainings' keys | 4,096; 65,536; one for each, deleted at the publish | One for each. With 100 writes that a view lacks, a group of 24 meets one of 4,096 keys 44% of the time. More fixed keys would stay for good. The price is one more event an upload, at the publish. |
+| Trainings' keys | 4,096; 65,536; one for each, deleted after its round | One for each. With 100 writes that a view lacks, a group of 24 meets one of 4,096 keys 44% of the time. More fixed keys would stay for good. The price is one more event an upload, which [was at first on the clock](bugs/publish-deletes-every-training.md). |
 | Models in one batch | Apart; [together once their rounds have begun](code/shared_batches.patch) | Apart. With 100 models of 40 sites an upload cost 12.1 ms apart and 13.2 together, and the batches were no fuller. |
 
 ## Bytes between zones

@@ -961,6 +961,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Finishing a matrix took more memory than the plan has for it](memory-over-plan.md)
 - [A node's memory seemed to grow with the rounds](node-memory-grows.md)
 - [One slow timing of a core confirmed itself](one-timing-confirms-itself.md)
+- [A large round's publish put every node's watch out of step](publish-deletes-every-training.md)
 - [A node's memory grew with every round of a large fleet](requests-wait-for-the-collector.md)
 - [One slow `pull.tar` kept staged uploads, backups and new models waiting](slow-archive-keeps-uploads-waiting.md)
 - [Slow downloads stopped uploads and the merge](slow-readers-stop-uploads.md)

@@ -4,6 +4,7 @@ import pytest
 
 from exactmerge.errors import Refused
 from exactmerge.rounds import admin
+from exactmerge.rounds.cluster import retention
 from tests.rounds.toy import Toy
 
 
@@ -32,10 +33,31 @@ def test_of_two_sites_that_push_one_training_at_once_only_one_is_accepted():
         toy.accepting("y", "uploady", training="7" * 16)
 
 
+def trainings(toy):
+    return [key for key in toy.keys if key.startswith("training/")]
+
+
 def test_other_trainings_never_fail_each_other_and_leave_no_key_behind():
     toy = Toy()
     decided = [toy.accepting(site, f"upload{site}", training=f"{'7' * 15}{n}") for n, site in enumerate("xyz")]
     assert all(map(toy.commit, decided))
     assert toy.commit(toy.closing()) and toy.commit(toy.recording(0, "a")) and toy.commit(toy.recording(1, "b"))
-    assert toy.commit(toy.publishing())
-    assert not [key for key in toy.keys if key.startswith("training/")]
+    assert retention.forget_trainings(toy.view()) is None
+    assert toy.commit(toy.publishing()) and toy.commit(retention.forget_trainings(toy.view()))
+    assert not trainings(toy)
+
+
+def test_a_large_rounds_trainings_are_forgotten_in_pieces_and_not_by_its_publish():
+    """In one write, 50,000 put every node's watch out of step."""
+    toy = Toy()
+    assert toy.commit(toy.accepting("x", "uploadx", training="0" * 16))
+    (start,) = (key.rpartition("/")[0] for key in trainings(toy))
+    for key in ("training/abc", *(f"{start}/{number % 16:x}{number:015x}" for number in range(1, 8000))):
+        toy.put(key, 1)
+    assert toy.commit(toy.closing()) and toy.commit(toy.recording(0, "a")) and toy.commit(toy.recording(1, "b"))
+    assert toy.commit(toy.publishing()) and toy.commit(toy.accepting("y", "uploady", training="0" * 16))
+    left = [len(trainings(toy))]
+    while piece := retention.forget_trainings(toy.view()):
+        assert toy.commit(piece)
+        left.append(len(trainings(toy)))
+    assert left == [8002, 6002, 4002, 2002, 2]  # Format 8's stays, and so does that of the round under way.

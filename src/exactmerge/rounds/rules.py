@@ -217,7 +217,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     guards = (view.unchanged(refusals.key(model, site)), *guards)
     writes: tuple[Write, ...] = (Put(entry_key, encode(entry)), copies)
     if entry.training:  # Two uploads of one training share this key, so the later is judged on a view with the earlier.
-        turn = key_of.training(model.name, entry.training)
+        turn = key_of.training(model.name, entry.round, entry.training)
         guards += (view.unchanged(turn),)
         writes += (Put(turn, b"1"),)
     # The round tells only whether a site's latest upload is set aside, so the blob takes over that mark.
@@ -415,7 +415,6 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         Put(key_of.version(name, current.number), encode(exposure.noted(model, version))),
         Delete(key_of.result(name, ""), prefix=True),
         Delete(key_of.held(name)),
-        Delete(key_of.training(name, ""), prefix=True),
         *filing.at_publish(model, version),
     ]
     if model.accepted:

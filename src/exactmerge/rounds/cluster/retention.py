@@ -1,5 +1,6 @@
 """What may be deleted, and who holds what. Only the ledger decides, never a file's age."""
 
+from collections import Counter
 from collections.abc import Container, Iterable
 from itertools import islice
 from typing import NamedTuple
@@ -18,6 +19,7 @@ OUTCOMES = 10_000  # of admins' requests, that the ledger keeps
 SETTLED = 2  # rounds for which more scores are waited for, after a version's first or after a request
 CLOSING = "close-"  # marks the outcome of a request to close a round
 AT_ONCE = 30  # rounds or blobs in one transaction, to stay within etcd's limit
+KEYS_AT_ONCE = 2000  # from which a deletion takes no more. Each key costs etcd about 30 µs for each node that watches.
 
 
 def rounds_with_uploads(view: View, model: Model) -> set[int]:
@@ -175,6 +177,21 @@ def forget_closes(view: View) -> Transaction | None:
 
     spent = [key_of.outcome(name) for name in view.outcomes if f"/{CLOSING}" in name and is_spent(name)]
     return Transaction((), tuple(map(Delete, spent[:AT_ONCE]))) if spent else None
+
+
+def forget_trainings(view: View) -> Transaction | None:
+    """The guards of past rounds' trainings, by their ids' first digits. No publish waits for so many changes."""
+    keys = (key.rpartition("/") for key in view.raw if key.startswith("training/"))
+    guards, writes, count = dict[str, Guard](), list[Write](), 0
+    for (start, digit), size in sorted(Counter((start, id[:1]) for start, _, id in keys if "/" in start).items()):
+        _, name, number = start.split("/")
+        if name in view.models and int(number) != view.models[name].round.number:
+            guards[name] = view.unchanged(key_of.model(name))  # A restore could bring that round back.
+            writes.append(Delete(f"{start}/{digit}", prefix=True))
+            count += size
+        if count >= KEYS_AT_ONCE or len(writes) == AT_ONCE:
+            break
+    return Transaction(tuple(guards.values()), tuple(writes)) if writes else None
 
 
 def is_settled(view: View, blob: BlobId) -> bool:

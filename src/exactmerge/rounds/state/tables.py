@@ -83,8 +83,8 @@ _DECLARED = (
     Table("policy/MODEL", Policy, MODEL, STRICTER, "policy"),
     Table("site/MODEL/SITE", facts.Enrolment, MODEL, STRICTER, "sites"),
     Table("entry/MODEL/SITE", facts.Entry, MODEL, ROLL_BACK, "entries"),
-    # Written with each entry of the round under way. Format 8 left up to 4,096 keys with no MODEL, which nothing reads.
-    Table("training/MODEL/ID", Marker, MODEL, ROLL_BACK, is_saved=False),
+    # Written with each entry, and forgotten after its round. Format 8 left up to 4,096 with no MODEL, which are unread.
+    Table("training/MODEL/ROUND/ID", Marker, MODEL, ROLL_BACK, is_saved=False),
     Table("refusal/MODEL/SITE", facts.Refusals, MODEL, ROLL_BACK, "refusals", is_saved=False),
     Table("result/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "results", is_saved=False),  # until it is published
     Table("fold/MODEL/NUMBER", facts.Recorded, MODEL, ROLL_BACK, "folds", is_saved=False),  # of the newest version

@@ -76,7 +76,10 @@ class Upkeep:
             if rule(self._mirror.view):
                 await self._mirror.transact(rule, "collect")
         names, expired = tuple(self._mirror.view.models), retention.with_expired(self._mirror.view)
-        if all([await file_and_expire(self._store, name, name in expired) for name in names]):
+        is_done = all([await file_and_expire(self._store, name, name in expired) for name in names])
+        while retention.forget_trainings(self._mirror.view):
+            await self._mirror.transact(retention.forget_trainings, "collect")
+        if is_done:
             self._collected = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
 
