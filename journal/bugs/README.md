@@ -973,6 +973,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A float32 model stuck on nodes under a tight `ulimit -d`](stuck-under-data-limit.md)
 - [Jobs that waited for memory took a node's whole loop](sums-in-turn-wedge-nodes.md)
 - [A merge that waited for a lost upload kept its node busy](waiting-merge-keeps-its-node-busy.md)
+- [Sums that waited for their fold outgrew a node's memory](sums-outgrow-the-plan-before-their-fold.md)
 
 ## Deployment and upgrades
 

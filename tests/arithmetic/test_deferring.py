@@ -19,7 +19,8 @@ from exactmerge.bench.load.workload import Workload
 from exactmerge.codec.deferring import baseline_of, defer_tile
 from exactmerge.codec.finishing import fold_tile
 from exactmerge.codec.residual import decode_residual
-from exactmerge.flow.memory import deferring_bytes
+from exactmerge.flow.memory import deferring_bytes, sum_bytes
+from exactmerge.formats import layout as layouts
 from tests.arithmetic import twin
 from tests.arithmetic.twin import size, trained, wide
 
@@ -266,3 +267,26 @@ def test_deferring_takes_no_more_memory_than_the_plan_has_for_it(count, heavy):
     (shard,) = Workload(1, (shape,), 0, 0).layout.shards
     assert len(basis) > 13 * heavy
     assert deferring_bytes(shard) / 4 < peak_bytes <= deferring_bytes(shard)
+
+
+@pytest.mark.parametrize(
+    ("shape", "tiles", "rank"), [((2048, 2560), 1, 64), ((2560, 2048), 1, 256), ((2048, 2560), 2, 256)], ids=str
+)
+def test_stacked_sums_wait_for_their_fold_in_the_memory_that_the_plan_has_for_them(shape, tiles, rank):
+    rng, spec = np.random.default_rng(14), layouts.Matrix("key", "module", "linear", "BF16", *shape)
+    layout = layouts.Layout((), (), (spec,), max_rank=rank).sharded(tile_weights=math.prod(shape) // tiles)
+    head, rows = twin.random_head(rng, shape, rank, 10.0), [tile.rows for tile in layout.tiles_of(0)]
+    sites = [(trained(rng, head, rank, 0.3, scale=3.0), 1) for _ in range(256 // rank)]
+    tracemalloc.start()
+    try:
+        total = Accumulator(head, 1, rows)
+        total.add_all(sites)
+        total.close(len(sites))
+        total.basis(following := total.next_head(0.0, lag=1.0))
+        for own in rows:
+            spill_for(total.complete(own).move(following), np.empty((0, shape[1]), np.int8), 1.0)
+        kept_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert len(rows) == tiles
+    assert 0.8 < kept_bytes / sum_bytes(layout.shards, is_dense=False) <= 1

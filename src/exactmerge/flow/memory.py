@@ -1,11 +1,14 @@
 """How a node divides its memory, and which merges fit in it."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum, auto
 from typing import NamedTuple, TypeVar
 
-from exactmerge.arithmetic.sums.accumulate import few, stack_bytes
+from exactmerge.arithmetic.grid import is_worth_deferring
+from exactmerge.arithmetic.sums.accumulate import closed_bytes, few, stack_bytes
+from exactmerge.arithmetic.types import FLOATS
 from exactmerge.codec import deferring
 from exactmerge.codec.finishing import work_bytes, work_bytes_with_sum
 from exactmerge.errors import Refused
@@ -104,12 +107,14 @@ class MemoryPlan:
 
 
 def sum_bytes(shards: Collection[Shard], is_dense: bool = True) -> int:
-    """The stacked factors of their matrices, and their tiles' float64 sums if those are dense."""
-    stacks = sum(
-        stack_bytes(shape.rows, shape.columns, shape.rank, is_dense, is_cut=not shard.is_whole)
-        for shard in {shard.part: shard for shard in shards}.values()
-        for shape in shard.shapes
-    )
+    """The stacked factors of their matrices, also while those wait for a fold, and their tiles' sums if dense."""
+    stacks, tiles = 0, Counter(shard.part for shard in shards if shard.tiles)
+    for shard in {shard.part: shard for shard in shards}.values():
+        for shape in shard.shapes:
+            sizes = shape.rows, shape.columns, shape.rank
+            waits = not is_dense and is_worth_deferring(shape.rows, shape.columns, FLOATS[shape.start_dtype])
+            closed = closed_bytes(*sizes, tiles[shard.part], not shard.is_whole) if waits else 0
+            stacks += max(stack_bytes(*sizes, is_dense, is_cut=not shard.is_whole), closed)
     return stacks + is_dense * sum(8 * shard.weights for shard in shards)
 
 

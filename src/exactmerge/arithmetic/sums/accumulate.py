@@ -67,6 +67,13 @@ def stack_bytes(rows: int, columns: int, head_rank: int, is_dense: bool = True, 
     return (floats + integers + is_cut * 4 * (KEPT_COMPONENTS + head_rank)) * (rows + columns)
 
 
+def closed_bytes(rows: int, columns: int, head_rank: int, tiles: int, is_cut: bool) -> int:
+    """What `few` components take until their fold: the factors of the move, and a Gram matrix for each tile's rows."""
+    stacked = few(rows, columns)
+    factors = 8 * (stacked + PROBES) * (rows + columns) + head_rank * (26 * rows + 34 * columns)
+    return factors + 6 * (2 + tiles * is_cut) * (stacked + 3 * head_rank) ** 2
+
+
 class Accumulator:
     """One round's sum. The same calls give the same bytes, however the work is spread.
 
