@@ -68,3 +68,41 @@ The first version made a spill wherever it was shorter than the patch. With 120 
 
 These are single runs on a busy machine. The SVD for the basis took 85 ns a weight, and the bytes that it saves take a link of 100 Mbit/s 4 ns. So the merger makes such a spill only from about 23 cores in the cluster, or 900 sites, whose downloads cost the nodes as much.
 Sums that are still stacked factors have no such cost.
+
+## Figures
+
+Both commits ran the same load in turns, three times each, on a VM of 32 AMD EPYC cores that did nothing else. The node had 6 cores, and each of the 8 real sites 3.
+The old code is `54fc1d94`, and the new is `197acc47`, which also has quicker heads and checks of uploads. So these figures do not show what the fold gains by itself.
+
+    python -m benchmarks.goals pilot --rounds 3 --seed 1 --full-checks 0
+    python -m benchmarks.goals no-pause --rounds 4 --seed 1 --full-checks 0
+
+| | Old | New | Goal |
+|---|---|---|---|
+| **Ready p99 in round 3** | 13.8, 14.0, 14.5 s | **4.0, 4.6, 4.8 s** | 3 s, missed |
+| Ready p99 in round 2 | 17.1, 18.8, 19.5 s | 3.8, 8.2, 10.1 s | |
+| Round 3: uploads | 0.9 to 1.1 s | 0.6 to 0.7 s | |
+| Close to publish | 8.6 to 9.3 s | 2.7 to 3.3 s | |
+| Downloads and decoding | 4.1 to 4.3 s | 0.8 s | |
+| The node's CPU on the clock; in all | 41 to 45 s | 10 to 11 s; 47 to 52 s | |
+| A site's download on the clock; in all | 49.7 MB | 5.9 MB; 51.7 MB | |
+| The fold has ended, from the end of training | | 13.3 to 14.3 s | |
+| **With no pause, a round every** | 16.6, 16.8, 19.6 s | **16.5, 17.4, 17.5 s** | 1.15 times the old, met at 1.04 |
+
+In round 2 both commits had runs whose uploads took 2 to 5 s with no more CPU. We suspect the VM's disk, and did not trace it.
+
+## What stands in the way
+
+The node's 10 CPU seconds need 1.7 s of its six cores, and the sites add about 1 s before and after. So this work allows about 2.7 s, and the round takes 4.6.
+From the close to the publish the cores are idle for about half of the time, and we did not find out why. There are two suspects:
+
+- A deferred result keeps one of the 16 places for results while it is synced and recorded, so slow syncs stop the arithmetic. It is small, and could give its place up first.
+- The head, the check and their coding are many short calls on six threads, which share the interpreter's lock.
+
+By a sampling profile, a deferred result takes about 130 ms on a busy machine: 36% for the head, 27% for the check of promise 6, 24% for coding the head and 8% for the spill's basis.
+In a fold, the product takes 39%, coding the grid and its patch 19%, and the next round's baseline 19%.
+
+## Mistakes
+
+- Sums that were only kept had the same claim to memory as a fold that must sum again. So one model's unpublished round could stop another's fold for good. A running fold now comes first.
+- A node wrote up to 16 folds at once, or 880 MB, and the syncs of uploads and of a ledger on the same disk queue behind those. It now writes 128 MiB at a time. We have not measured that on a slow disk.
