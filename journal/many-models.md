@@ -36,4 +36,6 @@ We left that exact, since a stale answer could let uploads take the room of a ve
 The proposals show the rest. A batch of uploads, of third copies or of a merger's reads holds one round of one model, and with 50 sites for three nodes it stays small. Each pays its own trip to a thread, sync, request and write.
 A batch across models needs a request that names several rounds, and a reserve for each. 200 models also really have 200 times the results, manifests and publishes.
 
-We first measured with scores that named no `turn`. Each of those reads all the version's scores, and 10,000 of them had not ended after three minutes. The client always names one.
+We first measured with scores that named no `turn`. Each of those decoded all the version's scores and copied the model's tables, and 10,000 of them had not ended after three minutes. The client always names one.
+Such a score now decodes only the rows whose bytes may have its site. On one busy node with 400 callers, 3,000 take 3.0 s of CPU where they took 9.3, and 10,000 take 16 s.
+Each still reads the version's rows, so a small square remains: a score costs 1.0 ms among 3,000 and 1.6 ms among 10,000. An index of sites by volume would remove it.

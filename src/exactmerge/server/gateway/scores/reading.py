@@ -4,8 +4,10 @@ from collections.abc import Iterable
 from itertools import groupby
 from typing import Protocol
 
+import msgspec
+
 from exactmerge.rounds.scores.filing import BOOK, first_key
-from exactmerge.rounds.scores.sheets import Batch, Sheet, sheets_of
+from exactmerge.rounds.scores.sheets import Batch, Sheet, sheets_in, sheets_of
 from exactmerge.rounds.state import books
 from exactmerge.rounds.state.view import Model
 from exactmerge.server.gateway.reporter import Reporter
@@ -37,3 +39,11 @@ async def read_sheets(
             )
         ]
     return await services.reporter.read_alone(model, lambda still: sheets_of(still, batches, site, metric))
+
+
+async def read_own_sheets(store: Store, model: Model, version: int, site: str, number: int) -> list[Sheet]:
+    """One site's, without lost volumes. A whole crowd may ask, so only rows that may have its line are decoded."""
+    keys, line_start = (first_key(version), first_key(version + 1)), b"[%d," % number
+    rows = log_compaction.rows(store, books.Title(model.name, BOOK), msgspec.Raw, *keys, skips_lost=True)
+    batches = [msgspec.json.decode(row, type=Batch) async for row in rows if line_start in bytes(row)]
+    return sheets_in(batches, {number: site})

@@ -31,7 +31,7 @@ from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.admin_changes import ChangeQuery, change
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.scores.ranker import rank_now
-from exactmerge.server.gateway.scores.reading import read_sheets
+from exactmerge.server.gateway.scores.reading import read_own_sheets, read_sheets
 
 REQUESTS = "requests/"
 ROWS_AT_ONCE = 65_000  # that one answer is made from, if every site scored each version
@@ -88,7 +88,7 @@ async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_time
     revision = call.services.view.revision
     if since >= filing.turn(call.services.view, call.model):
         return revision
-    sheets = await read_sheets(call.services, call.model, [subject.version], site, skips_lost=True)
+    sheets = await read_own_sheets(call.services.store, call.model, subject.version, site, line.site)
     # A client's late repeat loses to a later turn anyway, and needs no refusal.
     last = since if stated and is_timed else filing.turn(call.services.view, call.model)
     if any(sheet.has_another(site, subject, line, range(since, last + 1)) for sheet in sheets):
