@@ -7,6 +7,7 @@ import torch
 from transformers import AutoModelForSequenceClassification, AutoTokenizer, BertConfig, BertForMaskedLM
 
 from exactmerge import Refused
+from exactmerge.cli.common import names
 from exactmerge.cli.main import run
 from exactmerge.simulate import simulate
 from exactmerge.train.data.labels import labelled_pieces
@@ -101,6 +102,10 @@ def test_a_label_is_never_guessed_and_only_the_models_limit_cuts_a_text(tiny_mod
             pieces(["a", "b"], "a", label)
     assert [len(pieces(["a", "b"], "a", text="a " * count)[0].tokens) for count in (3, 9)] == [3, 4]
     assert caplog.text.count("1 of 1 texts are cut") == 1
+
+
+def test_a_label_may_have_a_comma():
+    assert names('Skin, "Ear, nose and throat",5" tube') == ["Skin", "Ear, nose and throat", '5" tube']
 
 
 def test_a_corrected_label_withdraws_the_work_on_the_old_one(tmp_path):

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import csv
 import json
 import os
 import sys
@@ -70,8 +71,9 @@ def duration(text: str) -> float:
 
 
 def names(text: str) -> list[str]:
-    """An argument such as q_proj,v_proj."""
-    found = [name.strip() for name in text.split(",") if name.strip()]
+    """An argument such as q_proj,v_proj. A name that has a comma goes in double quotes, as in CSV."""
+    rows = csv.reader(text.splitlines(), skipinitialspace=True)
+    found = [name.strip() for row in rows for name in row if name.strip()]
     if not found:
         raise argparse.ArgumentTypeError("give one name, or several with commas between")
     return found
