@@ -12,6 +12,7 @@ Each of those parts was run with a fold held back, in the simulator or on a real
 | A site's `--lora`, where the fold made no grid | It lacked the residual, and said nothing. The error was 3.9 units in the last place, where a start may have 1. |
 | A backup | It needed a moment at which no model folds. With two models that take turns, it gave up after 602 s. |
 | An erasure | It answered `busy`, so the client gave up after 20 times its patience. |
+| An erasure of a site whose lost upload was dropped | It deleted the only record that the upload was set aside, so the fold counted as stuck. The erasure now deletes that upload in the same write. |
 | An audit | It passed a version that was published without its spills. It skipped the patches of any version whose parent had a fold, because it knew the parent by the wrong digest. |
 | A lost upload | The model could only be deleted and restored, although every earlier version was whole. |
 
@@ -31,12 +32,16 @@ If anything else in that version's record has changed, as by an erasure, the bac
 
 Two things keep it from running after versions that expire. All other files are copied before the wait, and each fold's as soon as it ends. And the snapshot leaves out a parent that only the fold keeps, since that goes the moment the fold ends.
 
+On three real nodes, with three models that made rounds every few seconds and one node killed midway, six backups took 1.6 to 5.7 s each. All three models were folding as five of them began. The last three were restored, and every export was exact.
+
 A stuck fold counts like a newest version that cannot be read: that model stays as its last snapshot had it, and the command exits with 4. So no restore ever meets a fold, and the restore's code did not change.
 
 ## Recovery
 
 A fold takes the place of its inputs, as a rewritten volume does of its earlier file. So a candidate takes over the fold that a later history has ended, with its files. It repeats the fold only if one of those is missing and the inputs are not.
 If no later history still has the version, its uploads stay listed. Then any copy that is left is used, and the others are named as lost, by the recovery and by `status`.
+
+A repeated fold may have other bytes, so the file `fold` may be cached only under the exact manifest's own digest.
 
 ## A site's adapter
 

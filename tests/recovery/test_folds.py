@@ -13,7 +13,7 @@ from exactmerge.recovery.survey import Candidate, Survey
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.state.facts import Copies, Fold
 from tests.drivers.folded import Folded
-from tests.ops.tools import until
+from tests.ops.tools import request, until
 from tests.recovery.scenes import OneMachine, running
 from tests.recovery.test_choosing import NEW
 from tests.rounds.test_folding import ending, published, recording
@@ -57,6 +57,8 @@ def test_the_version_keeps_its_start_and_its_exact_weights(start_cluster, tmp_pa
     model.admin = Admin(scene.urls, cluster.admin_token, patience_s=5, progress=False)
     model.check_export()
     assert model.start() == start
+    answer = request(scene.urls[0], "GET", f"/v1/models/{model.name}/versions/1/fold", cluster.admin_token)
+    assert answer.headers["Cache-Control"] == "no-store"  # A fold that is repeated may have other bytes.
 
 
 def ended(toy):

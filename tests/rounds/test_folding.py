@@ -6,6 +6,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.manifest import Piece, Result
 from exactmerge.rounds import admin, folding, rules
 from exactmerge.rounds.cluster import disk_room, retention
+from exactmerge.rounds.identity import erasure
 from exactmerge.rounds.state.facts import Fold, Placed, Recorded
 from tests.rounds.toy import Toy
 
@@ -153,3 +154,15 @@ def test_the_version_stays_if_its_fold_ends_before_the_rollback_is_published_and
     assert not ends_first or toy.commit(toy.publishing())
     assert (2 in toy.model().versions, toy.model().version, toy.model().folds) == (ends_first, 3, {})
     assert any(blob.round == 2 for blob in toy.view().blobs) == ends_first
+
+
+def test_an_upload_that_was_dropped_does_not_become_an_input_of_the_fold_when_its_site_is_erased():
+    toy = Toy()
+    assert toy.commit(toy.accepting("x", "dropped")) and toy.commit(toy.accepting("y", "upload"))
+    for node in "ab":
+        blobs = [toy.model().blob("dropped")]
+        assert toy.commit(retention.set_holding(toy.view(), blobs, node, toy.view().incarnation(node), holds=False))
+    assert toy.commit(toy.closing()) and toy.commit(admin.drop(toy.view(), "m", 1, ["x"], 0))
+    assert toy.commit(deferring(toy, 0)) and toy.commit(deferring(toy, 1)) and toy.commit(toy.publishing())
+    assert toy.commit(erasure.begin(toy.view(), "m", "x", 0))
+    assert toy.model().is_folding and not folding.unreachable_inputs(toy.view(), toy.model())

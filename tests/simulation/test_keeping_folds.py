@@ -276,7 +276,7 @@ def test_an_audit_passes_each_kind_of_round_and_reads_the_folds_copies_too():
 
 
 def rolled_back_out_of_a_lost_fold(cluster, kind):
-    model, free = folding(cluster, keep_versions=8)
+    model, free = folding(cluster, keep_versions=8, keep_uploads=1)
     model.start()
     model.admin.pin(model.name, 2)
     view = cluster.ledger.view()
@@ -287,12 +287,15 @@ def rolled_back_out_of_a_lost_fold(cluster, kind):
     lose(cluster, next(iter(uploads(cluster))) if kind == "upload" else parents)
     free.update(names(cluster))
     assert "round rollback notes --to" in model.status().waiting_for
+    found = audit(auditor(model.admin), model.name)
+    assert found.verdict == ("failed" if kind == "upload" else "incomplete") and "cannot go on" in found.not_recomputed
     with pytest.raises(Refused, match="roll back to version 1 or an earlier one"):
         model.admin.discard_round(model.name)
     model.admin.rollback(model.name, target := int(kind == "upload"))
     assert "gives up version 2" in next(line for line in model.admin.log() if line.action == "rollback").detail
     assert [one.version for one in model.status().versions] == [0, 1, 3] and not uploads(cluster)
     model.exact[3] = model.exact[target]
+    assert audit(auditor(model.admin), model.name).verdict == "passed"
     model.start()
     model.push("ab")
     exposed = model.admin.round_report(model.name).exposed

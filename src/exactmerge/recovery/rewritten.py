@@ -9,6 +9,7 @@ from collections.abc import Container, Iterable, Iterator
 from msgspec.structs import replace
 
 from exactmerge.formats.documents import encode
+from exactmerge.rounds import folding
 from exactmerge.rounds.archive import backup
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.state import books, key_of
@@ -73,17 +74,13 @@ def _same_version(model: Model, number: int, later: View) -> Version | None:
     return same if same and same.manifest == model.versions[number].manifest else None
 
 
-def _pieces(view: View, model: Model, number: int) -> set[BlobId]:
-    return {blob for blob, copies in view.blobs_of(model).items() if (blob.round, copies.kind) == (number, "version")}
-
-
 def _ended_fold(view: View, model: Model, later: View, present: Container[str]) -> Iterator[Change]:
     """Takes the fold that `later` has ended, unless a file of it is missing and the fold can still be repeated."""
     number, key = model.version, key_of.version(model.name, model.version)
     if not (same := _same_version(model, number, later)) or not same.fold:
         return
-    own, theirs = _pieces(view, model, number), _pieces(later, model, number)
-    inputs = (*folding_uploads(view, model), *_pieces(view, model, number - 1))
+    own, theirs = (set(folding.pieces(each, model, number)) for each in (view, later))
+    inputs = folding.inputs(view, model)
     if any(str(blob) not in present for blob in theirs - own) and all(blob in later.blobs for blob in inputs):
         return
     yield Change(key, encode(replace(model.versions[number], unfolded={}, fold=same.fold)), view.revision_of(key))
@@ -103,17 +100,6 @@ def with_ended_folds(view: View, laters: Iterable[View], present: Container[str]
     return view
 
 
-def folding_uploads(view: View, model: Model) -> set[BlobId]:
-    """Those that the fold under way sums."""
-    aside = {entry.upload for site, entry in model.entries.items() if model.is_set_aside(site)}
-    return {
-        blob
-        for blob, copies in view.blobs_of(model).items()
-        if model.is_folding and (blob.round, copies.kind) == (model.version, "upload")
-        if not (copies.set_aside or blob.hash in aside)
-    }
-
-
 def changes(view: View, later: View, present: Container[str]) -> Iterator[Change]:
     """Those that make `view` name the successors. `later` descends from it, and nodes hold the `present` blobs."""
     for old, new, fact in _successors(view, later):
@@ -131,7 +117,7 @@ def let_go(view: View, later: View) -> Iterator[Delete]:
     One goes even if a node still has it: it may have been erased, and its receipt then no longer names the site.
     Those stay that a fold is still to sum, since nothing else has that version's weights.
     """
-    needed = {blob for model in view.models.values() for blob in folding_uploads(view, model)}
+    needed = {blob for model in view.models.values() for blob in folding.inputs(view, model)}
     published = {view.models[name].round.model_id: view.models[name].version for name in _continued(view, later)}
     erased_in = {(model.round.model_id, number) for model, number in _with_other_receipts(view, later)}
     for blob, copies in view.blobs.items():

@@ -14,7 +14,8 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.recovery import bound
-from exactmerge.recovery.rewritten import expired, folding_uploads, superseded, with_ended_folds
+from exactmerge.recovery.rewritten import expired, superseded, with_ended_folds
+from exactmerge.rounds import folding
 from exactmerge.rounds.archive.migration import OldWitness
 from exactmerge.rounds.archive.witness import Witness
 from exactmerge.rounds.review.obstacles import listed
@@ -352,7 +353,7 @@ def _needed_blobs(view: View) -> Iterator[str]:
     yield from (str(blob) for blob, copies in view.blobs.items() if copies.kind == "records")
     for model in view.models.values():
         yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
-        yield from map(str, folding_uploads(view, model))
+        yield from (str(blob) for blob in folding.inputs(view, model) if blob.round == model.version)
         for blob, copies in view.blobs.items():
             if blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions:
                 yield str(blob)

@@ -43,21 +43,30 @@ def left(view: View, model: Model) -> int:
     return max(1, len(missing(view, model))) if model.is_folding else 0
 
 
+def pieces(view: View, model: Model, number: int) -> list[BlobId]:
+    """A version's blobs, with those of its fold so far."""
+    return [blob for blob, copies in view.blobs_of(model).items() if (blob.round, copies.kind) == (number, "version")]
+
+
+def inputs(view: View, model: Model) -> list[BlobId]:
+    """The uploads and the pieces of the parent that the fold under way reads."""
+    if not model.is_folding:
+        return []
+    aside = {model.blob(entry.upload, entry.round) for site, entry in model.entries.items() if model.is_set_aside(site)}
+    uploads = (
+        blob
+        for blob, copies in view.blobs_of(model).items()
+        if (blob.round, copies.kind) == (model.version, "upload") and not (copies.set_aside or blob in aside)
+    )
+    return [*uploads, *pieces(view, model, model.version - 1)]
+
+
 def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
-    """The uploads and the pieces of the parent that the fold under way reads, and that no live node holds."""
+    """Those that no live node holds."""
     if not model.is_folding:
         return []
     if model.unreachable_for_fold is None or model.unreachable_for_fold[0] != view.losses:
-        read = ((model.id, model.version, "upload"), (model.id, model.version - 1, "version"))
-        unheld = {
-            blob: None
-            for blob, copies in view.blobs_of(model).items()
-            if (blob.model_id, blob.round, copies.kind) in read and not (copies.set_aside or view.live_holders(blob))
-        }
-        for site, entry in model.entries.items() if unheld else ():
-            if model.is_set_aside(site):
-                unheld.pop(model.blob(entry.upload, entry.round), None)
-        model.unreachable_for_fold = view.losses, list(unheld)
+        model.unreachable_for_fold = view.losses, [blob for blob in inputs(view, model) if not view.live_holders(blob)]
     return [blob for blob in model.unreachable_for_fold[1] if not view.live_holders(blob)]
 
 

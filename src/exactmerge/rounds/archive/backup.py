@@ -25,7 +25,7 @@ from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import ROOT, AdminStatus
 from exactmerge.formats.review import RoundMetrics
-from exactmerge.rounds import admin, participation, rules
+from exactmerge.rounds import admin, folding, participation, rules
 from exactmerge.rounds.archive import going_back, safeguards
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.identity import erasure, expiry, identities, people, tokens
@@ -309,12 +309,8 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
 
 
 def pieces_of(view: View, model: Model, number: int) -> list[SavedBlob]:
-    own = view.blobs_of(model).items()
-    return [
-        SavedBlob(number, blob.hash, "version", copies.size)
-        for blob, copies in own
-        if (blob.round, copies.kind) == (number, "version")
-    ]
+    pieces = folding.pieces(view, model, number)
+    return [SavedBlob(number, blob.hash, "version", view.blobs[blob].size) for blob in pieces]
 
 
 def last_stored(view: View) -> float:

@@ -72,6 +72,10 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     elif current != model.round:
         writes.append(Put(key_of.model(name), encode(current)))
     guards = tuple(map(view.unchanged, (key_of.model(name), key_of.asked(name), key, *_own_keys(name, site))))
+    if model.is_set_aside(site) and not model.has_upload_of(site):  # Only its entry showed that no fold needs it.
+        blob = model.blob(model.entries[site].upload, model.entries[site].round)
+        guards += (view.unchanged(blob.key("upload")),)
+        writes += [Delete(blob.key("upload"))] * (blob in view.blobs)
     return admin.logged(
         Transaction(tuple(dict.fromkeys((*guards, *revoking.guards))), tuple(writes)), now, "erase_site", detail
     )

@@ -331,4 +331,5 @@ async def version_file(call: Call) -> web.StreamResponse:
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
     if call.admin and file not in ("manifest", "fold", "receipts"):
         await access_log.release_version(call, model, number)
-    return await _send(call, f"{manifest}-{file}", pieces, is_timed=not is_exact)
+    may_change = file == "fold" and is_exact and asked.id != manifest  # A recovery may repeat the fold.
+    return await _send(call, f"{manifest}-{file}", pieces, may_change, is_timed=not is_exact)
