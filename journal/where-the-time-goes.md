@@ -6,6 +6,7 @@ One machine of 32 cores holds two national layers on three nodes, and its loopba
 
 1. With real training's moves, which part of a national round is longest, and are the machines busy in it or waiting? Ten layers on 16 servers are the smallest slice whose nodes face a crowd like the target's.
 2. What do a pilot's disk of 125 MB/s and its 32 GiB cost? Every figure for a pilot so far had a fast disk, and memory for all its files.
+3. What does the fold gain in both, beside 54fc1d94 on the same machines, and is every answer right? Its first run on 16 servers met faults that one machine had not shown, so those must be seen to be gone there.
 
 ## What was run
 
