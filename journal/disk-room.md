@@ -12,6 +12,14 @@ publish needs before it. `rounds/cluster/disk_room.py` has the rule.
 
 A round's uploads are taken to be as large as each site's last, and at least a quarter of a version.
 
+## A fold shares the next version's room
+
+A version's room is kept for the worst case, 11 bytes a weight, and most take 3. A fold at first had as much again.
+On 16 disks of 25 GB, which held about 11, that made 18 GB of reserve, and [15 of them called themselves full](bugs/faults-of-a-wide-fold.md) at the publish.
+
+While a fold is under way, the reserve is now the worst case of one version, or what is left of the fold and one version at the size of the last, if that is more.
+So the fold always fits. The version after it would wait for room only if it and the fold were both far larger than the last.
+
 ## Third copies make way
 
 Second copies may take the reserve, since safety comes first. So a death can leave disks with third copies in the room that a round needs.

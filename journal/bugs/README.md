@@ -974,6 +974,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Jobs that waited for memory took a node's whole loop](sums-in-turn-wedge-nodes.md)
 - [A merge that waited for a lost upload kept its node busy](waiting-merge-keeps-its-node-busy.md)
 - [Sums that waited for their fold outgrew a node's memory](sums-outgrow-the-plan-before-their-fold.md)
+- [Three faults of a fold on 16 servers](faults-of-a-wide-fold.md)
 
 ## Deployment and upgrades
 

@@ -7,7 +7,7 @@ from exactmerge.formats.manifest import Piece, Result
 from exactmerge.rounds import admin, folding, rules
 from exactmerge.rounds.cluster import disk_room, retention
 from exactmerge.rounds.identity import erasure
-from exactmerge.rounds.state.facts import Fold, Placed, Recorded
+from exactmerge.rounds.state.facts import Copies, Fold, Placed, Recorded
 from tests.rounds.toy import Toy
 
 
@@ -108,13 +108,32 @@ def test_a_hold_voids_deferred_results():
     assert toy.model().held and not toy.model().held.unfolded
 
 
-def test_uploads_leave_room_for_what_is_left_of_the_fold():
-    def versions_reserved():
-        return disk_room.reserve(toy.view(), "a", disk_room.Need.NEW).own_bytes / toy.model().round.version_bytes
+@pytest.mark.parametrize(("last", "at_first", "half_way"), [(0.3, 1, 1), (0.6, 1.2, 1), (1, 2, 1.5)])
+def test_uploads_leave_room_for_the_next_version_and_what_is_left_of_the_fold(last, at_first, half_way):
+    def versions_reserved(model_id=None):
+        return disk_room.reserve(toy.view(), "a", disk_room.Need.NEW, model_id).own_bytes / worst
 
     toy = published()
-    assert versions_reserved() == 2
-    assert toy.commit(recording(toy, 0, "first")) and versions_reserved() == 1.5
+    worst = toy.model().round.version_bytes
+    toy.put(toy.model().blob("result0", 1).key("version"), Copies("version", int(last * worst), ("a", "b")))
+    assert versions_reserved() == versions_reserved("another") == pytest.approx(at_first, abs=0.01)
+    assert toy.commit(recording(toy, 0, "first")) and versions_reserved() == pytest.approx(half_way, abs=0.01)
+
+
+def test_nodes_whose_results_are_the_same_blob_do_not_fail_each_other():
+    """As are all tiles that need no spill."""
+
+    def recording_empty(shard, nodes):
+        recorded = Recorded(toy.model().inputs, nodes[0], result("empty", deferred=True))
+        return rules.record(toy.view(), "m", shard, recorded, toy.placed("empty", nodes))
+
+    toy = Toy(nodes="abcdef")
+    assert toy.commit(toy.accepting("y", "upload")) and toy.commit(toy.closing())
+    assert toy.commit(recording_empty(0, "ab"))
+    assert all(map(toy.commit, [recording_empty(1, "cd"), recording_empty(2, "ef")]))
+    toy.stop("a")
+    assert toy.commit(recording_empty(3, "cd"))
+    assert toy.view().live_holders(toy.model().blob("empty")) == ["c", "d", "b"]
 
 
 def rolling_back(toy, version=1):

@@ -11,6 +11,7 @@ from exactmerge import Admin
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.server.merger import deferring, fold_job
 from exactmerge.server.merger.fold_job import FoldJob
+from exactmerge.server.merger.folder import Folder
 from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
 from tests.faults import patches
@@ -200,6 +201,32 @@ def replays(cluster, has_room):
 def test_a_fold_reads_the_uploads_again_only_if_its_sums_had_to_give_way(has_room):
     count, errors = simulate(replays, has_room)
     assert bool(count) != has_room and not errors
+
+
+def with_nodes_that_join_again(cluster):
+    """As one does whose disk is full. It keeps its memory, and is away for a moment."""
+    replay, calls = fold_job.replay, []
+    fold_job.replay = lambda *arguments: calls.append(1) or replay(*arguments)
+    model, has_begun = federation(cluster), []
+    Folder._may_begin = lambda folder: bool(has_begun)
+    model.round()
+    for node in cluster.nodes[:2]:
+        holdings = node.node._tools.store.holdings
+        disown, holdings.incarnation = holdings.disown_missing, 0
+
+        async def slowly(disown=disown):
+            await asyncio.sleep(1)
+            await disown()
+
+        holdings.disown_missing = slowly
+    assert wait_until(lambda: len(cluster.ledger.view().live) < len(cluster.nodes), DEADLINE_S)
+    has_begun.append(True)
+    model.check_export()
+    return len(calls)
+
+
+def test_no_sums_are_made_again_for_a_node_that_is_only_joining_again():
+    assert simulate(with_nodes_that_join_again) == 0
 
 
 def with_every_holder_of_an_upload_down(cluster):

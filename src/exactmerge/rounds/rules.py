@@ -326,7 +326,10 @@ def record(view: View, name: str, number: int, recorded: Recorded, placed: Place
     relied_on = tuple(map(view.unchanged, (key_of.model(name), key_of.held(name), key)))
     if named := _head_named_by(recorded):
         relied_on += (view.unchanged(key_of.result(name, named.shard)),)
-    writes: tuple[Write, ...] = (Put(key, encode(recorded)), copies)
+    writes: tuple[Write, ...] = (Put(key, encode(recorded)),)
+    # Deferred tiles that need no spill all have the same empty blob. To add holders would fail the others' guards.
+    if len(view.members.keys() & view.live_holders(placed.blob)) < view.quorum:
+        writes += (copies,)
     if model.held:  # Its manifest names the lost result.
         writes += (Delete(key_of.held(name)), Delete(model.blob(model.held.blob).key("version")))
     # A lost result that stayed listed would pass for a part of the version, which no backup could read.

@@ -63,6 +63,20 @@ def _uploads_to_come(view: View, model: Model) -> int:
     return max(model.earlier_uploads.total_bytes, int(LEAST_UPLOADS_SHARE * model.round.version_bytes))
 
 
+def _fold_to_come(view: View, model: Model) -> int:
+    """The room that a fold under way needs beside that for the next version, which is kept for the worst case.
+
+    The two share that room as long as both fit in it at the size of the last version. Most take a third of it.
+    """
+    if not (deferred := model.deferred_shards):
+        return 0
+    if model.stored_bytes is None or model.stored_bytes[0] != model.version - 1:
+        last = (copies for blob, copies in view.blobs_of(model).items() if blob.round == model.version - 1)
+        model.stored_bytes = model.version - 1, sum(copies.size for copies in last if copies.kind == "version")
+    usual = model.stored_bytes[1]
+    return max(0, usual + usual * (deferred - len(model.folds)) // deferred - model.round.version_bytes)
+
+
 def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> Reserve:
     """Room for the rounds and folds that have begun, and for one more version: of this model, or else of any.
 
@@ -73,10 +87,8 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
     begun, idle = 0, [0]
     for model in view.models.values():
         size = model.round.version_bytes + (_uploads_to_come(view, model) if need is Need.EXTRA else 0)
-        if deferred := model.deferred_shards:
-            begun += model.round.version_bytes * (deferred - len(model.folds)) // deferred
-        if model.version >= 0 and (model.accepted or not model.round.open):
-            begun += size
+        if model.version >= 0 and (model.accepted or not model.round.open or model.is_folding):
+            begun += size + _fold_to_come(view, model)
         elif model.version >= 0 and model_id in (None, model.round.model_id):
             idle.append(size)
     serving, told = placement.serving(view), view.presence.get(node)

@@ -109,6 +109,7 @@ class Model:
     spoilt: tuple[int, set[int]] | None = field(default=None, compare=False)  # kept by gaps.py
     unreachable: tuple[int, list[BlobId]] | None = field(default=None, compare=False)  # kept by placement.py
     unreachable_for_fold: tuple[int, list[BlobId]] | None = field(default=None, compare=False)  # kept by folding.py
+    stored_bytes: tuple[int, int] | None = field(default=None, compare=False)  # a version and its size, by disk_room.py
     # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None

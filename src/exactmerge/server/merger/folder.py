@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError
-from exactmerge.flow.constants import LOOK_S, NEXT_IN_LINE_S, RETURN_S
+from exactmerge.flow.constants import BLIP_S, LOOK_S, NEXT_IN_LINE_S, RETURN_S
 from exactmerge.flow.speculation import most_repeats
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest
@@ -113,7 +113,10 @@ class Folder:
         own = {shard for shard, node in missing.items() if node == self._node and self._has_sums(shard)}
         if not assigned.seats:
             return own
-        folders = {shard: node if node in fit else assigned.owners[shard] for shard, node in missing.items()}
+        # A node that joins again still has its sums, which another would need all the uploads to make.
+        away_s = RETURN_S if self._model.round.open else BLIP_S
+        present = {node for node in set(missing.values()) if node in fit or self._mirror.just_left([node], away_s)}
+        folders = {shard: node if node in present else assigned.owners[shard] for shard, node in missing.items()}
         own.update(shard for shard, node in folders.items() if node == self._node)
         is_stuck = bool(folding.unreachable_inputs(self._mirror.view, self._model))  # No other node would get further.
         for node, left in Counter(folders.values()).items():
