@@ -164,10 +164,19 @@ def test_no_refusal_advises_training_on_an_id(tmp_path, value):
         ("mrn,note\nA0071,cough\n" + "A0073,ache\n" * 200 + "note,mrn\nrash,A0072\n", "line 203 looks like a header"),
         ("Note #,Note text\nA0071,cough\n", "no column headed"),
         ("mrn,note,more\n1,A0071,cough,x\n2,A0072,rash,x\n3,A0073,rash,\n", "most rows"),
+        ("mrn,note,more\n1,A0071,cough,\n2,A0072,rash,\n", "most rows"),
         ("ward,note,mrn,age\nA,cough,A0071,5,\nB,rash,A0072,6,\nrash,A0073,7,\n", "most rows"),
         ('mrn,note,ward\nA0071,"cough,A\nA0072,5 ft 6",B\n', "lines 2 to 3: each of these lines looks like a row"),
     ],
-    ids=["title", "second table", "numbers", "row names", "ragged", "two stray quotes"],
+    ids=[
+        "title",
+        "second table",
+        "numbers",
+        "row names",
+        "row names and an empty column",
+        "ragged",
+        "two stray quotes",
+    ],
 )
 def test_no_id_is_taken_for_a_note(convert, table, cause):
     told = convert(table, "--text", "note", "--skip-bad")

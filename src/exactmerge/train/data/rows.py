@@ -112,7 +112,9 @@ def _csv_rows(text: str, name: str, names: Collection[str]) -> Iterator[Row]:
     widths = Counter(len(row.value) for row in rows if not row.fault)
     if widths[usual := max([width, *widths], key=widths.__getitem__)] > widths[width]:
         # Some programs end the header with a delimiter and not the rows, or the other way round.
-        if len(widths) > 1 or usual < header.width or any(any(row.value[width:]) for row in rows):
+        # R numbers the rows in a column with no heading, which looks the same if the last column is empty.
+        is_numbered = usual > width and all(row.value[:1] == [str(number)] for number, row in enumerate(rows, 1))
+        if is_numbered or len(widths) > 1 or usual < header.width or any(any(row.value[width:]) for row in rows):
             first = next(row.where for row in rows if len(row.value) == usual)
             raise Refused(
                 f"most rows of {name} have {usual} cells, as {first} has, and the header has {width}; each column "
