@@ -133,6 +133,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [`check` passed adapters that `push` refused as repeats](check-passes-repeats.md)
 - [`check` passed an adapter that `push` refuses](check-passes-stale-adapter.md)
 - [A cut pull left a copied workspace with no start](copied-workspace-loses-start.md)
+- [A fetch ahead held up another process's pull](fetch-ahead-holds-up-a-pull.md)
 - [Ctrl-C could be lost, and `wait` went on](ctrl-c-lost.md)
 - [A flipped bit in a site's history was taken for a restore](damaged-history-blames-a-restore.md)
 - [A dangling link in the base stopped every pull](dangling-link-stops-every-pull.md)
@@ -254,6 +255,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A hook on the last tokens was verified](hook-on-the-last-tokens-is-verified.md) (superseded)
 - [A hook that acts after training loses the proof](hook-that-acts-after-training-loses-the-proof.md) (superseded)
 - [A hook that removed itself crashed the run](hook-that-removes-itself-crashes-the-run.md) (superseded)
+- [The verifier's outline missed two changes](outline-misses-two-changes.md)
 - [A hook that starts at zero was verified](hook-that-starts-at-zero-is-verified.md) (superseded)
 - [The probe misjudged two hooks](hooks-in-the-probe.md) (superseded)
 - [Hooks that swap weights were verified](hooks-that-swap-weights-are-verified.md) (superseded)

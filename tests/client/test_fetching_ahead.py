@@ -1,5 +1,6 @@
 """What a site fetches and decodes while it trains saves it time, and never changes what it starts from."""
 
+import asyncio
 import gc
 import io
 import os
@@ -8,15 +9,18 @@ import shutil
 import subprocess
 import sys
 import tarfile
+import threading
 import weakref
 from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from exactmerge import ExactMergeError, Site
-from exactmerge.client.site.pull import ready, rebuilding, space
+from exactmerge import ExactMergeError, Site, machine
+from exactmerge.client.http.versions import wait_for_fold
+from exactmerge.client.site.pull import pulling, ready, rebuilding, space
 from tests.client.federation import contents
 from tests.drivers.folded import USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
@@ -162,6 +166,18 @@ def test_no_change_is_held_while_memory_is_short(model, monkeypatch):
     assert trainer.site.fetch_ahead() and not trainer.site._ahead.ready._kept
 
 
+@pytest.mark.parametrize(
+    ("controller", "file", "taken"), [("", "memory.max", "anon"), ("memory", "memory.limit_in_bytes", "total_rss")]
+)
+def test_what_other_trainers_in_the_container_have_taken_is_not_spare(controller, file, taken, tmp_path, monkeypatch):
+    (tmp_path / "cgroup").write_text(f"0:{controller}:/\n")
+    (tmp_path / file).write_text(f"{1 << 40}\n")
+    (tmp_path / "memory.stat").write_text(f"{taken} {(1 << 40) - 1000}\nfile 700\ntotal_cache 700\n")
+    monkeypatch.setattr(machine, "CGROUPS", tmp_path / "cgroup")
+    monkeypatch.setitem(machine.CGROUP_LIMITS, controller, f"{tmp_path}{{}}/{file}")
+    assert machine.spare_memory() == 1000
+
+
 def test_a_first_grid_that_comes_whole_is_decoded_only_ahead(folding_cluster, tmp_path):
     model = Folded(folding_cluster.urls, folding_cluster.token, tmp_path)
     trainer = Trainer(model.site(folder="trainer"))
@@ -280,6 +296,58 @@ def test_a_trainer_keeps_no_room_for_folders(model):
     free = space.pull_bytes(layout := trainer.version.layout, is_first=False) + space.grid_bytes(layout)
     with mock.patch.object(shutil, "disk_usage", lambda _: SimpleNamespace(free=free)):
         assert trainer.site.fetch_ahead()
+
+
+@pytest.fixture
+def slow_fetch(model, monkeypatch):
+    """A site that is in the middle of fetching ahead, on a link that has stalled."""
+    (site := idle(model.site(folder="work"))).pull(rank=4)
+    del site._ahead.begin
+    real, has_begun = pulling.download, threading.Event()
+
+    async def download(transport, *arguments):
+        if transport is site.transport:
+            has_begun.set()
+            await asyncio.Event().wait()
+        await real(transport, *arguments)
+
+    monkeypatch.setattr(pulling, "download", download)
+    with site:
+        site._begin_ahead()
+        assert has_begun.wait(120)
+        yield site
+
+
+def test_a_fetch_ahead_gives_way_to_another_process_that_pulls(model, slow_fetch):
+    model.round()
+    assert slow_fetch._ahead._task and ends_well(command(model, "pull", "--rank", "4"))
+    assert wait_until(lambda: not slow_fetch._ahead._task, 120)
+    assert contents(slow_fetch.workspace.base) == newcomers_start(model)[0]
+
+
+def test_a_fetch_ahead_whose_process_is_stopped_holds_up_no_pull(model):
+    (site := idle(model.site(folder="work"))).pull(rank=4)
+    model.round()
+    with site.workspace.fetching_ahead():
+        assert ends_well(command(model, "pull", "--rank", "4"))
+    assert contents(site.workspace.base) == newcomers_start(model)[0]
+
+
+def test_the_wait_for_a_fold_does_not_spin_while_the_cluster_wants_an_upload_again(model):
+    """A node holds no poll of such a site."""
+    latest = replace(model.site().latest(), fold=None, resend=True)
+    transport = mock.Mock(get=mock.AsyncMock(side_effect=[latest, latest]), replaced_ledgers=frozenset())
+    with pytest.raises(TimeoutError):
+        Site.run(asyncio.wait_for(wait_for_fold(transport, model.name, latest.version), 0.1))
+    assert transport.get.call_count == 1
+
+
+def ends_well(process):
+    with process:
+        try:
+            return process.wait(120) == 0
+        finally:
+            process.kill()
 
 
 def command(model, *words):

@@ -2,6 +2,7 @@
 
 import functools
 import sys
+from collections import OrderedDict
 from types import FunctionType, MethodType, ModuleType, SimpleNamespace
 from unittest import mock
 
@@ -140,6 +141,20 @@ def test_own_code_is_named_and_the_start_is_still_verified(way, is_late, monkeyp
     if not is_late:
         change()
     assert pull.outcome(model, change if is_late else watch) == f"named: {name}"
+
+
+def test_a_hook_in_a_new_table_of_all_modules_hooks_is_named(monkeypatch):
+    model, table = (pull := Pulled(LLAMA)).load(), OrderedDict({0: watch})
+    replace = functools.partial(monkeypatch.setattr, torch.nn.modules.module, "_global_forward_hooks", table)
+    assert pull.outcome(model, replace) == f"named: {WATCH}"
+
+
+def test_a_method_that_was_set_aside_is_named_once_it_is_put_in_place():
+    body = (model := Pulled(LLAMA).load()).get_base_model().model
+    mlp(body).spare, namer = body.layers[1].mlp.forward, Namer(model.get_base_model)
+    assert not namer.names()
+    mlp(body).forward = vars(mlp(body)).pop("spare")
+    assert namer.names() == {"LlamaMLP.forward"}
 
 
 def trls_dropout(body, _):

@@ -176,6 +176,12 @@ def locked(path: Path, wait: bool = True) -> Iterator[None]:
         file.close()
 
 
+def is_locked(path: Path) -> bool:
+    with contextlib.suppress(BlockingIOError), locked(path, wait=False):
+        return False
+    return True
+
+
 def _leave_locks() -> None:
     """A forked child shares its parent's locks, and would keep them after the parent was killed."""
     while _locks:

@@ -176,6 +176,8 @@ async def wait_for_fold(transport: Transport, model: str, number: int, log_level
         elif clock() - went_on_at > transport.patience_s:
             raise Unavailable(f"the fold of version {number} cannot go on. {latest.fold_lacks}", "folding")
         log.log(log_level, "waiting for the fold of version %d, which makes its exact weights", number)
+        if latest.resend:  # No node holds such a poll, and the site may be training for a long time yet.
+            await asyncio.sleep(POLL_S)
 
 
 async def get_exact(transport: Transport, version: Version) -> Version:

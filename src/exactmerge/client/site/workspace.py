@@ -16,6 +16,7 @@ import logging
 import os
 import secrets
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -46,6 +47,7 @@ UNSENT = ".unsent"  # the folder in which a Learner keeps its work over a restar
 BUDGET_FILE = "privacy.json"
 RECORD = "start.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
+LOOK_EVERY_S, GIVING_WAY_S = 0.1, 3.0  # between a pull and the fetch ahead of another process
 
 
 class StartRecord(Document, frozen=True):
@@ -153,17 +155,26 @@ class Workspace:
 
     @contextlib.contextmanager
     def pulling(self) -> Iterator[None]:
+        """Another process's fetch ahead gives way. If that process is stopped, the pull goes on beside it."""
         with contextlib.ExitStack() as stack:
             try:
-                stack.enter_context(self.pulling_if_free())
+                stack.enter_context(files.locked(self._private / "pull.lock", wait=False))
             except BlockingIOError:
                 log.warning("waiting for another pull into %s", self.folder)
                 stack.enter_context(files.locked(self._private / "pull.lock"))
+            for _ in range(round(GIVING_WAY_S / LOOK_EVERY_S)):
+                if not files.is_locked(self._private / "ahead.lock"):
+                    break
+                time.sleep(LOOK_EVERY_S)
             yield
 
-    def pulling_if_free(self) -> contextlib.AbstractContextManager[None]:
-        """Raises BlockingIOError while another pull is under way."""
-        return files.locked(self._private / "pull.lock", wait=False)
+    def fetching_ahead(self) -> contextlib.AbstractContextManager[None]:
+        """Raises BlockingIOError while another does. The caller stops as soon as `rests_on` is false."""
+        return files.locked(self._private / "ahead.lock", wait=False)
+
+    def rests_on(self, version: int) -> bool:
+        """Whether that is the last version pulled, and no pull is under way."""
+        return not files.is_locked(self._private / "pull.lock") and self.history().last_pulled == version
 
     @contextlib.contextmanager
     def new_start(self, stamp: Stamp, for_scoring: bool = False) -> Iterator[Path]:

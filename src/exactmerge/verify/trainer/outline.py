@@ -39,7 +39,7 @@ class Outline:
             states,
             filter(None, parts),
             map(vars, (*kinds, *files, *configs.values(), torch, torch.Tensor, torch.nn.functional)),
-            (vars(torch.nn.modules.module)[f"_global{table}"] for table in HOOKS),
+            (of_all := vars(torch.nn.modules.module), *(of_all[f"_global{table}"] for table in HOOKS)),
             (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS, ROPE_INIT_FUNCTIONS),
         )
         self._views = [dict.values(table) if isinstance(table, dict) else table.values() for table in tables]
@@ -51,4 +51,6 @@ class Outline:
     def _now(self, model: Module) -> Iterable[object]:
         own = type(model), vars(model).get("config"), *model._modules.values()
         values = chain.from_iterable(self._views)
-        return chain(own, map(type, self.modules), map(vars, self.modules), values, [_END])
+        states = list(map(vars, self.modules))
+        last_names = map(next, map(reversed, states))  # A value that takes another name goes to the end.
+        return chain(own, map(type, self.modules), states, last_names, values, [_END])

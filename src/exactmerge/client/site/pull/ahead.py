@@ -17,7 +17,7 @@ from exactmerge.client.http.versions import get_expected
 from exactmerge.client.site.pull.pulling import Pull, load_origin, load_version
 from exactmerge.client.site.pull.ready import Ready
 from exactmerge.client.site.pull.unfolded import Unfolded
-from exactmerge.client.site.workspace import Workspace
+from exactmerge.client.site.workspace import LOOK_EVERY_S, Workspace
 from exactmerge.errors import ExactMergeError
 
 log = logging.getLogger(__name__)
@@ -93,10 +93,20 @@ class Ahead:
             since, following = (Unfolded(client, workspace.pieces, origin, each) for each in (version, expected))
             output = ready.filling(following, since) if ready else None
             pull = Pull(transport, workspace.pieces, origin, expected, output, ahead=True)
-            with contextlib.suppress(BlockingIOError), workspace.pulling_if_free():
+            with contextlib.suppress(BlockingIOError), workspace.fetching_ahead():
+                if not workspace.rests_on(start.version):
+                    return
+                watching = asyncio.create_task(self._give_way(start.version))
                 try:
-                    if workspace.history().last_pulled == start.version:
-                        await pull.run([expected.number], _no_bar)
+                    await pull.run([expected.number], _no_bar)
                     self._is_done = True
                 finally:
+                    watching.cancel()
                     self._downloaded_bytes += pull.downloaded_bytes
+
+    async def _give_way(self, version: int) -> None:
+        """To another process's pull, which is on the clock and has more connections."""
+        with contextlib.suppress(OSError):
+            while self._workspace.rests_on(version):
+                await asyncio.sleep(LOOK_EVERY_S)
+        await self._stop()
