@@ -128,12 +128,8 @@ class Matrix:
         return wide(tile.original) + residual + wide(head.b) @ wide(head.a)
 
     def start(self, tile, rank):
-        """All that a site of this rank trains from. With none, the site adds the spill after the rounding."""
+        """All that a site of this rank trains from."""
         head = tile.of(self.head)
-        if rank is None:
-            parts = [head, tile.spill.head] if tile.spill else [head]
-            frozen = fold_tail(tile.shared, None, 0, self.dtype, tile.number)
-            return wide(frozen) + sum(wide(part.b) @ wide(part.a) for part in parts)
         frozen = fold_tail(tile.shared, head, rank, self.dtype, tile.number, spill=tile.spill)
         return wide(frozen) + wide(head.b[:, :rank]) @ wide(head.a[:rank])
 
@@ -203,7 +199,7 @@ def main():
             matrix.timed("site: fold a start of rank 16", fold_tail, *starting)
         if args.judge and number % args.judge == 0:
             error = np.linalg.norm(np.vstack([matrix.merged(tile) for tile in matrix.tiles]) - exact) / travelled
-            off, deferred = matrix.units_off([0, 4, 16, 64, None]), sum(matrix.figures["deferred"].values())
+            off, deferred = matrix.units_off([0, 4, 16, 64]), sum(matrix.figures["deferred"].values())
             size = np.linalg.norm(wide(matrix.head.b)) / np.linalg.norm(exact)
             print(
                 f"round {number}: error {error:.1e}, start {off:.3f} units off, head {size:.0%}, deferred {deferred:g}"

@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 from benchmarks.deferring import Matrix, mean_update, sites_of
+from exactmerge.arithmetic.grid import Shared
 from exactmerge.arithmetic.head import first_head
+from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.spills import baseline as baselines
 from exactmerge.arithmetic.spills.checking import claim_for, keeps_promise
 from exactmerge.arithmetic.spills.lag import Spilled, spill_for
@@ -25,7 +27,7 @@ from tests.arithmetic import twin
 from tests.arithmetic.twin import size, trained, wide
 
 FLOAT16 = np.dtype(np.float16)
-EVERY_START = [*range(17), None]
+EVERY_START = range(17)
 
 
 def small_matrix(rng, shape=(200, 264), dtype=BFLOAT16, **tiling):
@@ -67,7 +69,7 @@ def test_errors_stay_within_the_promises_for_500_deferred_rounds(move):
         travelled += size(update)
         matrix.advance(sites)
         assert size(matrix.merged(tile) - exact) <= 1e-6 * travelled
-        offs.append(matrix.units_off([number % 17, None]))
+        offs.append(matrix.units_off([number % 17, 16]))
     assert sum(matrix.figures["deferred"].values()) >= 490
     assert max(offs) <= 1
     assert np.mean(offs[-100:]) <= 1.02 * np.mean(offs[20:120])
@@ -83,7 +85,7 @@ def test_the_pilots_rounds_are_deferred_by_a_sample(move, has_spill):
     assert tile.is_deferred
     assert not tile.baseline.is_whole
     assert (matrix.figures["kB spill"][3] > 20) == has_spill
-    assert matrix.units_off([0, 16, 64, None]) <= 0.97
+    assert matrix.units_off([0, 16, 64]) <= 0.97
 
 
 @pytest.mark.parametrize("held", [0, 1, 3])
@@ -217,6 +219,24 @@ def test_a_lag_that_breaks_the_promise_is_refused_however_few_entries_have_it(sh
     total.close(1)
     move = total.mean(total.rows).move(matrix.head)
     assert defer_tile(tile.baseline, move, matrix.head, np.empty((0, shape[1]), np.int8)) is None
+
+
+@pytest.mark.parametrize("is_aligned", [False, True])
+def test_a_lag_that_is_slight_alone_is_refused_if_it_lies_along_the_grids_error(is_aligned):
+    """The dither is public, so a site can know that error. To add the squares would let both of these pass."""
+    rng = np.random.default_rng(15)
+    matrix = aged(rng, shape=(512, 768))
+    (tile,), total = matrix.tiles, Accumulator(matrix.head, 0)
+    on_grid = fold_tail(Shared(tile.original, tile.grid), None, 0, np.dtype(np.float64), 0) - wide(tile.original)
+    along = decode_residual(tile.residual, (512, 768)) - on_grid
+    lag = along if is_aligned else along * rng.choice([-1, 1], along.shape)
+    lag = (lag * (0.2 * math.sqrt(tile.baseline.squares) / size(lag))).astype(np.float32)
+    for own in np.split(np.arange(768), 3):
+        total.add(Factors(lag[:, own].copy(), np.eye(768, dtype=np.float32)[own], 3.0, 0), 1)
+    total.close(3)
+    move = total.mean(total.rows).move(matrix.head)
+    assert not tile.baseline.is_whole
+    assert (defer_tile(tile.baseline, move, matrix.head, np.empty((0, 768), np.int8)) is None) == is_aligned
 
 
 def test_a_head_whose_starts_round_too_coarsely_is_not_deferred():

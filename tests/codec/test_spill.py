@@ -26,7 +26,7 @@ def test_a_spill_comes_back_as_it_was(shape, spread):
     found = decode_spill(encode_spill(spill), shape[0], decode_basis(encode_basis(spill.a), shape[1]))
     assert np.array_equal(found.b, spill.b)
     assert np.array_equal(found.a, spill.a)
-    assert np.array_equal(twin.product(found.head), spill.step * wide(spill.b) @ wide(spill.a))
+    assert found.step == spill.step
 
 
 def test_no_spill_takes_no_bytes():
@@ -58,8 +58,9 @@ def test_a_start_with_a_spill_is_rounded_once_and_alike_on_every_processor(shape
         spill = Spill(np.abs(spill.b), np.abs(spill.a), spill.step)
     grid, _ = place(residual, survey(base, residual, head, dtype).steps, None, 3)
     counts = (grid.cells >> 4) - grid.centred * ((twin.dither(shape, 3) >> 1 | 1) / 2**31 - 0.5)
+    spilt = (spill.step * wide(spill.b) @ wide(spill.a)).astype(np.float32)
     for rank in (0, 1):
-        factors = twin.product(head, rank).astype(np.float32) + twin.product(spill.head).astype(np.float32)
+        factors = twin.product(head, rank).astype(np.float32) + spilt
         expected = twin.dithered(wide(base) + (factors + counts * np.outer(*grid.steps.by_line())), dtype, 3, stream=2)
         for name in _kernels.instruction_sets():
             _kernels.use(name)

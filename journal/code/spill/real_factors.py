@@ -93,4 +93,4 @@ for number in range(1, int(rounds) + 1):
         small[name].advance([(Factors(*site[name], 2.0, 16), 1) for site in sites])
         names = ("deferred", "components", "kB head", "kB spill", "kB patch")
         figures = ", ".join(f"{key} {own.figures[key][number]:.0f}" for key in names)
-        print(f"round {number}, {name}: {figures}, start {own.units_off([0, 16, None]):.3f} units off", flush=True)
+        print(f"round {number}, {name}: {figures}, start {own.units_off([0, 16, 64]):.3f} units off", flush=True)

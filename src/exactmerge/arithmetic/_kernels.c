@@ -463,9 +463,9 @@ static PyObject *sample_deferred(PyObject *self, PyObject *args) {
     const int fits = within(out_kind, BF16, F16) && within(job.ranks, 0, LARGEST_RANK) &&
                      take_places(&places, buffers, rows, columns) && draws->len == places.count * (Size)sizeof(Draw) &&
                      holds(b, rows * job.ranks, BF16) && holds(a, columns * job.ranks, BF16) &&
-                     holds(sums, 2 * (job.ranks + 2), F64);
+                     holds(sums, 2 * (job.ranks + 1), F64);
     if (!fits) return finish(buffers, 6, 0);
-    const Size room = sampling_room(job.ranks), starts = job.ranks + 2;
+    const Size room = sampling_room(job.ranks), starts = job.ranks + 1;
     if (!(job.sums = aligned_alloc(64, 6 * room * sizeof(double)))) {
         release(buffers, 6);
         return PyErr_NoMemory();

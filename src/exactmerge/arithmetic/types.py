@@ -40,7 +40,7 @@ class Spill:
     """Most of what a round added to a tile's residual, as `step * b @ a`. Float32 sums that exactly, in any order."""
 
     MOST_COMPONENTS: ClassVar[int] = 512
-    LARGEST_B: ClassVar[int] = 85  # Three times as much is still exact in bfloat16.
+    LARGEST_B: ClassVar[int] = 85  # With a step of 3, the largest sum is then under 2^24.
     LARGEST_A: ClassVar[int] = 127
     LEAST_STEP: ClassVar[float] = 2.0**-60
     LARGEST_STEP: ClassVar[float] = 2.0**60
@@ -48,11 +48,6 @@ class Spill:
     b: Array  # int8 (the tile's rows, components)
     a: Array  # int8 (components, in): the basis, which all tiles of a matrix share
     step: float  # 2 or 3 times a power of two
-
-    @property
-    def head(self) -> Head:
-        """The same product, exactly."""
-        return Head((self.b * np.float32(self.step)).astype(BFLOAT16), self.a.astype(np.float32).astype(BFLOAT16))
 
 
 @dataclass(frozen=True, slots=True)

@@ -87,17 +87,16 @@ TARGET static void OWN(add_entries)(const char *left, const char *right, Size de
     }
 }
 
-/* Its starts are those of each rank, and then the one that is rounded without the spill. */
 TARGET INLINE void OWN(sample_deferred_entry)(Sampling *job, const Draw *draw, Size row, Size column, uint32_t noise,
                                               double tail_weight) {
-    const Size ranks = job->ranks, room = sampling_room(ranks), starts = padded(ranks + 2, LANES);
+    const Size ranks = job->ranks, room = sampling_room(ranks), starts = padded(ranks + 1, LANES);
     double *restrict tails = job->scratch, *restrict changes = tails + room, *restrict rounded = changes + room;
     float *restrict terms = (float *)(rounded + room);
     const AnyU16 *b = job->b + row * ranks, *a = job->a + column * ranks;
     const Draw own = *draw;
     for (Size k = 0; k < ranks; k++) terms[k] = from_bfloat16(b[k]) * from_bfloat16(a[k]);
     OWN(tails)(terms, ranks, tails);
-    for (Size k = 0; k < starts; k++) changes[k] = (double)((float)tails[k] + (k <= ranks ? (float)own.spill : 0)) + own.on_grid;
+    for (Size k = 0; k < starts; k++) changes[k] = (double)((float)tails[k] + (float)own.spill) + own.on_grid;
     if (!OWN(round_normal)(job, own.base, changes, starts, noise, rounded))
         OWN(round_each)(own.base, memcpy(rounded, changes, starts * sizeof *rounded), starts, noise, job->out_kind);
 

@@ -58,7 +58,7 @@ def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> C
     info, (thin, dense, _), spill = finfo(baseline.dtype), move.terms(), spilled.spill  # type: ignore[no-untyped-call]
     unit, least, columns = float(info.eps), float(info.smallest_normal), baseline.shape[1]
     of_head = thin.products()[-head.rank :, -head.rank :]
-    tails = np.append(np.sqrt(np.abs(of_head[::-1, ::-1].cumsum(axis=0).cumsum(axis=1).diagonal()[::-1])), [0.0, 0.0])
+    tails = np.append(np.sqrt(np.abs(of_head[::-1, ::-1].cumsum(axis=0).cumsum(axis=1).diagonal()[::-1])), 0.0)
     reach = math.fsum(np.sqrt(of_head.diagonal())) + math.sqrt(spilled.squares) + math.sqrt(baseline.errors)
     # What the terms leave out: float32's rounding here and at a site, and the residual's own at the fold.
     allowance = LONGEST_SUM * FLOAT32_ROUNDING * reach + move.step / 2 * math.sqrt(math.prod(baseline.shape))
@@ -99,7 +99,7 @@ def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> C
 
 @np.errstate(all="ignore")
 def keeps_promise(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> bool:
-    """At each rank, and for a site that adds the spill after the rounding. False also if the sample cannot tell."""
+    """At each rank. False also if the sample cannot tell."""
     if _has_slight_factors(head) or not spilled.lag_squares < baseline.squares:
         return False
     limits, top, sums = claim_for(baseline, move, head, spilled)
