@@ -99,6 +99,10 @@ If the draws run out, the tile is finished at once. Two nodes can therefore choo
 The tests check that the terms add up to the errors of the starts that sites make, that no term is over its bound, that the known parts cancel, and that each batch is drawn by the bounds.
 About 4,000 rounds of random harsh histories gave no deferred start over a unit off.
 
+**A model-run review** of the argument found one gap. A node that repeats a fold measures the update anew, and next to a power of two it may round the residual by twice the step. That adds 1e-7 of the update at most, and is now in the allowance.
+It then ran 1,144 histories of its own, with outliers, zero rows, uneven lines, cancelling sites and moves of 1e-9 to 300 units. The worst of 9,077 deferred tiles was 0.996 units off.
+Rows that cancel in the mean, at up to 1e7 times their usual size, showed in no head, basis or spill beyond about chance. The review also found that [waiting sums outgrew the memory plan](bugs/sums-outgrow-the-plan-before-their-fold.md).
+
 ## What we got wrong
 
 - **We expected a native Gram product to win.** [One](code/spill/thin.h) that reads the stacks in place was 1.6 times as quick as OpenBLAS in a loop of its own.

@@ -61,7 +61,8 @@ def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> C
     tails = np.append(np.sqrt(np.abs(of_head[::-1, ::-1].cumsum(axis=0).cumsum(axis=1).diagonal()[::-1])), 0.0)
     reach = math.fsum(np.sqrt(of_head.diagonal())) + math.sqrt(spilled.squares) + math.sqrt(baseline.errors)
     # What the terms leave out: float32's rounding here and at a site, and the residual's own at the fold.
-    allowance = LONGEST_SUM * FLOAT32_ROUNDING * reach + move.step / 2 * math.sqrt(math.prod(baseline.shape))
+    # A fold on another node measures the update anew, and so may round by twice this step.
+    allowance = LONGEST_SUM * FLOAT32_ROUNDING * reach + move.step * math.sqrt(math.prod(baseline.shape))
     share, tails = max(1 - allowance / math.sqrt(baseline.squares), 0.0), (unit * (tails + allowance)) ** 2
     multiples = _multiples(max(spilled.lag_squares, 0) / baseline.squares, tails.max() / baseline.squares)
     top, (of_lag, of_spill, of_tail) = multiples.top, (0.0, 0.0, 0.0) if baseline.is_whole else multiples
@@ -77,7 +78,7 @@ def claim_for(baseline: Baseline, move: Move, head: Head, spilled: Spilled) -> C
         moved, spilt = np.zeros(len(base)) if dense is None else dense[places], np.zeros(len(base))
         for left, right in target:
             add_entries(left, right, places, moved)
-        merged = np.abs(base + draws["on_grid"] - errors + moved) - (move.step / 2 + FLOAT32_ROUNDING * np.abs(errors))
+        merged = np.abs(base + draws["on_grid"] - errors + moved) - (move.step + FLOAT32_ROUNDING * np.abs(errors))
         units = unit * (np.maximum(merged, least).view(np.uint64) >> 52 << 52).view(np.float64)
         add_entries(*following, places, moved)
         if spill and spill_a is not None:
