@@ -81,3 +81,9 @@ def test_a_stream_of_the_wrong_length_or_version_is_refused():
     for entries in (2000, 2200):
         with pytest.raises(Damaged):
             unpack_residual(packed, entries)
+
+
+def test_a_residual_with_a_strip_unread_is_not_stored():
+    values = np.ones((8, 8))
+    with pytest.raises(ValueError, match="row 0 on"):
+        Packing(values.shape, values.__getitem__).stored()

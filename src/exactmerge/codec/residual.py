@@ -106,6 +106,8 @@ class Packing:
         return raw_bytes(plain)
 
     def _close(self) -> Packed:
+        if self._next_row != self.shape[0]:  # The rest would be stored as zeros.
+            raise ValueError(f"a residual has not been read from row {self._next_row} on")
         del self._make
         self._out.resize(_padded(self._size + _SLACK, math.prod(self.shape)), refcheck=False)
         self._out[0], self._out[self._size :] = VERSION, 0
