@@ -14,7 +14,7 @@ from pathlib import Path
 from tests.drivers.programs import ISOLATE
 from tests.independent import judge
 from tests.independent.crowded import Crowded, Overlapping
-from tests.independent.folded import Folded, FoldedWhole
+from tests.independent.folded import Folded, FoldedWhole, GovernedFolds
 from tests.independent.governed import Governed
 from tests.independent.large import Large, Tiled
 from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd
@@ -25,7 +25,9 @@ from tests.independent.steering import hold, note_faults, read, show_progress
 from tests.independent.storm import storm
 from tests.independent.walk import walk
 
-LOADS = {kind.name: kind for kind in (Load, Governed, Large, Tiled, Crowded, Overlapping, Folded, FoldedWhole)}
+LOADS = {
+    kind.name: kind for kind in (Load, Governed, Large, Tiled, Crowded, Overlapping, Folded, FoldedWhole, GovernedFolds)
+}
 STORIES = {"walk": walk, "outbox": outbox}
 PARTS = [*LOADS, *STORIES]
 USUAL_PARTS = [Load.name, Governed.name, Large.name, Folded.name, *STORIES]

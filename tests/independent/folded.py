@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from tests.independent import tensors
+from tests.independent.governed import Governed
 from tests.independent.large import Large
 from tests.independent.load import Load
 
@@ -54,7 +55,7 @@ class Folded(Large):
             self.unexamined = ()
 
     def read_again(self, number):
-        """After the fold, and with nothing at hand."""
+        """After the fold, and with nothing at hand. A newcomer knows of no nodes, so it is given all."""
 
         def file(name, event):
             body = next(self.lines).ask(f"{self.path}/versions/{number}/{name}")
@@ -65,7 +66,7 @@ class Folded(Large):
 
         def pull(settings, event):
             shutil.rmtree(self.folder / "newcomer", ignore_errors=True)
-            with self.connect("newcomer", self.newcomer) as site:
+            with self.connect("newcomer", self.newcomer, self.urls) as site:
                 start = site.pull(version=number, **settings)
                 event.update(self.read_start(start.base, start.adapter))
 
@@ -86,3 +87,10 @@ class FoldedWhole(Folded):
 
     def create(self):
         Large.create(self)
+
+
+class GovernedFolds(Governed):
+    """The admin's holds, exclusions, rollbacks, backups and audits, and pulls with curl, between and under folds."""
+
+    name, sites, modules = "governed-folds", 7, Folded.modules
+    pulls, files = (*PULLS[:2], {"rank": 32}), Folded.files

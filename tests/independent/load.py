@@ -163,8 +163,9 @@ class Load:
             why += f"; waiting for {self.admin.model_status(self.model).waiting_for}"
         self.note("stuck", why=why)
 
-    def connect(self, who, token):
-        return Site(self.given, token, folder=self.folder / who, ca=self.ca, patience_s=PATIENCE_S, progress=False)
+    def connect(self, who, token, urls=None):
+        urls = urls or self.given
+        return Site(urls, token, folder=self.folder / who, ca=self.ca, patience_s=PATIENCE_S, progress=False)
 
     def pull(self, who, site, settings):
         with self.call("pull", who, settings=str(settings)) as event:

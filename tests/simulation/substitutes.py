@@ -14,6 +14,7 @@ from types import SimpleNamespace
 
 import aiohttp
 from aiohttp.http_writer import StreamWriter
+from greenlet import getcurrent
 from msgspec.structs import replace
 
 from exactmerge import limits
@@ -21,6 +22,7 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.client import blas, files
 from exactmerge.client.http import blocking, download, outflow, transport
+from exactmerge.client.site.pull.ahead import Ahead
 from exactmerge.client.threads import Threads
 from exactmerge.formats.upload import Coded
 from exactmerge.server.gateway import app
@@ -67,6 +69,7 @@ def substitute(world: World, network: Network) -> None:
     blocking._loop, blocking._close = lambda: None, close
     blocking.run = world.wait_for
     blocking.Client.run = staticmethod(world.wait_for)
+    Ahead._is_ours = lambda _: getcurrent() is not world.hub  # Loops have no thread of their own here.
     files.syncing = lambda _: contextlib.nullcontext()  # A site's own disk is real, and never loses power.
     ThreadPoolExecutor.map = Threads.map = Cores.spread = staticmethod(map)
     blas.threadpool_limits = lambda *_: contextlib.nullcontext()  # It has one thread already.

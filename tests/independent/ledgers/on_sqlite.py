@@ -37,8 +37,7 @@ class OnSqlite(Trial):
     def run(self, names):
         """The disk goes with the run, so the nodes' logs are copied from it."""
         events = super().run(names)
-        for log in self.cluster.glob("node*/*.log"):
-            shutil.copy(log, self.disk.mount.parent / f"{log.parent.name}-{log.name}")
+        shutil.copytree(self.cluster / "logs", self.disk.mount.parent / "logs")
         return events
 
     def up(self):
