@@ -291,6 +291,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [The first run on CUDA](first-run-on-cuda.md)
 - [Testing the promises under faults](faults.md)
 - [Fault runs](fault-runs.md)
+- [Faults in folds](faults-in-folds.md)
 - [One failed node and one lost zone, on nine machines](faults-on-nine-machines.md)
 - [A simulator for the real code](simulator.md)
 - [An independent check of the promises](independent-check.md)

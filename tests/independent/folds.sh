@@ -1,12 +1,12 @@
 #!/bin/bash
 # As root: each fault at each step of a fold, and faults of the ledger under folds, on both ledgers.
-# A run takes about 5 minutes, a core and 2 GB of disk, and there are 15.
+# A run takes about 5 minutes, a core and 2 GB of disk, and there are 16, of which the first takes twice that.
 #     tests/independent/folds.sh SEED DIR [RUNS_AT_ONCE]
 seed=${1:?a seed} folder=${2:?a new folder} models=(folded folded-whole)
 mkdir -p "$folder"
 
 plan() {
-    echo "$1 --only $2 --model ${models[seed % 2]} --seed $seed --faults ${*:3}"
+    echo "$1 --only $2 --model ${models[seed % 2]} --seed $seed --faults" "${@:3}"
     seed=$((seed + 1))
 }
 
@@ -18,6 +18,7 @@ check() {
 export folder
 export -f check
 {
+    plan admin governed-folds
     for ledger in etcd-3 sqlite; do
         for fault in old_disks empty_disks power_cuts paused cut_off killed; do
             plan "$ledger-$fault" $ledger "${fault}_in_folds"
