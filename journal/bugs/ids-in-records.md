@@ -14,6 +14,7 @@ Six kinds of table made `exactmerge records` write patients' ids into the text, 
 The first two had one cause: the reader ranked the rows that could be a header, and never asked whether the loser disagreed. A row that has all the names is now the header, a repeat of it,
 a patient's row with a figure in it, or a reason to refuse. The next two took the header's width for right when most rows had another.
 
-Rows with a name in front, whose last column is empty throughout, look like rows that end with a delimiter. They are refused if the names count from 1, as R's do. Others cannot be told apart, except with `--show`.
+Rows with a name in front, whose last column is empty throughout, look like rows that end with a delimiter. Refusing them only if the names count from 1, as R's do, left other names leaking.
+So rows that are wider than their header are always refused, and the message says to end the header with a delimiter too.
 
 With `--skip-bad`, a turn that could not be read left its conversation in, so an answer followed the wrong question. And a merged cell was empty below its first row, which dropped an age from a prompt in silence.

@@ -111,14 +111,14 @@ def _csv_rows(text: str, name: str, names: Collection[str]) -> Iterator[Row]:
     width, advice = len(header.cells), f"a cell with {quote(delimiter)} or a line break needs quotes"
     widths = Counter(len(row.value) for row in rows if not row.fault)
     if widths[usual := max([width, *widths], key=widths.__getitem__)] > widths[width]:
-        # Some programs end the header with a delimiter and not the rows, or the other way round.
-        # R numbers the rows in a column with no heading, which looks the same if the last column is empty.
-        is_numbered = usual > width and all(row.value[:1] == [str(number)] for number, row in enumerate(rows, 1))
-        if is_numbered or len(widths) > 1 or usual < header.width or any(any(row.value[width:]) for row in rows):
+        # Some programs end the header with a delimiter, and not the rows. The other way round, the rows could as well
+        # begin with a name that has no heading, as R's do, and have an empty last column.
+        if len(widths) > 1 or not header.width <= usual < width:
             first = next(row.where for row in rows if len(row.value) == usual)
+            ending = f". If only the rows end with it, end the header with {quote(delimiter)} too" * (usual > width)
             raise Refused(
                 f"most rows of {name} have {usual} cells, as {first} has, and the header has {width}; each column "
-                f"needs a heading, and {advice}"
+                f"needs a heading, and {advice}{ending}"
             )
         width = usual
     for row in rows:
