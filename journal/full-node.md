@@ -44,7 +44,7 @@ Silent connections need no ill will: a balancer that leaks sockets makes them. 1
 We expected the first to tune itself. But a crowd comes all at once, so there was nothing to learn from when it mattered: in one run, 2,730 of 3,626 connections were ended at the least wait, with at most one right caller to go by.
 The second never cuts a handshake that the node has paid for before its client would have given up. It is still passed by sending one byte, which now keeps callers out for 15 s in place of 30.
 
-A connection keeps its place while a request is under way, since its token may be waiting for a turn. One that was answered without a valid token goes 2 s later.
+A connection keeps its place while a request is under way, since its token may be waiting for a turn. One that was answered without a valid token goes 2 s later, [unless its answer is still on its way](bugs/crowded-node-cuts-a-scrape.md).
 Connections give way from where the node would stop keeping idle ones, and not only at its limit. Otherwise the silent would still cost every site a handshake for each request.
 
 2,000 sites came over 30 s to six hosts with TLS and 20,000 files each. The old code and the first rule ran in turns on a machine of their own. The two rules treat silent connections alike.

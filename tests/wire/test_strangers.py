@@ -1,14 +1,18 @@
 """Which connections give way in a crowded node."""
 
 import asyncio
+import socket
+
+import pytest
 
 from exactmerge.wire.strangers import Strangers
-from tests.wire.ends import socket_pair
+from tests.wire.ends import read_all, socket_pair, until
 
 
 class Scene:
     def __init__(self, *names):
-        self.now, self.strangers = 0.0, Strangers(lambda: self.now, lambda name: "silent" not in name)
+        self.now = 0.0
+        self.strangers = Strangers(lambda: self.now, lambda name: "silent" not in name, lambda name: name == "far")
         for name in names:
             self.strangers.add(name)
 
@@ -50,3 +54,26 @@ async def test_a_handshake_that_has_begun_is_told_from_silence(start_pumps, clea
     monkeypatch.setattr("exactmerge.wire.strangers.FIRST_BYTE_S", 0)
     pumps.drop_strangers(10)
     assert silent.is_closing() and not begun.is_closing()
+
+
+def test_an_answer_that_is_still_on_its_way_gets_longer_but_not_for_ever():
+    scene = Scene("far")
+    for is_under_way in (True, False):
+        scene.strangers.note_request("far", is_under_way)
+    assert [scene.overdue_at(now) for now in (2, 14, 15)] == [[], [], ["far"]]
+
+
+@pytest.mark.parametrize("size", [200_000, 4_000_000], ids=["in the kernel", "in the pump"])
+async def test_a_slow_scraper_gets_its_whole_answer(start_pumps, cleanup, monkeypatch, size):
+    pumps, (theirs, ours) = start_pumps(None), socket_pair()
+    cleanup.enter_context(theirs)
+    theirs.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
+    transport = pumps.serve(ours, asyncio.Protocol())
+    for is_under_way in (True, False):
+        transport.note_request(is_under_way)
+    transport.write(bytes(size))
+    await until(lambda: size > 1 << 20 or not transport.get_write_buffer_size())
+    transport.close()
+    monkeypatch.setattr("exactmerge.wire.strangers.FIRST_BYTE_S", 0)
+    pumps.drop_strangers(10)
+    assert len(await asyncio.to_thread(read_all, theirs)) == size

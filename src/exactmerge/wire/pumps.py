@@ -41,7 +41,7 @@ class Pumps:
         self._loop = asyncio.get_running_loop()
         self._open: set[Transport] = set()
         self._accepted: dict[Transport, StallWatch] = {}
-        self._strangers = Strangers[Transport](self._loop.time, Transport.has_received)
+        self._strangers = Strangers[Transport](self._loop.time, Transport.has_received, Transport.is_sending)
         self._none_open = asyncio.Event()
         self._unattended = 0  # accepted connections whose handshakes no thread has come to yet
         count = max(1, min(MOST_THREADS, len(os.sched_getaffinity(0)) // 2))

@@ -13,6 +13,13 @@ LOOKS = 4  # in a row without progress, which make a stall
 PROGRESS = struct.Struct("=24xI92xQ16xI80xI")
 
 
+def progress(connection: socket.socket) -> tuple[tuple[int, int], bool]:
+    """The bytes that the caller has taken and its window, and whether the kernel holds more for it."""
+    found = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, PROGRESS.size)
+    in_flight, taken, unsent, window = PROGRESS.unpack(found.ljust(PROGRESS.size))  # shorter before Linux 5.4
+    return (taken, window), bool(in_flight or unsent)
+
+
 class StallWatch:
     """Calls `on_stall` once bytes have waited for `limit_s`, with none taken. Cancel it before the socket closes."""
 
@@ -29,11 +36,10 @@ class StallWatch:
         self._timer = asyncio.get_running_loop().call_later(self._step_s, self._look)
 
     def _look(self) -> None:
-        found = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, PROGRESS.size)
-        in_flight, taken, unsent, window = PROGRESS.unpack(found.ljust(PROGRESS.size))  # shorter before Linux 5.4
+        seen, is_waiting = progress(self._socket)
         # A window that opens is progress too: after lost packets, this side can wait a minute before it tries again.
-        self._idle_looks = self._idle_looks + 1 if (taken, window) == self._seen else 0
-        self._seen = (taken, window) if in_flight or unsent else None
+        self._idle_looks = self._idle_looks + 1 if seen == self._seen else 0
+        self._seen = seen if is_waiting else None
         if self._idle_looks < LOOKS:
             self._look_later()
         else:

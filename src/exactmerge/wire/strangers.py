@@ -1,7 +1,8 @@
 """The accepted connections that have shown no token yet, and which of them must give way in a crowded node.
 
 A right caller sends its first bytes at once. But in a crowd its handshake can take seconds, and one that is cut must be
-paid for again. So a caller that has begun gets longer than one that is silent. See journal/full-node.md.
+paid for again. So a caller that has begun gets longer than one that is silent, and so does one whose answer is still on
+its way. See journal/full-node.md.
 """
 
 from collections import OrderedDict
@@ -15,8 +16,8 @@ FIRST_BYTE_S, FIRST_REQUEST_S = 2.0, 15.0
 
 
 class Strangers(Generic[T]):
-    def __init__(self, clock: Callable[[], float], has_sent: Callable[[T], bool]) -> None:
-        self._clock, self._has_sent = clock, has_sent
+    def __init__(self, clock: Callable[[], float], has_sent: Callable[[T], bool], is_owed: Callable[[T], bool]) -> None:
+        self._clock, self._has_sent, self._is_owed = clock, has_sent, is_owed
         self._new, self._begun = OrderedDict[T, float](), OrderedDict[T, float]()  # with the times that they came
         self._answered = OrderedDict[T, float]()  # without a valid token, and when
         self._being_answered: set[T] = set()
@@ -39,14 +40,14 @@ class Strangers(Generic[T]):
 
     def take_overdue(self, most: int) -> list[T]:
         """Up to so many of each kind, the oldest first."""
-        silent = []
-        for connection, came_at in self._take(self._new, FIRST_BYTE_S, most):
-            if self._has_sent(connection):
-                self._begun[connection] = came_at
-            else:
-                silent.append(connection)
-        others = self._take(self._answered, FIRST_BYTE_S, most) + self._take(self._begun, FIRST_REQUEST_S, most)
-        return silent + [connection for connection, _ in others]
+        idle = []
+        for line, is_busy in ((self._new, self._has_sent), (self._answered, self._is_owed)):
+            for connection, since in self._take(line, FIRST_BYTE_S, most):
+                if is_busy(connection):
+                    self._begun[connection] = since
+                else:
+                    idle.append(connection)
+        return idle + [connection for connection, _ in self._take(self._begun, FIRST_REQUEST_S, most)]
 
     def _take(self, line: OrderedDict[T, float], patience_s: float, most: int) -> list[tuple[T, float]]:
         before = self._clock() - patience_s

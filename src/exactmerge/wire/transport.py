@@ -11,6 +11,7 @@ from typing import Any, cast
 
 from exactmerge.formats.pack import Buffer
 from exactmerge.wire import _pump
+from exactmerge.wire.stalls import progress
 from exactmerge.wire.strangers import Strangers
 
 # Of bytes not yet sent. One large write may wait behind another, so that the socket never runs dry.
@@ -68,6 +69,11 @@ class Transport(asyncio.Transport):
     def has_received(self) -> bool:
         """Any byte, even of a handshake."""
         return any(RECEIVED.unpack(self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, RECEIVED.size)))
+
+    def is_sending(self) -> bool:
+        """Whether some of what was written has yet to reach the other side."""
+        _, is_waiting = progress(self._socket)
+        return is_waiting or self._unsent_bytes > 0
 
     def note_request(self, is_under_way: bool) -> None:
         self._strangers.note_request(self, is_under_way)
