@@ -56,6 +56,8 @@ If the fold ends all the same before the rollback is published, the version stay
 
 *What becomes of the version?* If it were kept, it would have a start and no exact weights, and every reader of versions would have to know that. So the rollback's publish deletes it, with its uploads.
 Only the fingerprint of its sites stays, since the next round starts from the same weights, and could give a site's update away beside it.
+That fingerprint is of the sites' numbers. It was first of their names, as a kept version's is, but an erasure needs the receipts to change that.
+So it kept a trace of an erased name, and the report missed that a round without the erased site gives its update away. An erasure that meets a stuck fold leads straight there.
 
 ## Wrong guesses
 

@@ -17,6 +17,8 @@ from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.client.http.transport import route
 from exactmerge.client.http.versions import get_version
 from exactmerge.codec import finishing
+from exactmerge.formats.manifest import Receipt
+from exactmerge.rounds.review.exposure import fingerprint
 from exactmerge.server.merger import deferring, folder, results
 from exactmerge.server.merger.fold_job import FoldJob
 from tests.client.roles import auditor
@@ -313,3 +315,26 @@ def rolled_back_out_of_a_lost_fold(cluster, kind):
 @pytest.mark.parametrize("kind", ["upload", "piece of the parent"])
 def test_a_rollback_gives_up_a_version_whose_fold_has_lost_an_input(kind):
     assert simulate(rolled_back_out_of_a_lost_fold, kind) == []
+
+
+def erased_beside_a_lost_fold(cluster, begins_first):
+    model, free = folding(cluster, keep_versions=8)
+    lose(cluster, next(iter(uploads(cluster))))
+    free.update(names(cluster))
+    alias = model.admin.site_history(model.name, "c").alias
+    if begins_first:
+        with pytest.raises(Unavailable, match="which is stuck"):
+            cluster.admin(patience_s=PATIENCE_S).erase_site(model.name, "c")
+    model.admin.rollback(model.name, 1)
+    model.admin.erase_site(model.name, "c")
+    model.push("ab")
+    exposed = model.admin.round_report(model.name).exposed
+    assert "version 2 has the same start" in exposed.get(alias, "") and "held" not in exposed[alias]
+    by_name = fingerprint(Receipt(model.name, site, 2, "", 1) for site in "abc")
+    assert not any(by_name.encode() in fact.value for fact in cluster.ledger.view().raw.values())
+    return cluster.world.errors
+
+
+@pytest.mark.parametrize("begins_first", [True, False])
+def test_a_version_that_was_given_up_still_shows_an_erased_sites_update_and_keeps_no_trace_of_its_name(begins_first):
+    assert simulate(erased_beside_a_lost_fold, begins_first) == []

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from exactmerge.formats.documents import encode
+from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
 from exactmerge.formats.people import SiteHistory, SiteVersion
@@ -79,6 +79,13 @@ def row(model: Model, published_at: float, receipts: Receipts) -> Put:
     return books.row(
         model.name, BOOK, f"{model.round.number:012}", part(model, model.round.number, published_at, receipts)
     )
+
+
+def last_counted(view: View, model: Model) -> list[int]:
+    """The numbers of the sites in the newest version that had uploads. A book's last row is always in the ledger."""
+    _, last = books.loose(view, books.Title(model.name, BOOK))[-1]
+    counted = decode(memoryview(last), Part, "a row of who counted").counted
+    return [number for number in range(8 * len(counted)) if has(counted, number)]
 
 
 def undone_versions(model: Model) -> set[int]:

@@ -414,7 +414,7 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
         draw=sampling.next_draw(model) if current.number else None,
     )
     writes: list[Write] = [
-        Put(key_of.model(name), encode(exposure.after_publish(model, following))),
+        Put(key_of.model(name), encode(exposure.after_publish(view, model, following))),
         Put(key_of.version(name, current.number), encode(exposure.noted(model, version))),
         Delete(key_of.result(name, ""), prefix=True),
         Delete(key_of.held(name)),

@@ -19,7 +19,7 @@ from exactmerge.rounds import participation
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state.facts import Exposure, Round, Shown, Version
 from exactmerge.rounds.state.masks import alone_on_top, any_and_several, outweighing
-from exactmerge.rounds.state.view import Model
+from exactmerge.rounds.state.view import Model, View
 
 NEARLY_ALL = 0.8  # of the weight: at equal norms, the others' part of the step is then at most a quarter of its own
 SHOWN_KEPT = 64
@@ -32,11 +32,19 @@ def _site_hash(site: str) -> int:
 
 def fingerprint(uploads: Iterable[Receipt], hash_of: Callable[[str], int] = _site_hash) -> str:
     """Of who counted. Two sets differ by just one site if their fingerprints differ by that site's hash."""
-    return f"{reduce(xor, (hash_of(receipt.site) for receipt in uploads), 0):016x}"
+    return _of_hashes(hash_of(receipt.site) for receipt in uploads)
+
+
+def _of_hashes(hashes: Iterable[int]) -> str:
+    return f"{reduce(xor, hashes, 0):016x}"
+
+
+def _number_hash(number: int) -> int:
+    return _site_hash(f"/{number}")
 
 
 def _by_number(model: Model) -> Callable[[str], int]:
-    return lambda site: _site_hash(f"/{model.sites[site].number}" if site in model.sites else site)
+    return lambda site: _number_hash(model.sites[site].number) if site in model.sites else _site_hash(site)
 
 
 def _is_private(measures: Measures) -> bool:
@@ -118,12 +126,11 @@ def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tu
         if earlier < number and version.members and _start(model, earlier) == start
     ]
     shown = [each for each in model.round.shown if each.round < number and each.start == start]
-    published += (each for each in shown if each.was_published)
-    held = [each for each in shown if not each.was_published]
     if published:
         yield from _odd_ones(model, receipts, published, _site_hash, "version {}")
-    if held:
-        yield from _odd_ones(model, receipts, held, _by_number(model), "the held version {}, which a site has fetched,")
+    for was_published, title in ((True, "version {}"), (False, "the held version {}, which a site has fetched,")):
+        if twins := [each for each in shown if each.was_published == was_published]:
+            yield from _odd_ones(model, receipts, twins, _by_number(model), title)
 
 
 def _odd_ones(
@@ -231,7 +238,7 @@ def under_way(model: Model) -> dict[str, str]:
     return model.exposed
 
 
-def after_publish(model: Model, following: Round) -> Round:
+def after_publish(view: View, model: Model, following: Round) -> Round:
     """With what sites are to be told once the round under way is published. Each hears of it until it uploads again."""
     current = model.round
     earlier = {
@@ -253,15 +260,18 @@ def after_publish(model: Model, following: Round) -> Round:
             kept[site] = notice
         else:
             further.append(site)
-    return replace(following, exposed=kept, also_exposed=participation.bits_of(model, further), shown=_shown(model))
+    also_exposed = participation.bits_of(model, further)
+    return replace(following, exposed=kept, also_exposed=also_exposed, shown=_shown(view, model))
 
 
-def _shown(model: Model) -> tuple[Shown, ...]:
+def _shown(view: View, model: Model) -> tuple[Shown, ...]:
     """With the newest version, if the publish of a rollback is about to delete that for want of its fold."""
     if not model.is_folding:
         return model.round.shown
     number, lost = model.version, model.versions[model.version]
-    return (*model.round.shown, Shown(number, _start(model, number), lost.members, lost.private, True))[-SHOWN_KEPT:]
+    members = _of_hashes(map(_number_hash, participation.last_counted(view, model)))
+    private = members if lost.private == lost.members else ""  # Only the receipts could tell it for some of them.
+    return (*model.round.shown, Shown(number, _start(model, number), members, private, True))[-SHOWN_KEPT:]
 
 
 def told_to(model: Model, site: str) -> str:

@@ -113,7 +113,7 @@ class Shown(Struct, frozen=True):
     start: int
     members: str  # as in Version, but of the sites' numbers, which an erasure leaves as they are
     private: str
-    was_published: bool = False  # Then those two are as in Version.
+    was_published: bool = False
 
 
 class Draw(Struct, frozen=True):
