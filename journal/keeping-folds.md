@@ -59,6 +59,10 @@ Only the fingerprint of its sites stays, since the next round starts from the sa
 That fingerprint is of the sites' numbers. It was first of their names, as a kept version's is, but an erasure needs the receipts to change that.
 So it kept a trace of an erased name, and the report missed that a round without the erased site gives its update away. An erasure that meets a stuck fold leads straight there.
 
+*What else can be lost?* Each kind of blob was taken away in turn, which showed two faults.
+A fold also reads its own version's heads, but did not count as stuck without them. So an export and an erasure waited without end, and a backup of all models for 30 minutes.
+And a site asked for the manifest that it last saw, only to decide on a warning. If that was the lost piece, the site could not go on after the rollback until that version expired, which takes rounds.
+
 ## Wrong guesses
 
 A first test dropped the spills of a usual move, and the audit passed. That was right: the merger makes a spill whenever its bound is in doubt, and those starts still kept promise 6. At three times that move they do not.

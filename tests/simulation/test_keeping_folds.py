@@ -338,3 +338,47 @@ def erased_beside_a_lost_fold(cluster, begins_first):
 @pytest.mark.parametrize("begins_first", [True, False])
 def test_a_version_that_was_given_up_still_shows_an_erased_sites_update_and_keeps_no_trace_of_its_name(begins_first):
     assert simulate(erased_beside_a_lost_fold, begins_first) == []
+
+
+def waited_for_without_its_own_piece(cluster):
+    model, free = folding(cluster)
+    back = cluster.folder / "backup"
+    lose(cluster, cluster.ledger.view().model(model.name).blob(model.manifest().shards[-1].blob, 2))
+    free.update(names(cluster))
+    admin, ended = cluster.admin(patience_s=PATIENCE_S), []
+
+    def try_each():
+        for call in (
+            lambda: admin.export(model.name, cluster.folder / "export"),
+            lambda: admin.erase_site(model.name, "b"),
+            lambda: back_up(admin, back),
+        ):
+            try:
+                call()
+            except Unavailable as error:
+                ended.append(str(error))
+
+    cluster.after(0, try_each)
+    assert wait_until(lambda: len(ended) == 3, DEADLINE_S)
+    assert all("No node holds 1 piece of version 2" in words for words in ended[:2])
+    return model.status().waiting_for
+
+
+def test_nothing_waits_for_a_fold_that_lacks_a_piece_of_its_own_version_and_no_rollback_is_advised():
+    assert "rollback" not in simulate(waited_for_without_its_own_piece)
+
+
+def rolled_back_past_a_lost_manifest(cluster):
+    model, free = folding(cluster, keep_versions=8)  # The sites last saw version 1.
+    lose(cluster, cluster.ledger.view().model(model.name).version_blob(1))
+    free.update(names(cluster))
+    model.admin.rollback(model.name, 0)
+    model.exact[3] = model.exact[0]
+    model.round()
+    model.start()
+    model.check_export()
+    return cluster.world.errors
+
+
+def test_sites_go_on_after_a_rollback_although_the_manifest_that_they_last_saw_is_lost():
+    assert simulate(rolled_back_past_a_lost_manifest) == []

@@ -169,7 +169,7 @@ class Watcher:
         if history.seen == latest.version - 1:
             return newest.parent != history.seen_manifest
         if history.seen in latest.kept:
-            with contextlib.suppress(Refused):  # It has just expired.
+            with contextlib.suppress(Refused, Unavailable):  # It has just expired, or is lost. No round needs it.
                 kept = self._client.run(get_version(self._client.transport, self._model, history.seen))
                 return kept.digest != history.seen_manifest
         return tuple(fork for fork in latest.forks if fork[0] < history.seen) != history.seen_forks

@@ -33,8 +33,8 @@ def hindrances(view: View, model: Model) -> list[str]:
         )
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
-    if model.awaits_fold and (lacks := fold_lacks(view, model)):
-        is_lost = folding.is_lost(view, model)
+    if model.awaits_fold and (inputs := folding.unreachable_inputs(view, model)):
+        lacks, is_lost = _missing(view, inputs), folding.is_lost(view, model)
         first = "To" if is_lost else "If their disks are lost, use `exactmerge nodes forget --disk-lost`. Then, to"
         causes.append(
             f"The fold of version {model.version} is stuck. {lacks}. {first} give that version up, run "
@@ -78,7 +78,11 @@ def hindrances(view: View, model: Model) -> list[str]:
 
 
 def fold_lacks(view: View, model: Model) -> str:
-    unreachable = folding.unreachable_inputs(view, model)
+    """Besides its inputs, a fold reads version 0 and its own version, which no rollback can do without either."""
+    if not model.is_folding:
+        return ""
+    own = (blob for blob in placement.unreachable_inputs(view, model) if blob.round in (0, model.version))
+    unreachable = list(dict.fromkeys((*folding.unreachable_inputs(view, model), *own)))
     return _missing(view, unreachable) if unreachable else ""
 
 
