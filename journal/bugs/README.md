@@ -134,6 +134,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [`check` passed an adapter that `push` refuses](check-passes-stale-adapter.md)
 - [A cut pull left a copied workspace with no start](copied-workspace-loses-start.md)
 - [A fetch ahead held up another process's pull](fetch-ahead-holds-up-a-pull.md)
+- [A spill kept an earlier client from saying to upgrade](spill-hides-the-upgrade.md)
 - [Ctrl-C could be lost, and `wait` went on](ctrl-c-lost.md)
 - [A flipped bit in a site's history was taken for a restore](damaged-history-blames-a-restore.md)
 - [A dangling link in the base stopped every pull](dangling-link-stops-every-pull.md)

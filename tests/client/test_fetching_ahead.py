@@ -70,7 +70,7 @@ def start_of(site):
 
 
 def bytes_of(manifest, *kinds):
-    return sum(result.piece(kind).size for result in manifest.shards for kind in result.update if kind in kinds)
+    return sum(result.piece(kind).size for result in manifest.shards for kind in result.wanted if kind in kinds)
 
 
 class Trainer:

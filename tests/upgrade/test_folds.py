@@ -8,6 +8,8 @@ import pytest
 
 from exactmerge import Admin, Site
 from tests.client.federation import contents, distance, weights, with_adapter
+from tests.drivers.folded import Folded
+from tests.faults.cluster import Cluster
 from tests.upgrade.earlier import train
 from tests.upgrade.releases import LAST, ROOT, UNFOLDED, UNSHARDED, built, needs_history, run_as
 
@@ -40,3 +42,16 @@ def test_its_rounds_are_deferred_and_a_site_of_that_release_is_told_to_upgrade(s
     assert distance(with_adapter(start.base, start.adapter), exported()) < 2.0**-7
     refused = run_as(earlier, cluster.url, token, "pull", "--rank", "8", "--out", tmp_path / "old")
     assert refused.returncode and "upgrade exactmerge" in refused.stderr and not (tmp_path / "old" / "base").exists()
+
+
+def test_a_site_of_an_earlier_release_is_told_to_upgrade_by_a_version_with_a_spill(tmp_path):
+    """It looks at the manifest's format last, so nothing else in that may fail to parse."""
+    (folder := tmp_path / "cluster").mkdir()
+    with Cluster(folder, nodes=1, patch="fold_small_matrices") as cluster:
+        model = Folded(cluster.urls, cluster.token, tmp_path)
+        for _ in range(3):
+            model.round()
+        assert any(result.spill.size for result in model.manifest().shards)
+        for commit in (UNSHARDED, LAST, UNFOLDED):
+            refused = run_as(built(commit), cluster.urls[0], model.tokens["a"], "pull", "--out", tmp_path / "old")
+            assert refused.returncode and "upgrade exactmerge" in refused.stderr

@@ -61,7 +61,7 @@ class Result(Struct, frozen=True):
     grid: Piece = EMPTY  # coded whole by codec.patch
     grid_hash: str = ""  # of the grid's plain form
     head_patch: Piece = EMPTY  # coded by codec.head_patch, from the parent's head
-    update: tuple[Kind, ...] = ("head", "base")  # the pieces that a site needs if it holds the parent
+    update: tuple[Kind, ...] = ("head", "base")  # `wanted`, but for the spill
     # What each site's update was taken against: its adapter as pulled. None if the release, before 0.7.0, did not say.
     measured_from: Literal["pull"] | None = None
     head_norms: tuple[float, ...] = ()  # `head_norm` for each head, if it has several
@@ -89,8 +89,16 @@ class Result(Struct, frozen=True):
         return self.deferred or bool(self.spill.size)
 
     @property
+    def wanted(self) -> tuple[Kind, ...]:
+        """The pieces that a site needs if it holds the parent.
+
+        `update` never names the spill. An earlier release would fail on that word before it could say to upgrade.
+        """
+        return (*self.update, "spill") if self.spill.size else self.update
+
+    @property
     def update_bytes(self) -> int:
-        return sum(self.piece(kind).size for kind in self.update)
+        return sum(self.piece(kind).size for kind in self.wanted)
 
 
 class Fixed(Struct, frozen=True, omit_defaults=True):

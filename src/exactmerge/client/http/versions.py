@@ -53,7 +53,7 @@ class Version:
 
     def update_spans(self) -> list[Span]:
         """What a site fetches if it holds the version before."""
-        return [self.spans(kind)[at] for at, result in enumerate(self.manifest.shards) for kind in result.update]
+        return [self.spans(kind)[at] for at, result in enumerate(self.manifest.shards) for kind in result.wanted]
 
 
 def fixed_spans(origin: Origin) -> list[Span]:

@@ -23,7 +23,7 @@ def _updates(model: Model, version: int, results: Iterable[Result]) -> list[Addr
     return [
         address_in(model, version, result, kind)
         for result in results
-        for kind in result.update
+        for kind in result.wanted
         if kind != "base" and not (result.deferred and kind in BORROWED)
     ]
 

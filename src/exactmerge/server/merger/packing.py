@@ -155,7 +155,7 @@ def pack_fold(
 
 def without_spill(result: Result) -> Result:
     """For the exact manifest, of a shard that was not deferred. One that has only a head may still have a basis."""
-    return replace(result, spill=EMPTY, update=tuple(kind for kind in result.update if kind != "spill"))
+    return replace(result, spill=EMPTY)
 
 
 def _served_raw(result: Result, tile: CodedTile) -> Result:
@@ -169,7 +169,6 @@ def _served_raw(result: Result, tile: CodedTile) -> Result:
 
 def _update(result: Result, held_base: Piece) -> tuple[Kind, ...]:
     update: list[Kind] = ["head_patch"] if result.head_patch.size else ["head"] if result.head.size else []
-    update += ["spill"] if result.spill.size else []
     update += ["base"] if result.base != held_base else []
     update += ["patch"] if result.patch.size else ["grid"] if result.grid.size else []
     return tuple(update)
