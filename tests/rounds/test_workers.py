@@ -19,15 +19,16 @@ from threadpoolctl import threadpool_limits
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors
-from exactmerge.codec.shard import heads_in
-from exactmerge.flow.memory import finishing_bytes, merge_bytes
+from exactmerge.codec.shard import bases_in, heads_in
+from exactmerge.flow.memory import deferring_bytes, finishing_bytes, merge_bytes, sum_bytes
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.formats.manifest import KINDS, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
 from exactmerge.server import workers as module
+from exactmerge.server.merger import deferring
 from exactmerge.server.merger.packing import Parent
-from exactmerge.server.merger.results import Earlier, first_version, make
+from exactmerge.server.merger.results import Earlier, first_version, fold, make
 from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD
 from exactmerge.server.workers import Workers
 from tests.arithmetic.test_counts import counted
@@ -132,6 +133,39 @@ def test_a_worker_makes_the_same_result_as_a_thread(workers, shape):
         assert list(map(bytes, there.parts)) == list(map(bytes, here.parts))
         state = state_after(there, state)
     assert "patch" in there.result.update
+
+
+def stacked(earlier, sites):
+    head = head_of(earlier)
+    random, total = np.random.default_rng(0), Accumulator(head, 1)
+    for _ in range(sites):
+        b, a = (part + random.normal(0, 1e-3, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
+        total.add(Factors(b, a, 2.0, 16), 1)
+    total.close(sites)
+    assert total.is_stacked
+    return [total]
+
+
+@pytest.mark.parametrize("sites", [1, 8])
+def test_a_shard_that_a_worker_defers_is_folded_from_the_sum_that_the_node_still_has(workers, sites):
+    state = first_state(layout_of((1024, 1024), 16))
+    shard, known = state.shard, deferring.baselines(state, {0: head_of(state)})
+    first = first_version(shard, bases_in(state.original, shard)).result
+    previous = deferring.Previous(shard, 1, state.parent, state.norms, first, first)
+    used, copied = stacked(state, sites), stacked(state, sites)
+    work = partial(deferring.make, previous, copied, known, None, False)
+    here = deferring.make(previous, used, known, None, False)
+    there, process = workers.call(partial(with_its_process, work))
+    assert process != os.getpid()
+    assert there.result.deferred
+    assert there.result == here.result
+    in_a_worker = len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel))
+    assert in_a_worker <= deferring_bytes(shard) + sum_bytes([shard]) + known[0].nbytes
+
+    heads = heads_in(there.parts[KINDS.index("head")], shard)
+    one, other = (fold(state, totals, heads, there.result, ()).result for totals in (used, copied))
+    assert one.residual.size
+    assert one.residual == other.residual
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

@@ -85,11 +85,13 @@ class Finisher:
         known = await inputs.baselines(previous) if shard.tiles else await self._baselines_at_hand(shard)
         if shard.tiles and not known:
             return False
-        size = deferring_bytes(shard)
+        size, copies = deferring_bytes(shard), sum_bytes([shard]) + sum(baseline.nbytes for baseline in known)
+        is_sent = self._defers_in_a_worker(shard, totals, size + copies)
         pays = deferring.dense_spills_pay(tools.cores * len(self._mirror.view.fit), len(inputs.model.counted))
         async with tools.results.claim(1, None, priority, name):
-            async with tools.finishing.claim(size, None, priority, name):
-                work = partial(deferring.make, previous, totals, known, head, pays, tools.finishers.spread)
+            async with tools.finishing.claim(size + is_sent * copies, None, priority, name):
+                make = partial(deferring.make, previous, totals, known, head, pays)
+                work = partial(tools.workers.call, make) if is_sent else partial(make, tools.finishers.spread)
                 made = await tools.finishers.run(name, work, priority) if shard.number in self._wanted else None
             if made is None:
                 return False
@@ -97,6 +99,13 @@ class Finisher:
             await self._store_and_record(shard, shard.number, made)
         self._wanted.discard(shard.number)
         return True
+
+    def _defers_in_a_worker(self, shard: Shard, totals: Sequence[Accumulator], size: int) -> bool:
+        """Its calls are too short for threads. But dense sums cost more to copy, and tiles share their head's work."""
+        tools = self._tools
+        has_room = tools.cores * size <= tools.memory.finishing  # The copies must not cost a core its turn.
+        is_light = shard.is_whole and all(total.is_stacked for total in totals)
+        return bool(tools.workers.count) and has_room and is_light
 
     async def _baselines_at_hand(self, shard: Shard) -> list[Baseline]:
         """Of the tiles that wait for this head."""
