@@ -26,6 +26,7 @@ from exactmerge.client.http.versions import get_version, wait_for_version
 from exactmerge.client.site.pull.changes import Change
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.site import Site
+from exactmerge.durable import sync_tree
 from exactmerge.errors import Unavailable
 from exactmerge.formats.proof import Verdict
 from exactmerge.verify.judging import declare
@@ -56,6 +57,7 @@ class RealSite:
         self._plan, self._access, self._number, self._setup, self._cores = plan, access, number, setup, cores
         self._token, self._rank = access.site_token(setup.model, number), int(plan.workload(setup.seed).ranks[number])
         self._site = MeteredSite(access.url, self._token, folder, ca=access.ca, patience_s=plan.patience_s)
+        self._folder = folder
         self._loaded: Unfolded | None = None
         self._weights: dict[int, Array] = {}
         self._adapter: dict[int, tuple[Array, Array]] = {}
@@ -65,12 +67,14 @@ class RealSite:
         version = await link.receive(VersionId)
         await asyncio.to_thread(self._take)  # The first pull is not timed, and so not paced.
         await asyncio.to_thread(self._site.fetch_ahead)
-        for _ in range(self._plan.rounds):
+        for index in range(self._plan.rounds):
+            await asyncio.to_thread(self._site.close)  # No connection outlasts minutes of training.
+            if not (index and self._plan.no_pause):  # Nor do unwritten pages, which here would hold up a node's syncs.
+                await asyncio.to_thread(sync_tree, self._folder)
             await self._play(link, self._plan.of_round(version.number + 1), version)
             version = await link.receive(VersionId)
 
     async def _play(self, link: Link, plan: Plan, start: VersionId) -> None:
-        await asyncio.to_thread(self._site.close)  # No connection outlasts minutes of training.
         own = plan.real_link(self._setup.seed, self._number)
         self._site.transport.traces[:] = [pacing(own)] if own else []
         run = SiteRun(self._number, False, own) if plan.real else None
