@@ -18,6 +18,7 @@ The same read is guarded by the node's own last write, which the view may not sh
 Whenever the proof fails, the node reads everything and judges it as before. So the proof can only save time, and each refusal has the cause and the words that it had.
 
 A watch is resumed only after its member failed, or after it was found stuck having moved before. A damaged fact, a recovery's first write or a change too large to arrive in time would end a resumed watch again, for ever.
+A resumed view is as old as the break until its watch has caught up. So [what deletes by the clock](bugs/resumed-watch-deletes-a-layout.md) must sync first.
 SQLite keeps no earlier values, and has no other member, so it always reads afresh.
 
 `tests/ledger/test_resuming.py` gives two real ledgers the same writes, parts them, and swaps one for the other under a node.

@@ -846,6 +846,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Disks and stored files
 
+- [After a resumed watch, every node deleted a new model's layout](resumed-watch-deletes-a-layout.md)
 - [One bad sector killed every pull with SIGBUS](bad-sector-kills-every-pull.md)
 - [Blobs took the ledger's room](blobs-crowd-out-the-ledger.md)
 - [A form that was damaged on a node's disk was merged](curl-push-merged-damaged.md)

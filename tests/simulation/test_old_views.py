@@ -1,12 +1,19 @@
 """A node that the ledger's news has not reached must not answer from what it knew."""
 
 import time
+from contextlib import suppress
 
 from exactmerge import Admin
 from exactmerge.client.http.transport import route
 from exactmerge.errors import Unavailable
 from exactmerge.formats.manifest import Manifest, Receipts
+from exactmerge.rounds.state.checksums import with_checksums
+from exactmerge.rounds.state.facts import BlobId
+from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.server.store.care.upkeep import ORPHAN_S
 from tests.faults.workload import Shape, Trainer
+from tests.simulation.disk import Inode
+from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import simulate
 from tests.simulation.seeds import SimulatedWorkload
 
@@ -62,3 +69,58 @@ def erased_site(cluster):
 def test_the_receipt_of_an_erased_site_is_not_served():
     before, after = simulate(erased_site)
     assert "site1" in before and "site1" not in after
+
+
+def creation_before_a_long_outage(cluster):
+    """The model's first write is slow, and the quorum goes before any watch has told of it."""
+    nodes, ledger, commit = cluster.add_nodes(3), cluster.ledger, cluster.ledger.commit
+
+    def land_unseen(transaction):
+        broken, ledger.watches = ledger.watches, {}
+        for watch in broken:
+            watch._process.tell(watch.batches.put_nowait, Unavailable("no leader", "no_quorum"))
+        ledger.lose_quorum()
+        assert commit(transaction)
+
+    def delay_the_first_write(transaction):
+        if not any(write.key == "model/notes" for write in transaction.writes):
+            return commit(transaction)
+        if not delayed:
+            delayed.append(transaction)
+            cluster.world.after(2, land_unseen, transaction)
+        commit(with_checksums(Transaction((), (Put("beat/other", b"1"),))))
+        raise Unavailable("the ledger is slow", "no_quorum")
+
+    def copies():
+        return [sum(str(blob) in node.disk.folders[BLOBS] for node in nodes) for blob in ledger.view().blobs]
+
+    time.sleep(10)
+    ledger.commit, delayed = delay_the_first_write, []
+    with suppress(Unavailable):
+        SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16)).create()
+    time.sleep(ORPHAN_S)
+    ledger.commit, ledger.lag_s, before = commit, {node.machine: 1.0 for node in nodes}, copies()
+    ledger.regain_quorum()
+    time.sleep(60)
+    return before, copies()
+
+
+def test_a_resumed_watch_does_not_make_a_new_models_layout_an_orphan():
+    (before,), (after,) = simulate(creation_before_a_long_outage)
+    assert after >= before >= 2
+
+
+def orphan_after_its_time(cluster):
+    (node,), orphan = cluster.add_nodes(1, copies=1), str(BlobId("a" * 16, 0, "b" * 64))
+    time.sleep(5)
+    node.kill()
+    node.disk.folders[BLOBS][orphan] = Inode(bytearray(b"layout"), 6, 6)
+    node.start()
+    time.sleep(ORPHAN_S - 10)
+    was_kept = orphan in node.disk.folders[BLOBS]
+    time.sleep(20)
+    return was_kept, orphan in node.disk.folders[BLOBS]
+
+
+def test_a_real_orphan_is_still_deleted():
+    assert simulate(orphan_after_its_time) == (True, False)

@@ -96,17 +96,25 @@ class Upkeep:
         waiting = (blob for blob in strays if retention.is_orphan(view, blob))
         self._waiting_since = {blob: self._waiting_since.get(blob, now) for blob in waiting}
         for blob in strays:
-            has_waited = now - self._waiting_since.get(blob, now) > ORPHAN_S
-            unwanted = retention.is_settled(view, blob) or (has_waited and retention.is_orphan(view, blob))
-            if unwanted and blob not in self._mirror.view.blobs:
+            if retention.is_settled(view, blob) and blob not in self._mirror.view.blobs:
                 await self._disk.delete(blob)
         await self._disk.discard_cut(
             lambda blob: (
                 retention.is_settled(view, blob) or retention.is_orphan(view, blob) or bool(view.live_holders(blob))
             )
         )
+        await self._delete_orphans([blob for blob, since in self._waiting_since.items() if now - since > ORPHAN_S])
         self._swept = revision
         await asyncio.sleep(len(view.blobs) / SWEPT_BLOBS_PER_S)
+
+    async def _delete_orphans(self, blobs: list[BlobId]) -> None:
+        """Only by a current view. That of a watch which has just resumed can be as old as their whole wait."""
+        if blobs:
+            await self._mirror.sync()
+        for blob in blobs:
+            del self._waiting_since[blob]
+            if retention.is_orphan(self._mirror.view, blob) and blob not in self._mirror.view.blobs:
+                await self._disk.delete(blob)
 
     async def _purge(self) -> None:
         """Apart from the sweep, since a write that began before the deletion can end with no change in the ledger."""
