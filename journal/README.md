@@ -103,6 +103,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A line in place of refusals](upload-line.md)
 - [Uploads in batches](upload-batches.md)
 - [An upload on many nodes](cheap-uploads.md)
+- [Why `stand-in` is slow](stand-in.md)
 - [What a node spends beside arithmetic](intake.md)
 - [What a request costs, and a collapse under small uploads](requests.md)
 - [What a node does in a rush](rush.md)

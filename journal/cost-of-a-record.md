@@ -45,7 +45,7 @@ Microseconds for a record of the benchmark's mix of ranks, on one thread of a bu
 | | The nodes' CPU, s | 352, 383, 357 | 333, 377, 347 |
 
 **We had blamed the test for decay for the slow `stand-in`, and were wrong.** Its eight nodes have eight locks. 0.7.0 already took [either 17 s or 28](cost-after-0.7.0.md#on-a-quiet-host), and all six rounds here are of the slow kind.
-The nodes used about 12 of the 32 cores, and the benchmark called its load a limit each time. A round writes 13 GB, so we suspect the disk or fresh pages. We did not trace it.
+The nodes used about 12 of the 32 cores, and the benchmark called its load a limit each time. [The cause is the disk that they share](stand-in.md).
 
 ## What failed
 
