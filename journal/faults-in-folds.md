@@ -38,12 +38,13 @@ Three more runs had 140 versions: nine restarts of members under running nodes, 
 Every verdict held. In all, there were 585 versions, each deferred with a spill, 2,656 acknowledged uploads, and 2,636 starts from before a fold.
 The worst export was off by 5.8e-8 where 1e-6 is allowed, and the worst start by 0.96 units.
 A run of `governed-folds` had 14 faults and 35 versions, with 17 folds, 13 held versions, 5 rollbacks, 24 audits and 7 restores. It held too, and so did `walk`.
+At `16dd957b`, the five hosts, the old disks on etcd and `walk` held again. At `0494a1fa`, `mixed.sh` held, with 197 versions, 3,516 acknowledged uploads and 1,086 batches.
 
 ## In the simulator
 
     python -m tests.simulation seeds --folds --shards
 
-Of 420 seeds with folds, none broke a promise. In 120 of them, heads were also given up, attempts failed and sums had to give way.
+Of 520 seeds with folds and 100 without, none broke a promise. In 120 of the first, heads were also given up, attempts failed and sums had to give way.
 
 A fold is charged as today's dense work, a deferred result as a fifth of that, and a baseline as a tenth. Timed scenarios defer nothing unless they are given `fold_small_matrices`, since their matrices are scaled down.
 Planted bugs show that the seeds can fail: a version without its spills gives wrong starts, and a repeated fold that misses an upload gives inexact weights.
@@ -55,6 +56,7 @@ A third, which expires a fold's uploads, was found too. That took up to seven mi
 - **Most traps never sprang.** Other faults kept the rounds from their folds, so 200 seeds had 82 faults at a step. An episode now waits for its trap, and 120 seeds had 128.
 - **Rounds without a pause never gave a blob its third copy.** That copy waits up to 120 s for room, and each blob had expired by then. The check waited for it in vain, so the load now rests during a repair.
 - **A newcomer with one URL** waited for the node that was away, and the load for the newcomer. It is given all of them now.
+- **Six fixed seeds had to have six spills,** and a change to the nodes left them four. The test now takes further seeds until it has as many.
 - **A fold without a grid seemed to lose its residual.** The patch that made it skipped `for_later`, whose pass is what packs the residual. No path of the product skips it. But the packer stored zeros without a word, and now refuses.
 
 ## The fault tests that were changed beside the fold

@@ -35,11 +35,15 @@ def test_they_keep_them_when_heads_are_given_up_and_sums_are_made_again():
 @pytest.mark.parametrize("shards", [False, True])
 @pytest.mark.long
 def test_they_keep_them_when_faults_strike_folds(shards):
-    runs = (Run(combined, (None, (), (), shards, True), seed) for seed in range(100 + 6 * shards, 106 + 6 * shards))
-    outcomes = list(simulate_each(runs, PROCESSES))
-    assert {outcome.seed: outcome.violations for outcome in outcomes if outcome.violations} == {}
-    counts = sum((outcome.counts for outcome in outcomes), Counter())
-    assert min(counts["folds"], counts["spills"], counts["early starts"]) >= 6
+    """Six seeds, and more until they have had six of each. Any change to the nodes changes what a seed has."""
+    runs = (Run(combined, (None, (), (), shards, True), 100 + 6 * shards + n) for n in range(MOST_SEEDS))
+    counts = Counter()
+    for outcome in simulate_each(runs, PROCESSES):
+        assert outcome.violations == [], outcome.seed
+        counts += outcome.counts + Counter(seeds=1)
+        if min(counts[name] for name in ("seeds", "folds", "spills", "early starts")) >= 6:
+            return
+    pytest.fail(f"too few folds: {counts}")
 
 
 @pytest.mark.parametrize(("bug", "rule"), [("leave_out_spills", "wrong start"), ("fold_a_short_set", "inexact")])
