@@ -89,15 +89,49 @@ The old code is `54fc1d94`, and the new is `197acc47`, which also has quicker he
 | The fold has ended, from the end of training | | 13.3 to 14.3 s | |
 | **With no pause, a round every** | 16.6, 16.8, 19.6 s | **16.5, 17.4, 17.5 s** | 1.15 times the old, met at 1.04 |
 
-In round 2 both commits had runs whose uploads took 2 to 5 s with no more CPU. We suspect the VM's disk, and did not trace it.
+## Why the cores were idle
+
+In those runs the node's cores were idle for half of the merge. We traced each claim, each call on a thread, each write and each record, from the close to the publish.
+The node had 6 cores of a shared Xeon at a load of about 50, and the sites were synthetic (`--no-real --pulls 0 --code-ahead`). So the times are single runs on a busy machine.
+
+No shard waited for memory, and no baseline was missing in round 2 or 3. A result's write and its record took about 30 ms each, and shards were always queued for the six threads.
+But those threads took 26 to 32 s between them for 7.6 s of CPU, and each shard went to sleep 400 to 500 times. The cause is the interpreter's lock.
+A shard holds it for only 8% of its time, and no line stands out, but it lets go of it in every short call and must then be woken again.
+
+| 30 deferred results on six cores, with no node | Seconds |
+|---|---|
+| Six threads | 1.45 to 1.77 |
+| Each held to a core | 1.56 and 1.72 |
+| A switch interval of 0.2 ms | 1.64 |
+| Twelve threads | 2.24 to 2.38 |
+| **Six processes** | **1.04 to 1.24** |
+
+So a whole matrix whose sites are still stacked now goes to a worker process. The node keeps its own sum unused, and the fold begins from that.
+The copies are claimed from the memory for finishing. A node that has no room for one on each core, which here takes about 14 GB, uses threads as before.
+
+| By itself, in rounds 2 and 3 | Threads | Workers |
+|---|---|---|
+| Close to publish | 5.9 and 5.0 s | **2.6 and 2.3 s** |
+| Idle cores meanwhile, as a rule | 0.7 to 1.9 | 0.1 to 0.5 |
+| The node's CPU on the clock; in all | 10 and 11 s; 52 s | 10 s; 51 s |
+
+A busy machine is slow to wake a thread, so a quiet one will gain less.
+
+**The places for results were a wrong guess,** on this disk. They matter on a slow one: with half a second added to each write, the merge took 4.5 s with 16 places and 3.4 s with 64.
+The places also bound the copies that peers get at once, and we have not measured that side. So they stay.
+
+**Round 2's slow uploads** took 2 to 5 s with no more CPU, on both commits. The likely cause is the benchmark's own sites, which share the node's disk and do not sync what they fetch.
+With 4 matrices they left 1.1 GB of unwritten pages after their first pull, and 1.7 GB in round 2. For 56 that is 15 to 24 GB, which the kernel writes out while the node and the sites wait for their syncs.
+Each real site now syncs its folder before a round. We measured the pages, and did not reproduce the stall.
 
 ## What stands in the way
 
-The node's 10 CPU seconds need 1.7 s of its six cores, and the sites add about 1 s before and after. So this work allows about 2.7 s, and the round takes 4.6.
-From the close to the publish the cores are idle for about half of the time, and we did not find out why. There are two suspects:
+The node's 10 CPU seconds need 1.7 s of its six cores, and the sites add 1.4 s before and after. So this work allows about 3.1 s, and the goal needs less work, not less waiting.
 
-- A deferred result keeps one of the 16 places for results while it is synced and recorded, so slow syncs stop the arithmetic. It is small, and could give its place up first.
-- The head, the check and their coding are many short calls on six threads, which share the interpreter's lock.
+- A deferred result takes 115 ms in many small parts. The largest is the Gram matrices, at 22%. The copy to a worker adds 10 ms on the node's side.
+- From the last receipt to the first sum takes 0.2 s, in which about two cores are busy. The jobs are then reading the uploads.
+- A matrix that is cut still uses threads, since its head and its tiles share their Gram matrices. That is three of an 8B model's seven in each layer, with most of the weights.
+- Round 1 has no fold to leave it baselines. If its uploads come seconds after the model is created, as in the benchmark, it waits for them.
 
 By a sampling profile, a deferred result takes about 130 ms on a busy machine: 36% for the head, 27% for the check of promise 6, 24% for coding the head and 8% for the spill's basis.
 In a fold, the product takes 39%, coding the grid and its patch 19%, and the next round's baseline 19%.
