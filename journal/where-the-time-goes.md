@@ -109,8 +109,96 @@ fetched its whole grid beside their uploads. That was our mistake, and it showed
 
 The pilot's slice gave no figure. Four of its sites shared 16 GiB, each worked out 2 GB of changes ahead, and the kernel ended one.
 
-## What is left to measure
+## After the fold
 
-- Both slices with the fold, for both lengths of round, in turns with 0.8.0 on one cluster.
-- The whole pilot, on a machine with 115 GB of free disk.
-- The whole national model. A real site of it needs 51 GB of memory for its weights, so on small machines it can be timed only until the sites hold the bytes.
+The first three faults above [are mended](bugs/faults-of-a-wide-fold.md). A second cluster of the same sizes then ran 54fc1d94 and the fold, one after the other. Its hosts took about 5% of the servers' time during the uploads.
+Each column is one round, and every matrix was within 8e-8 by the probes. The nodes' logs show no full disk, and no shard that was summed again for its fold.
+
+### Ten national layers
+
+The short rounds are of the commit that mended those faults, and the long one is of 16dd957b. The long one had no real sites, so it ends when the sites hold the bytes.
+
+| | 54fc1d94, short | Short | The next, with a node lost at the close | Long |
+|---|---|---|---|---|
+| **Ready p99** | **230** | **157** | **160** | **177** to the last byte |
+| The goal | | 125 | 140 | 160 |
+| **The limit** | **144** | **97** | **98** | **116** |
+| Until the publish: the most of the sites' links, the wire, the disks and the products | **84**, 22, 2, 30 | **84**, 18, 1, 30 | **84**, 18, 1, 30 | **84**, 19, 1, 30 |
+| After it: the more of the sites' links and the nodes' | **61**, 36 | **14**, 8 | **14**, 8 | **32**, 19 |
+| Uploads, merge, downloads, decoding | 113, 37, 79, 1 | 115, 12, 24, 6 | 108, 29, 23, 0 | 97, 22, 57 |
+| Sites have their receipts | 64, ?, 116 | 54, 81, 117 | 51, 81, 109 | 48, 79, 98 |
+| Nodes have their sums | 136, 142, 148 | 116, 126, 127 | 128, 135, 135 | 106, 117, 118 |
+| Nodes have their results | 141, 145, 150 | 120, 126, 127 | 133, 136, 136 | 112, 119, 120 |
+| Sites are ready | 215, ?, ? | 145, 148, 184 | 154, 156, 193 | 160, 166, 249 |
+| The fold has ended, and the last fetch ahead | | 162, 242 | 175, 253 | 188, 441 |
+| One upload: typical, slowest 1% | 64, 109 | 54, 112 | 50, 104 | 48, 93 |
+| One download: the same | | 15, 22 | 16, 21 | 40, 53 |
+| **Sites, until 90% are ready** | | | | |
+| Computing | | 3% | 1% | 0% |
+| Sending and receiving | | 20% | 17% | 25% |
+| Waiting for nodes to take or give bytes | | 26% | 24% | 30% |
+| Waiting for other sites' uploads | | **44%** | **39%** | **31%** |
+| Waiting for the merge | | 8% | 19% | 14% |
+| **The nodes' cores, until then** | | | | |
+| Computing | | 42% | 45% | 43% |
+| In the kernel | | 22% | 22% | 23% |
+| Waiting for the disk | | 0% | 0% | 0% |
+| Taken by the host | | 4% | 6% | 7% |
+| Idle | | 32% | 27% | 27% |
+| A node's CPU s: on the clock, in all | 416 | 313, 397 | 340, 440 | 364, 639 |
+| A site's MB, scaled to the whole model: the same | 725 | 165, 756 | 165, 694 | 383, 2,846 |
+
+The release's benchmark does not record the cells that are empty or have a question mark. The sites that are ready last are again those on links of 25 Mbit/s.
+
+The fold saves 25 s of the merge and 55 s of the downloads. **The uploads gained nothing that one round can show:** 97 to 115 s in four rounds, against 113 s.
+
+### An eighth of the pilot
+
+The disk was held to 15.6 MB/s. With the fold, that was done only for the timed round, which is the third, to save the machines' time. The release's is its second. Short and long rounds had a server each.
+
+| | 54fc1d94, short | Short | 54fc1d94, long | Long |
+|---|---|---|---|---|
+| **Ready p99** | **366** | **66.9** | **495** | **81.7** |
+| The goal | | 70 | | 85 |
+| **The limit** | **226** | **56.9** | **321** | **68.3** |
+| Uploads, merge, downloads, decoding | 58, 275, 32, 1 | 58.3, 5.3, 3.2, 0.1 | 55, 339, 100, 1 | 58.3, 7.3, 14.7, 1.4 |
+| Sites are ready | 366, ?, 366 | 66.9, 66.9, 66.9 | 495, ?, 495 | 81.2, 81.7, 81.7 |
+| Sites: on their links, waiting for the merge | | 85%, 8% | | 84%, 9% |
+| The node's core: busy, waiting for the disk, idle | | 18%, 16%, 64% | | 21%, 25%, 54% |
+| A site's MB, scaled: on the clock, in all | 368 | 34, 368 | 1,168 | 170, 1,296 |
+| The fold has ended | | **578** | | Not by 533 |
+
+There is no tail, and the sites' uplinks are now the pilot's clock. The long round's disk was set free at 533 s, with 15 shards left to fold, so that the run would end within its time limit.
+The ledger's member on the same disk never stopped answering during a fold. The release's node logged over 200 such failures in each run. The benchmark's own reads for its check still caused one.
+
+## What stands in the way
+
+**The national uploads, by 14 to 31 s.** They have the longest tail: 90% are in at 80 s. The last are not the sites with most to send. In the short round, the 184 whose links need over 60 s waited only 5 to 9 s more, as their checks go first.
+The last were uploads of 8 to 16 MB, which need 20 to 40 s on their links and waited for longer than that.
+
+Our guess was that slow streams filled the window, because a node had never seen its link's peak. One round with that test loosened, and a line logged at each tick, showed the guess wrong: the test already let nearly all of them out of the window.
+The log showed the opposite fault. These are means over the first 80 s:
+
+| Nodes | Uploads under way | Ticks in which checks waited for a core |
+|---|---|---|
+| The three fullest | 319 to 328 | 94% |
+| The three emptiest | 56 to 61 | 3 to 27% |
+
+A node goes on admitting slow streams while its cores are the limit, and the probes of the one that we looked at were 0.4 to 1.1 s late. So uploads crowd where they move slowest, while the cluster's cores are 23% idle.
+The next thing to try is to let slow streams leave the window only while the cores keep up, so that the rest go to other nodes. We did not run it. The lock was held in two thirds of one node's samples, and in those mostly by the event loop.
+
+**The national merge, by 12 to 22 s.** It is still late sums. In the short round, half of the nodes had theirs within 1 s of the close, and three needed 10 s more. A lost node's sums are made again from the start, which took 20 to 27 s.
+
+**The national downloads, by 10 to 25 s.** A node sends 410 to 500 MB/s, where plain TCP gave 1,026, with a third of its cores idle.
+
+**The pilot's fold takes 514 s on the target's disk,** where the release's merge took 275. With an eighth of 32 GiB it must read the base and the last residual as well as write. Rounds of under ten minutes would wait for it.
+The fold took 30 s in the round before, on a free disk.
+
+## What is open
+
+- **Sites that fetch ahead during the rush still slow the uploads.** On one machine, 1,000 uploads to a node of one core took 19 s, and 78 s while every site fetched a whole grid of 42 MB on one connection.
+  Refusing such requests while uploads are queued gave 78 s again, and refusing them while any upload is under way gave 92 s. Neither was kept. The load's own processes were a limit in those runs, so they do not show where the uploads waited.
+  It takes a round with no pause, or thousands of sites that return at once.
+- **In both long rounds, two nodes were counted as down for a moment,** about 30 s after the publish, in the downloads. Their logs say nothing of it. No work was lost, but `status` said that the fold was stuck. We did not trace it.
+- **A real site of ten layers would not fetch a long round's fold ahead on a disk of 24 GB.** It wanted 8.8 GB and had 7.0. The first long round ended with that error, after a publish at 131 s and before its check.
+- **Not run:** the release's long national round, the pilot with 24 sites, the whole pilot, which needs 115 GB of disk, and the whole national model, of which a real site needs 51 GB of memory.
