@@ -59,6 +59,10 @@ A third, which expires a fold's uploads, was found too. That took up to seven mi
 - **Six fixed seeds had to have six spills,** and a change to the nodes left them four. The test now takes further seeds until it has as many.
 - **A fold without a grid seemed to lose its residual.** The patch that made it skipped `for_later`, whose pass is what packs the residual. No path of the product skips it. But the packer stored zeros without a word, and now refuses.
 
+## After the last fixes
+
+`tests/independent/folds.sh 101` ran whole at `0c12917f`, beside the test suite. All 16 runs passed, with 2,791 acknowledged uploads.
+
 ## The fault tests that were changed beside the fold
 
 | Test | Finding |
