@@ -202,3 +202,5 @@ The fold took 30 s in the round before, on a free disk.
 - **In both long rounds, two nodes were counted as down for a moment,** about 30 s after the publish, in the downloads. Their logs say nothing of it. No work was lost, but `status` said that the fold was stuck. We did not trace it.
 - **A real site of ten layers would not fetch a long round's fold ahead on a disk of 24 GB.** It wanted 8.8 GB and had 7.0. The first long round ended with that error, after a publish at 131 s and before its check.
 - **Not run:** the release's long national round, the pilot with 24 sites, the whole pilot, which needs 115 GB of disk, and the whole national model, of which a real site needs 51 GB of memory.
+
+The pilot was later [run whole](whole-pilot.md), with its node's folder in memory. It took 90 s, so the slice's 67 s do not stand for it.
