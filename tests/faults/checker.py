@@ -154,7 +154,7 @@ def _chain(record: Record) -> Iterator[Violation]:
         if seen.version < len(record.versions) and seen.manifest not in (None, record.versions[seen.version].digest):
             yield Violation("two histories", f"{seen.client} got another manifest for version {seen.version}")
     for got in record.downloads:
-        if got.version < len(record.versions) and got.manifest not in record.versions[got.version].manifests:
+        if got.version < len(record.versions) and got.manifest != record.versions[got.version].naming(got.kind)[0]:
             yield Violation("two histories", f"{got.client} got another manifest for version {got.version}")
 
 
@@ -177,15 +177,14 @@ def _folds(record: Record) -> Iterator[Violation]:
             yield Violation("fold undone", f"{seen.client} found version {seen.version} unfolded at {seen.end:.1f}")
         if seen.fold and seen.version < len(record.versions):
             ended.setdefault(seen.version, seen.end)
-            if seen.fold != [*record.versions[seen.version].manifests][-1]:
+            if seen.fold != record.versions[seen.version].exact[0]:
                 yield Violation("two folds", f"{seen.client} got another exact manifest for version {seen.version}")
 
 
 def _downloads(record: Record) -> Iterator[Violation]:
     for download in record.downloads:
         if download.version < len(record.versions):
-            version = record.versions[download.version]
-            results = version.manifests.get(download.manifest, version.manifest).shards
+            results = record.versions[download.version].naming(download.kind)[1].shards
             if download.hashes != tuple(result.piece(download.kind).hash for result in results):
                 yield Violation("wrong download", f"{download.kind} of {download.version} by {download.client}")
 

@@ -99,9 +99,13 @@ class Version:
     folded: tuple[str, Manifest] | None = None  # the digest of its exact manifest, and that, if it deferred a shard
 
     @property
-    def manifests(self) -> dict[str, Manifest]:
-        """By digest. The last is the exact one."""
-        return dict([(self.digest, self.manifest), *filter(None, [self.folded])])
+    def exact(self) -> tuple[str, Manifest]:
+        """The digest of the manifest that names the residual, and that manifest."""
+        return self.folded or (self.digest, self.manifest)
+
+    def naming(self, kind: str) -> tuple[str, Manifest]:
+        """The one manifest that a download of this kind must match, with its digest."""
+        return self.exact if kind == "residual" else (self.digest, self.manifest)
 
 
 @dataclass(frozen=True)

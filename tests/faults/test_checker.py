@@ -76,6 +76,14 @@ def scaled(record, factor):
     return {"w": record.versions[3].weights["w"] * factor}
 
 
+def download_by_the_other_manifest(kind):
+    def flaw(record):
+        change(record.versions, 2, folded=("exact2", record.versions[2].manifest))
+        change(record.downloads, 1, kind=kind, manifest="digest2" if kind == "residual" else "exact2")
+
+    return flaw
+
+
 def shrink_a_delta(record):
     left, right = record.uploads[0].delta["w"]
     change(record.uploads, 0, delta={"w": (1e-6 * left, right)})
@@ -213,6 +221,8 @@ SPOILT = [
     ("two histories", lambda r: change(r.newest, 1, manifest="other")),
     ("two histories", lambda r: change(r.versions, 0, digest="other")),
     ("two histories", lambda r: change(r.downloads, 1, manifest="other")),
+    ("two histories", download_by_the_other_manifest("patch")),
+    ("two histories", download_by_the_other_manifest("residual")),
     ("two folds", lambda r: change(r.newest, 1, fold="other")),
     ("fold undone", lambda r: r.newest.extend(Newest("b", t, t, 3, None, f) for t, f in ((40, "digest3"), (41, None)))),
     ("stale version", lambda r: r.newest.append(Newest("b", 23.5, 24.0, 1, "digest1"))),

@@ -1,4 +1,4 @@
-"""After several rounds are lost, each is held, and the rounds after them go on by themselves."""
+"""After several rounds are lost, each is held, also one that only a returning node knows of."""
 
 import shutil
 from contextlib import nullcontext
