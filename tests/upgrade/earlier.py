@@ -39,7 +39,7 @@ from exactmerge.errors import Unavailable
 
 def stall(step):
     folder = pathlib.Path(__file__).parent
-    if step == "before_manifest" and (folder / "stall").exists():
+    if (folder / step).exists():
         (folder / "stalled").touch()
         raise Unavailable("stalled by the test")
 
@@ -99,21 +99,31 @@ def fill(admin, url, model, folder):
         admin.exclude(model, [EXCLUDED])
 
 
-def main(folder, ledger, models):
+def hooked(folder):
+    """A folder in which a file with the name of a step stalls that step, on the nodes that start from now on."""
     hook = folder / "hook"
     hook.mkdir()
     (hook / "sitecustomize.py").write_text(STALL)
     os.environ["PYTHONPATH"] += f"{os.pathsep}{hook}"
+    return hook
+
+
+def until_stalled(hook):
+    while not (hook / "stalled").exists():
+        time.sleep(0.05)
+
+
+def main(folder, ledger, models):
+    hook = hooked(folder)
     kind, local_plan.MEMBERS = LEDGERS[ledger]
     try:
         cluster = up(folder / "cluster", nodes=3, ledger=kind)
         admin = Admin(cluster.url, cluster.admin_token)
         for model in models:
             fill(admin, cluster.url, model, folder / model)
-        (hook / "stall").touch()
+        (hook / "before_manifest").touch()
         admin.close_round("merged", wait=False)
-        while not (hook / "stalled").exists():
-            time.sleep(0.05)
+        until_stalled(hook)
         token = admin.add_admin("backup", "auditor") if hasattr(admin, "add_admin") else cluster.admin_token
         options = ["--url", cluster.url, "--token", token, "--out", folder / "backup"]
         subprocess.run([sys.executable, "-m", "exactmerge", "backup", *options], check=True)

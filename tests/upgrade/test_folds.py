@@ -11,15 +11,19 @@ from tests.client.federation import contents, distance, weights, with_adapter
 from tests.drivers.folded import Folded
 from tests.faults.cluster import Cluster
 from tests.upgrade.earlier import train
-from tests.upgrade.releases import LAST, ROOT, UNFOLDED, UNSHARDED, built, needs_history, run_as
+from tests.upgrade.releases import FOLDED, LAST, ROOT, UNFOLDED, UNSHARDED, built, needs_history, run_as
 
 pytestmark = needs_history
 
 
-@pytest.mark.parametrize("commit", [UNSHARDED, LAST, UNFOLDED])
-def test_its_rounds_are_deferred_and_a_site_of_that_release_is_told_to_upgrade(start_cluster, tmp_path, commit):
-    earlier = built(commit)
-    subprocess.run([sys.executable, "-m", "tests.upgrade.large", tmp_path], env=earlier, cwd=ROOT, check=True)
+STOPS = [[UNSHARDED], [LAST], [UNFOLDED], [FOLDED], [FOLDED, "before_folding"], [FOLDED, "before_exact_manifest"]]
+
+
+@pytest.mark.parametrize("stop", STOPS, ids="-".join)
+def test_its_rounds_are_deferred_and_an_old_site_starts_right_or_is_told_to_upgrade(start_cluster, tmp_path, stop):
+    commit, *step = stop
+    earlier, script = built(commit), [sys.executable, "-m", "tests.upgrade.large", tmp_path, *step]
+    subprocess.run(script, env=earlier, cwd=ROOT, check=True, timeout=300)
     cluster, token = start_cluster(dir=tmp_path / "cluster", nodes=1), (tmp_path / "token").read_text()
     admin, site = Admin(cluster.url, cluster.admin_token), Site(cluster.url, token, tmp_path / "a")
 
@@ -40,8 +44,11 @@ def test_its_rounds_are_deferred_and_a_site_of_that_release_is_told_to_upgrade(s
     start, new = site.pull(rank=8), Site(cluster.url, token, tmp_path / "new").pull(rank=8)
     assert contents(start.base) == contents(new.base)
     assert distance(with_adapter(start.base, start.adapter), exported()) < 2.0**-7
-    refused = run_as(earlier, cluster.url, token, "pull", "--rank", "8", "--out", tmp_path / "old")
-    assert refused.returncode and "upgrade exactmerge" in refused.stderr and not (tmp_path / "old" / "base").exists()
+    old = run_as(earlier, cluster.url, token, "pull", "--rank", "8", "--out", tmp_path / "old")
+    if commit == FOLDED:
+        assert old.returncode == 0 and contents(tmp_path / "old" / "base") == contents(start.base)
+    else:
+        assert old.returncode and "upgrade exactmerge" in old.stderr and not (tmp_path / "old" / "base").exists()
 
 
 def test_a_site_of_an_earlier_release_is_told_to_upgrade_by_a_version_with_a_spill(tmp_path):
