@@ -70,7 +70,7 @@ def rounds(shape, age, dtype, rank, count):
             move.values = move.values * round(age**0.5)
         spent.clear()
         last = kept
-        pieces, grid_hash, kept = timed("all", finishing.finish_tile)(
+        pieces, grid_hash, kept, *_ = timed("all", finishing.finish_tile)(
             original, pieces.get("residual", b""), last, move, head, dtype, 0
         )
         whole = spent.pop("all")

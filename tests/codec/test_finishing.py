@@ -48,7 +48,7 @@ def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
         head, move = random_head(random, shape, 3, 1e-4), Adding(np.rint(random.normal(0, 1e7, shape)) * 2.0**-40)
         residual = residual + move.values
         grid = share(original, residual, head, last, dtype, DITHER)
-        pieces, grid_hash, kept, _ = finish_tile(original, stored, last, move, head, dtype, DITHER)
+        pieces, grid_hash, kept, *_ = finish_tile(original, stored, last, move, head, dtype, DITHER)
         assert np.array_equal(decode_residual(pieces["residual"], shape), residual)
         grids = [grid, kept, decode_grid(pieces["grid"], *shape, DITHER)]
         if last and grid.steps is last.steps:
@@ -60,7 +60,7 @@ def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
 def test_a_tile_that_was_never_trained_has_no_pieces():
     original, head = np.ones((4, 4), BFLOAT16), random_head(np.random.default_rng(0), (4, 4), 2, 0)
     for move in (None, Adding(np.zeros((4, 4)), is_zero=True)):
-        assert finish_tile(original, b"", None, move, head, BFLOAT16, DITHER) == ({}, "", None, None)
+        assert finish_tile(original, b"", None, move, head, BFLOAT16, DITHER) == ({}, "", None, None, "")
 
 
 def test_a_tile_refuses_a_head_that_cancels_its_weights_and_a_matrix_gives_it_up():

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -217,12 +218,12 @@ def with_another_head_hash():
     deferring.pack_deferred = packed
 
 
-def with_another_grid_hash():
+def with_another_hash(field):
     pack = results.pack_fold
 
     def packed(*arguments):
         made = pack(*arguments)
-        return dataclasses.replace(made, result=replace(made.result, grid_hash=made.result.grid_hash[::-1]))
+        return dataclasses.replace(made, result=replace(made.result, **{field: getattr(made.result, field)[::-1]}))
 
     results.pack_fold = packed
 
@@ -245,7 +246,8 @@ def audited(cluster, plant):
     [
         (without_spills, "the base that sites get is not the merged weights"),
         (with_another_head_hash, "the head is not the one"),
-        (with_another_grid_hash, "the fold's grid or its patch"),
+        (partial(with_another_hash, "grid_hash"), "the fold's grid or its patch"),
+        (partial(with_another_hash, "counts_hash"), "the fold's grid or its patch"),
         (with_other_figures, "its exact manifest does not describe"),
     ],
 )

@@ -20,6 +20,7 @@ from exactmerge.arithmetic.strips import Residual, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head
 
 CELLS: tuple[np.dtype[Any], ...] = tuple(map(np.dtype, (np.int8, np.int16, np.int32)))
+HISTORY_BITS = 4  # of a cell, below its count
 FRESH = 7  # the bits of a cell that age
 SCALES = (-16, 12)  # in quarter octaves
 SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
@@ -63,6 +64,10 @@ class Grid:
     def for_kernels(self, rows: slice = slice(None)) -> tuple[Array, Array, Array, bool]:
         by_row, by_column = self.steps.by_line()
         return self.cells[rows], by_row[rows], by_column, self.centred
+
+    def without_history(self) -> "Grid":
+        """The same weights. Only a patch needs the history."""
+        return replace(self, cells=self.cells & -(1 << HISTORY_BITS))
 
 
 class Shared(NamedTuple):

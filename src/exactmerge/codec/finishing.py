@@ -17,7 +17,7 @@ from exactmerge.arithmetic.starts import beside, for_later
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, strips
 from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
 from exactmerge.codec.deferring import baseline_of
-from exactmerge.codec.patch import encode_grid, encode_patch, plain_grid
+from exactmerge.codec.patch import encode_grid, encode_patch, hash_of_counts, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
 from exactmerge.formats.manifest import Kind
 from exactmerge.formats.pack import Buffer, digest
@@ -29,6 +29,7 @@ class Finished(NamedTuple):
     grid_hash: str = ""
     grid: Grid | None = None
     baseline: Baseline | None = None  # for the next round, after a fold
+    counts_hash: str = ""
 
 
 def finish_tile(
@@ -165,4 +166,4 @@ def _coded(
     pieces["grid"], grid_hash, *patch = (spread if grid.cells.itemsize == 1 else map)(operator.call, jobs)
     if patch:
         pieces["patch"] = patch[0]
-    return Finished(pieces, grid_hash, grid)
+    return Finished(pieces, grid_hash, grid, counts_hash=hash_of_counts(grid))

@@ -14,7 +14,7 @@ from exactmerge.codec import _entropy
 from exactmerge.codec.framing import split_header
 from exactmerge.codec.integers import decode_integers, encode_integers
 from exactmerge.errors import Damaged
-from exactmerge.formats.pack import Buffer
+from exactmerge.formats.pack import Buffer, digest
 
 VERSION = 2
 _PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the bytes of the flags.
@@ -129,6 +129,10 @@ def plain_grid(grid: Grid) -> list[Buffer]:
     """The bytes that the manifest's hash is of, and that a site keeps."""
     header = _PLAIN.pack(VERSION, grid.cells.itemsize, grid.centred, _bits(grid.steps.size))
     return [header, *map(raw_bytes, (grid.cells, grid.steps.row_scales, grid.steps.column_scales))]
+
+
+def hash_of_counts(grid: Grid) -> str:
+    return digest(*plain_grid(grid.without_history()))
 
 
 def parse_plain_grid(data: Buffer, rows: int, columns: int) -> Grid:

@@ -69,6 +69,7 @@ class Result(Struct, frozen=True):
     spill: Piece = EMPTY  # stands in for the residual's move: a basis for each head, and then each tile's factor
     head_hash: str = ""  # of the heads' plain form; empty if a release before 0.9.0 made them
     deferred: bool = False  # Its residual is left to the fold, and its grid is that of its parent's residual.
+    counts_hash: str = ""  # of the grid's plain form with no history; empty if a release before 0.10.0 made it
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)

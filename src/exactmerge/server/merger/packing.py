@@ -45,6 +45,7 @@ class CodedTile(NamedTuple):
     update_norm: float
     error: float
     grid: Grid | None = None
+    counts_hash: str = ""
 
 
 class Parent(NamedTuple):
@@ -108,6 +109,7 @@ def pack(
         update_norm=math.hypot(*(tile.update_norm for tile in tiles)),
         error=max((tile.error for tile in tiles), default=0.0),
         grid_hash=bundle.joint_hash([tile.grid_hash for tile in tiles]),
+        counts_hash=bundle.joint_hash([tile.counts_hash for tile in tiles]),
         measured_from="pull" if merged else None,
         against=against,
     )
@@ -133,6 +135,7 @@ def pack_deferred(
         base=exact.base,
         grid=exact.grid,
         grid_hash=exact.grid_hash,
+        counts_hash=exact.counts_hash,
         patch=exact.patch if has_new_grid else EMPTY,
         update_norm=math.hypot(*(norm for norm, _ in figures)),
         error=max((error for _, error in figures), default=0.0),
@@ -148,7 +151,7 @@ def pack_fold(
 ) -> PackedResult:
     """The shard's row of the exact manifest. Its heads stay in the pack of the `published` result."""
     made = pack([], tiles, parent, further=borrowed)
-    own = ("blob", "residual", "packed_bytes", "grid", "grid_hash", "patch")
+    own = ("blob", "residual", "packed_bytes", "grid", "grid_hash", "counts_hash", "patch")
     result = replace(published, deferred=False, spill=EMPTY, **{name: getattr(made.result, name) for name in own})
     return PackedResult(replace(result, update=_update(result, parent.base)), made.header, made.parts, made.grids)
 

@@ -238,4 +238,4 @@ def sources(earlier: Earlier) -> list[_Source]:
 def _coded(source: _Source, finished: Finished, is_held: bool, mean: Mean | None) -> CodedTile:
     pieces = {kind: piece for kind, piece in finished.pieces.items() if is_held or kind != "patch"}
     figures = (mean.norm, mean.error) if mean else (0.0, 0.0)
-    return CodedTile(source.original, pieces, finished.grid_hash, *figures, finished.grid)
+    return CodedTile(source.original, pieces, finished.grid_hash, *figures, finished.grid, finished.counts_hash)

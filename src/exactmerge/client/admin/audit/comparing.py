@@ -161,7 +161,7 @@ def compare(
     ]
     if not _patches_hold(shard, result, [sums[matrix].old for matrix in shard.heads], data):
         problems.append((first, "the patches do not lead to the head and the grid"))
-    if _hash_of(grids) != result.grid_hash:
+    if not _are_named_by(result, grids):
         problems.append((first, "the grid is not the one that the manifest names"))
     if result.head_hash and digest(*plain_heads([sums[matrix].head for matrix in shard.heads])) != result.head_hash:
         problems.append((first, "the head is not the one that the manifest names"))
@@ -219,6 +219,11 @@ def _hash_of(grids: Sequence[Grid | None]) -> str:
     return bundle.joint_hash([digest(*plain_grid(grid)) if grid else "" for grid in grids])
 
 
+def _are_named_by(result: Result, grids: Sequence[Grid | None]) -> bool:
+    counts = _hash_of([grid and grid.without_history() for grid in grids])
+    return _hash_of(grids) == result.grid_hash and result.counts_hash in ("", counts)
+
+
 def _patched(shard: Shard, grids: Sequence[Grid | None], patch: Buffer) -> list[Grid | None]:
     def patched(old: Grid | None, step: bundle.Step, tile: Tile) -> Grid | None:
         return apply_patch(old, step.patch, tile.number) if old and len(step.patch) else grid_of(step.whole, tile)
@@ -231,7 +236,7 @@ def _next_grids_hold(shard: Shard, exact: Result, grids: Sequence[Grid | None], 
     try:
         if len(data["next patch"]) and _hash_of(_patched(shard, grids, data["next patch"])) != exact.grid_hash:
             return False
-        return _hash_of(grids_in(data["next grid"], shard)) == exact.grid_hash
+        return _are_named_by(exact, grids_in(data["next grid"], shard))
     except Damaged:
         return False
 
