@@ -16,7 +16,7 @@ try() { PATH=$PATH:$tools python -m pytest -q -n 2 -p no:cacheprovider "$@"; }
 python --version
 install "${wheels[0]}"
 (cd "$scratch" && exactmerge demo)
-install pytest pytest-asyncio pytest-xdist safetensors
+install "${wheels[0]}[server]" pytest pytest-asyncio pytest-xdist safetensors
 try tests/test_{annotations,references}.py tests/client/test_{admin,commands}.py tests/ops/test_{backup,check,proxies}.py \
     tests/wire/test_{http,states}.py
 for wheel in "${wheels[@]:1}"; do

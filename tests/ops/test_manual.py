@@ -144,7 +144,8 @@ def test_a_programme_by_the_manual(shell, start_cluster, tmp_path):
         )
         return as_admin | {"EXACTMERGE_TOKEN": token}
 
-    token = shell(local(block("docs/deployment.md", "export EXACTMERGE_URL"))).split()[-1]
+    shell(local(block("docs/deployment.md", "export EXACTMERGE_URL")))
+    token = shell(". kits/clinic-7/site.env; echo $EXACTMERGE_TOKEN").strip()
     admin("exactmerge model policy notes --min-sites 1 --close-at 1")
     shell(f"exec <<< {token}\n" + local(block("docs/sites.md", "exactmerge login")))
     admin("exactmerge model policy notes --close-at none")

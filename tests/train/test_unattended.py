@@ -183,7 +183,7 @@ def test_an_error_that_ends_it_is_reported_without_its_text(federation, command,
     monkeypatch.setattr(steps, "tokenize", refuse)
     assert command()[0] == 3
     assert status(federation).state == "stopped"
-    assert status(federation).last_error == "it ended with an error, which is in its own log"
+    assert status(federation).last_error == "it cannot read or use its file of records; its own log says where"
 
 
 def at_step(monkeypatch, round_number, share, action):

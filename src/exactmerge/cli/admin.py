@@ -2,6 +2,7 @@
 
 import argparse
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from exactmerge.cli.common import (
@@ -10,6 +11,7 @@ from exactmerge.cli.common import (
     add_command,
     add_group,
     assignments,
+    connection,
     duration,
     names,
     open_admin,
@@ -137,7 +139,10 @@ def _register_sites(commands: Commands) -> None:
 
     enrol = add("add", "enrol a site and print its token", _add_site)
     enrol.add_argument("--max-examples", type=int, metavar="N", help="the most weight that this site may claim")
-    add("rotate", "print a new token for a site, and end its old one", _rotate)
+    for parser in (enrol, add("rotate", "print a new token for a site, and end its old one", _rotate)):
+        parser.add_argument(
+            "--kit", type=Path, metavar="DIR", help="put the token in a new folder, with a site's set-up"
+        )
     add("revoke", "end a site's token", _revoke)
     add_model_command(commands, "confirm", "unlock the sites after a restore, once their tokens are checked", _confirm)
     take = add_model_command(commands, "take-over", "move another model's sites here, with their tokens", _take_over)
@@ -203,16 +208,28 @@ def _policy(args: argparse.Namespace) -> None:
     show(args, policy, f"{policy_text(policy)}\n{table(rows, '  ')}")
 
 
-def _show_token(args: argparse.Namespace, token: str) -> None:
-    show(args, {"model": args.model, "site": args.site, "token": token}, token)
+def _give_token(args: argparse.Namespace, issue: Callable[[], str]) -> None:
+    if args.kit is None:
+        return show(args, {"model": args.model, "site": args.site, "token": (token := issue())}, token)
+    from exactmerge.client.http.addresses import parse_urls
+    from exactmerge.deploy import kit
+
+    (url, _, ca), folder = connection(args), args.kit.expanduser()
+    kit.make_folder(folder)
+    kit.write(folder, parse_urls(url), issue(), Path(ca).expanduser() if ca else None)
+    text = (
+        f"The kit of {args.site} is in {folder}. It holds the token, and names the cluster as {url}.\n"
+        "Add the wheel that `make dist` builds, and send the folder by a private way."
+    )
+    show(args, {"model": args.model, "site": args.site, "kit": folder}, text)
 
 
 def _add_site(args: argparse.Namespace) -> None:
-    _show_token(args, open_admin(args).add_site(args.model, args.site, args.max_examples))
+    _give_token(args, lambda: open_admin(args).add_site(args.model, args.site, args.max_examples))
 
 
 def _rotate(args: argparse.Namespace) -> None:
-    _show_token(args, open_admin(args).rotate_token(args.model, args.site))
+    _give_token(args, lambda: open_admin(args).rotate_token(args.model, args.site))
 
 
 def _revoke(args: argparse.Namespace) -> None:

@@ -6,7 +6,7 @@ import csv
 import json
 import os
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeAlias
 
@@ -160,6 +160,18 @@ def open_site(args: argparse.Namespace, folder: str | Path) -> "Site":
 
     url, token, ca = connection(args)
     return Site(url, token, folder, ca=ca, patience_s=args.patience, progress=sys.stderr.isatty())
+
+
+@contextlib.contextmanager
+def needing_server() -> Iterator[None]:
+    try:
+        yield
+    except ModuleNotFoundError as error:
+        if not (error.name or "").startswith("cryptography"):
+            raise
+        raise Refused(
+            "certificates and backups need cryptography 50 or later; in a checkout, run pip install '.[server]'"
+        ) from error
 
 
 def spare_blas_threads() -> None:

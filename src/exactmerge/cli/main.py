@@ -9,7 +9,7 @@ import os
 import sys
 from collections.abc import Sequence
 
-from exactmerge.cli.common import exit_code, report
+from exactmerge.cli.common import exit_code, needing_server, report
 
 # Modules of this package, in the order of the help. Each has `register(commands)` and imports little until it runs.
 MODULES: tuple[str, ...] = (
@@ -72,7 +72,8 @@ def run(argv: Sequence[str] | None = None) -> int:
     client_log = logging.getLogger("exactmerge.client")
     client_log.addHandler(notes)
     try:
-        code = args.run(args)
+        with needing_server():
+            code = args.run(args)
         sys.stdout.flush()
     except KeyboardInterrupt:
         return 130

@@ -15,6 +15,7 @@ ONLOOKER = "none"  # as the header, from someone who only looks with the site's 
 
 Activity = Literal["active", "starting", "training", "waiting", "blocked", "off_hours", "stopped", "finished"]
 Trouble = Literal[
+    "bad_records",
     "bad_setting",
     "diverged",
     "dominant_site",
@@ -25,11 +26,13 @@ Trouble = Literal[
     "private",
     "refused",
     "too_large",
+    "unsuited_records",
     "untrained",
     "unverified",
 ]
 TROUBLES: dict[str, Trouble] = {trouble: trouble for trouble in get_args(Trouble)}
 TROUBLE_TEXTS: dict[Trouble, str] = {
+    "bad_records": "it cannot read or use its file of records; its own log says where",
     "bad_setting": "it cannot use one of the admin's settings",
     "diverged": "its loss is not finite; lower the learning rate",
     "dominant_site": "it claims far more examples than the others; give it a cap",
@@ -40,6 +43,7 @@ TROUBLE_TEXTS: dict[Trouble, str] = {
     "private": "it trains privately, so only its own log has the cause",
     "refused": "its update was refused, as when it is too large; its own log has the cause",
     "too_large": "its upload is over the limit; lower its rank",
+    "unsuited_records": "it cannot use its records under your length and completions_only; its own log says where",
     "untrained": "its adapter did not change; raise the learning rate",
     "unverified": "it has no proof of its start",
 }

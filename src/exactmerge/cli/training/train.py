@@ -35,6 +35,7 @@ def register(commands: Commands) -> None:
     add("--base", metavar="FOLDER", help=BASE_HELP)
     add("--rounds", type=count, metavar="N", help="stop after taking part in N rounds (default: never stop)")
     add("--until", type=count, metavar="ROUND", help="stop after this round, however often the command is restarted")
+    add("--stay", action="store_true", help="when the programme ends, free the GPU and wait for the next")
     add("--hours", type=_hours, metavar="FROM-TO", help="train only then, such as 20:00-06:00; else free the GPU")
     add_holding(add)
     add("--exact", action="store_true", help="never round an upload, whatever the model's upload tolerance")
@@ -77,17 +78,22 @@ def add_settings(add: Callable[..., object]) -> None:
     add("--weight-decay", type=_unsigned(float), help="for AdamW (default: 0)")
 
 
+def own_settings(args: argparse.Namespace) -> dict[str, Any]:
+    from exactmerge.client.settings import Settings
+
+    return {name: value for name in Settings.__struct_fields__ if (value := getattr(args, name, None)) is not None}
+
+
 def run(args: argparse.Namespace) -> int | None:
     spare_blas_threads()
-    from exactmerge.client.settings import Settings
     from exactmerge.client.site.privacy_markers import FolderMarker
     from exactmerge.train.command.options import Options
+    from exactmerge.train.command.recoverable_refusals import tell
     from exactmerge.train.command.shifts import work_in_shifts
     from exactmerge.train.data.source import Source
 
     args.budget = args.budget and args.budget.expanduser().absolute()
-    given = {name: value for name, value in vars(args).items() if value is not None}
-    args.settings = {name: given[name] for name in Settings.__struct_fields__ if name in given}
+    args.settings = own_settings(args)
     options = Options(**{field.name: getattr(args, field.name) for field in dataclasses.fields(Options)})
     if args.metrics and not args.held_out:
         raise Refused("--metric needs the records to score: give --held-out FILE")
@@ -106,8 +112,13 @@ def run(args: argparse.Namespace) -> int | None:
     work = functools.partial(_train, args, source, held_out)
     with telling_progress(), contextlib.suppress(Terminated):
         # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
-        for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
-            file.take(file.changed())
+        try:
+            for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
+                file.take(file.changed())
+        except Refused as refusal:
+            with contextlib.suppress(Refused, OSError), open_site(args, args.dir) as site:
+                tell(site, "stopped", options.to_tell(refusal))
+            raise
         if options.hours is None:
             return work(options, report, Tally())
         for file in filter(None, (source, held_out)):

@@ -1,6 +1,7 @@
 """Tries the way that a push takes, with bytes that mean nothing."""
 
 import os
+import ssl
 import time
 
 import aiohttp
@@ -35,14 +36,14 @@ async def try_upload(
     return await transport.call(action)
 
 
-async def certificate_of(url: str, ca: str | None, timeout_s: float) -> bytes:
-    """In DER, as this site sees it, through any proxy."""
+async def certificate_end(url: str, ca: str | None, timeout_s: float) -> float:
+    """When the certificate expires that this site sees, through any proxy."""
     found, links = [], Links()
 
     class Response(aiohttp.ClientResponse):
         async def start(self, connection: Connection) -> aiohttp.ClientResponse:
             if connection.transport:
-                found.append(connection.transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+                found.append(connection.transport.get_extra_info("ssl_object").getpeercert())
             return await super().start(connection)
 
     timeout = aiohttp.ClientTimeout(timeout_s)
@@ -50,4 +51,4 @@ async def certificate_of(url: str, ca: str | None, timeout_s: float) -> bytes:
         aiohttp.ClientSession(connector=Connector(links, ca), response_class=Response, timeout=timeout) as session,
         session.get(f"{url}/live", allow_redirects=False, **links[url].options),
     ):
-        return bytes(found[-1])
+        return ssl.cert_time_to_seconds(found[-1]["notAfter"])

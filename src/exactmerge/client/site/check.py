@@ -16,7 +16,7 @@ from exactmerge.client.http.addresses import Urls, parse_urls
 from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
-from exactmerge.client.http.trial import TRIAL_BYTES, certificate_of, try_upload
+from exactmerge.client.http.trial import TRIAL_BYTES, certificate_end, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
 from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.notes import objection_to_plain
@@ -41,25 +41,26 @@ PATIENCE_S = 3.0
 
 
 class Finding(Struct, frozen=True):
-    check: Literal["link", "certificate", "token", "download", "upload", "time", "disk", "adapter"]
+    check: Literal[
+        "link", "certificate", "token", "download", "upload", "time", "disk", "adapter",
+        "records", "gpu", "tokens", "training",
+    ]  # fmt: skip
     state: Literal["ok", "warning", "failed"]
     message: str
 
 
 def _certificate(url: str, ca: str | None) -> Finding:
     """For an address whose certificate the client has just accepted."""
-    from cryptography import x509
-
     parts = urlsplit(url)
     if parts.scheme == "http":
         if parts.hostname in ("127.0.0.1", "::1", "localhost"):
             return Finding("certificate", "ok", f"{url} is on this machine and needs none")
         return Finding("certificate", "failed", f"{url} is not encrypted; ask the admin for the https:// address")
     try:
-        der = Client.run(certificate_of(url, ca, PATIENCE_S))
+        end = Client.run(certificate_end(url, ca, PATIENCE_S))
     except (OSError, aiohttp.ClientError) as error:
         return Finding("certificate", "warning", f"{url} is trusted, but its expiry could not be read: {error}")
-    days = (x509.load_der_x509_certificate(der).not_valid_after_utc.timestamp() - time.time()) // 86400
+    days = (end - time.time()) // 86400
     text = f"{url} is trusted by {ca or 'this system'} and valid for {days:.0f} more days"
     return Finding("certificate", "ok", text) if days > RENEW_DAYS else Finding("certificate", "warning", text)
 

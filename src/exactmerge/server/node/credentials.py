@@ -3,8 +3,7 @@
 import asyncio
 import logging
 from pathlib import Path
-
-from cryptography import x509
+from typing import TYPE_CHECKING
 
 from exactmerge.errors import Refused
 from exactmerge.server import host
@@ -12,12 +11,17 @@ from exactmerge.server.host import Credentials, Threads
 from exactmerge.server.node.config import NodeConfig, SiteTls
 from exactmerge.wire.pumps import Pumps
 
+if TYPE_CHECKING:
+    from cryptography import x509
+
 REREAD_S = 1.0
 
 log = logging.getLogger(__name__)
 
 
-def _chain(path: Path) -> list[x509.Certificate]:
+def _chain(path: Path) -> list["x509.Certificate"]:
+    from cryptography import x509  # A node without TLS, as in `simulate`, runs without the extra.
+
     try:
         return x509.load_pem_x509_certificates(path.read_bytes())
     except OSError as error:

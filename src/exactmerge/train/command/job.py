@@ -27,7 +27,6 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.charges import Standing
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
-from exactmerge.formats.presence import Trouble
 from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked_epsilon
 from exactmerge.train.command import locks, recoverable_refusals, shifts, steps
 from exactmerge.train.command.course import Course, weight
@@ -36,7 +35,7 @@ from exactmerge.train.command.recoverable_refusals import Limits, Mendable, Paid
 from exactmerge.train.command.stopping import Stop, Terminated
 from exactmerge.train.command.tally import Tally
 from exactmerge.train.data.records import Record
-from exactmerge.train.data.source import Source
+from exactmerge.train.data.source import Source, blaming_records
 from exactmerge.train.data.tokens import Piece
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
@@ -63,12 +62,17 @@ def run_job(
 ) -> None:
     names = [locks.TRAINER] if options.hours else [locks.COMMAND, locks.TRAINER]
     stop, tell = Stop(), recoverable_refusals.tell if own_group().leads else lambda *_: None
+
+    def job() -> None:
+        while Job(site, options, source, held_out, report, stop, tally).run() and options.stay:
+            _await_programme(site)
+
     with stop.on_sigterm(), _held(*(locks.alone_in(site.workspace.folder, name) for name in names)):
         site.transport.presence.say("starting")
         # The end of a day may have come before every process had heard the last answer.
         tally.rounds, tally.counted = own_group().lead("tally", lambda: (tally.rounds, tally.counted))
         try:
-            while not _ran_to_its_end(site, lambda: Job(site, options, source, held_out, report, stop, tally).run()):
+            while not _ran_to_its_end(site, job):
                 if options.has_had(tally.rounds):
                     tally.check(site.latest)
                     break
@@ -77,7 +81,7 @@ def run_job(
             tell(site, "stopped")
             raise
         except Exception as error:
-            tell(site, "stopped", _to_tell(error, options))
+            tell(site, "stopped", options.to_tell(error))
             raise
         tell(site, "finished")
 
@@ -93,11 +97,13 @@ def _ran_to_its_end(site: Site, job: Callable[[], None]) -> bool:
     return True
 
 
-def _to_tell(error: Exception, options: Options) -> Trouble:
-    """Even the kind of an error can depend on one record, as when a long one takes too much memory."""
-    if options.epsilon:
-        return "private"
-    return error.trouble if isinstance(error, Mendable) else "failed"
+def _await_programme(site: Site) -> None:
+    """Without the model, until the admin reopens the programme. A take-over ends it as it does a job."""
+    gc.collect()
+    torch.cuda.empty_cache()
+    log.info("the programme has ended; waiting for the next")
+    site.transport.presence.say("waiting")
+    own_group().lead("programme", lambda: recoverable_refusals.watch(site, lambda latest: not latest.ended))
 
 
 @contextlib.contextmanager
@@ -168,7 +174,8 @@ class Job:
         if options.gradient_checkpointing:
             recompute_activations(self._learner.live.model)
 
-    def run(self) -> None:
+    def run(self) -> bool:
+        """True if it stopped because the programme has ended."""
         rounds: list[Round] = []
         self._outlast(lambda: self._adjust(self._admins))
         with self._budget_held():
@@ -179,6 +186,7 @@ class Job:
         if not self._learner.has_ended:
             counted = self._earlier.counted + sum(round.counted for round in rounds)
             Tally(self._earlier.rounds + len(rounds), counted).check(self._latest)
+        return self._learner.has_ended
 
     def _take_part(self, rounds: list[Round]) -> None:
         options, round = self._options, None
@@ -242,7 +250,7 @@ class Job:
         self._failures += 1
         retry_s = recoverable_refusals.retry_s(self._failures)
         log.warning("%s. Waiting for the admin's change, or for %s", refusal, time_text(retry_s))
-        self._site.transport.presence.say("blocked", _to_tell(refusal, options))
+        self._site.transport.presence.say("blocked", options.to_tell(refusal))
 
         def is_over(latest: Latest) -> bool:
             if latest.ended or options.is_over(latest):
@@ -323,7 +331,7 @@ class Job:
         if cut != self._cut_for:
             own = self._follow({}, slips.append)
             is_own = (own.length, own.completions_only) == (settings.length, settings.completions_only)
-            with contextlib.nullcontext() if is_own else mendable("bad_setting"):
+            with blaming_records() if is_own else mendable("unsuited_records"):
                 self._tokenize(cut)
         learner.carrier.recipe = digest(encode([self._records_digest, settings]))
 

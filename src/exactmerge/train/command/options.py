@@ -17,9 +17,11 @@ from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.presence import Trouble
 from exactmerge.formats.review import asked_epsilon, plain
 from exactmerge.train.command.hours import Hours
 from exactmerge.train.command.recoverable_refusals import Mendable
+from exactmerge.train.data.source import BadRecords
 
 log = logging.getLogger(__name__)
 
@@ -52,10 +54,23 @@ class Options:
     budget: Path | None
     new_records: bool
     metrics: Sequence[str] | None = None  # of the held-out records
+    # Spares the site's staff a start for each programme. Off, so that a script can tell the end. Turn it on in a
+    # service. See journal/site-kits.md.
+    stay: bool = False
 
     def __post_init__(self) -> None:
         if (self.epsilon or self.delta or self.budget) and not (self.epsilon and self.delta and self.rounds):
             raise Refused("private training needs --epsilon, --delta and --rounds, over which the budget is spread")
+        if self.stay and self.until:
+            raise Refused("--until names a round of one programme, so it cannot go with --stay; give --rounds")
+
+    def to_tell(self, error: Exception) -> Trouble:
+        """Even the kind of an error can depend on one record, as when a long one takes too much memory."""
+        if self.epsilon:
+            return "private"
+        if isinstance(error, BadRecords):
+            return "bad_records"
+        return error.trouble if isinstance(error, Mendable) else "failed"
 
     def has_had(self, rounds: int) -> bool:
         """Whether so many are all that it was to take part in. A private site's are counted in its budget."""

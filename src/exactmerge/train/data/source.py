@@ -3,8 +3,8 @@
 import hashlib
 import logging
 import os
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from exactmerge.client.site.push.basis import Basis, Withdrawn
@@ -14,6 +14,18 @@ from exactmerge.train.data.records import FILE_BYTES, Labelled, Record, read_rec
 log = logging.getLogger(__name__)
 
 HASH_BYTES = 8
+
+
+class BadRecords(Refused):
+    """Only the site can mend it. The admin hears that much, and nothing of the message."""
+
+
+@contextmanager
+def blaming_records() -> Iterator[None]:
+    try:
+        yield
+    except Refused as refusal:
+        raise BadRecords(str(refusal), refusal.code) from refusal
 
 
 class Source:
@@ -91,6 +103,7 @@ class Source:
 
         return check
 
+    @blaming_records()
     def _read(self, known: bytes) -> tuple[list[Record], bool]:
         """True if an unreadable last line is left out. That takes the `known` records before it, or the file is cut."""
         try:
