@@ -531,7 +531,7 @@ def test_a_best_that_shares_no_site_with_an_older_rival_is_called_doubtful_until
     programme.score(0, y=4.9)
     programme.toy.round()
     assert programme.score(1, x=1.0).best == 1
-    (doubt,) = doubts_of(programme)
+    doubt, _of_too_few_sites = doubts_of(programme)
     assert doubt.startswith("Version 1 shares no site with the older version 0")
     programme.score(0, x=1.5, y=4.9), programme.score(1, x=1.0, y=4.0)
     assert doubts_of(programme) == ()
@@ -664,3 +664,13 @@ def test_no_models_status_waits_for_that_of_another(monkeypatch):
     monkeypatch.setattr(cluster, "prepare_status", prepare_status)
     services = SimpleNamespace(reporter=SimpleNamespace(read=read), view=SimpleNamespace(models=["z", "deleted", "a"]))
     assert asyncio.run(cluster.status_of_models(services)) == ["a", "z"]
+
+
+def test_a_best_that_few_of_the_sites_have_scored_is_called_doubtful():
+    programme = Programme()
+    programme.toy.round()
+    programme.score(0, x=2.0), programme.score(1, x=1.0)
+    (doubt,) = doubts_of(programme)
+    assert doubt.startswith("Only 1 of 3 sites scored version 1")
+    programme.score(0, x=2.0, y=2.0), programme.score(1, x=1.0, y=1.0)
+    assert doubts_of(programme) == ()

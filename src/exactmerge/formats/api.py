@@ -203,6 +203,7 @@ class Latest(Struct, frozen=True):
     ended: bool = False  # this version is the programme's last, so the round after it is not `open`
     best: int | None = None  # by the model's policy. Without `ranked`, the last seconds' scores may not count yet.
     uncompared: tuple[int, ...] = ()  # newer ones that too few of its sites have scored
+    best_by: str = ""  # the name of the metric by which the policy chooses the best
     score_turn: int | None = None  # for the query of a score that is sent now
     asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
     why_private: str = ""  # in words, if the calling site may send no score of its own records

@@ -15,6 +15,7 @@ from exactmerge.formats.text import as_cell
 HELD: Literal["held"] = "held"
 BEST: Literal["best"] = "best"
 OPEN_REQUESTS = 16  # of one model
+FEWEST_VERSIONS, MOST_VERSIONS = 4, 500  # that one report may cover, by the number of sites
 CSV_HEADINGS = "version,manifest,state,site,metric,value,examples\n"
 
 Which = Annotated[int, Meta(ge=0, le=1 << 53)] | Literal["held", "best"]

@@ -20,6 +20,7 @@ from exactmerge.train import metrics
 from exactmerge.train.command import recoverable_refusals
 from exactmerge.train.command.options import for_scoring
 from exactmerge.train.data.source import Source
+from exactmerge.train.metrics import Metric
 from exactmerge.train.model.loading import Load, load_tokenizer
 from exactmerge.train.patience import patiently
 
@@ -31,6 +32,11 @@ class Recipe(NamedTuple):
     settings: Mapping[str, Any]  # those that the site gave itself
     sends: bool
     public_records: bool
+
+    def chosen(self, latest: Latest | None) -> dict[str, Metric]:
+        """Under the admin's settings and with the policy's metric, where there is a cluster to ask."""
+        options = for_scoring(self.settings, latest.settings if latest else {})
+        return metrics.with_policy(metrics.named(self.metrics, **options), latest.best_by if latest else "", **options)
 
 
 class Answered(Document, frozen=True):
@@ -84,6 +90,7 @@ class Evaluator:
         metrics.named(recipe.metrics)  # A wrong name is refused before any download.
         name = digest(ascii((source.path.absolute(), recipe)).encode())[:16]
         self._answered = site.workspace.scoring.folder / f".answered-{name}.json"
+        self._failed = set[ScoreRequest]()
 
     def once(self, version: int | str | None) -> None:
         latest = self._site.latest()
@@ -93,8 +100,25 @@ class Evaluator:
         """A restart repeats nothing that the cluster is known to have."""
         recoverable_refusals.following(self._site, self._follow_one_model)
 
+    def open_requests(self, latest: Latest) -> set[ScoreRequest]:
+        return set(latest.asked) - self._failed - self._kept().as_of(latest).requests if latest.asked else set()
+
+    def answer_requests(self) -> None:
+        """For `train`, which scores the other versions itself, and must go on whatever becomes of a request."""
+        while requests := self.open_requests(latest := patiently(self._site.latest)):
+            request, answered = max(requests, key=lambda each: each.version), self._kept().as_of(latest)
+            try:
+                self._score(request.version, latest, _until_settled)
+                self._keep(replace(answered, requests=answered.requests.intersection(latest.asked) | {request}))
+            except (ExactMergeError, OSError, torch.OutOfMemoryError) as error:
+                log.warning("version %d gets no score: %s", request.version, str(error))
+                self._failed.add(request)
+
+    def _kept(self) -> Answered:
+        return files.read_document(self._answered, Answered) or Answered()
+
     def _follow_one_model(self) -> None:
-        site, answered = self._site, files.read_document(self._answered, Answered) or Answered()
+        site, answered = self._site, self._kept()
         done = answered.requests
         refused = set[ScoreRequest]()  # A version whose request was withdrawn may yet be published.
         while True:
@@ -153,7 +177,7 @@ class Evaluator:
         if recipe.sends and not recipe.public_records:
             site.check_may_score(latest)
         source.take(source.changed())
-        chosen = metrics.named(recipe.metrics, **for_scoring(recipe.settings, latest.settings))
+        chosen = recipe.chosen(latest)
         with files.locked(site.workspace.folder / ".evaluate.lock"):  # Another's pull would replace the weights.
             start = call(lambda: site.pull(0, version=version))
             found = metrics.score(self._load(start.base), load_tokenizer(start.base), source.records, chosen)

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import importlib.util
 import inspect
+import logging
 import math
 import sys
 from collections import Counter
@@ -21,6 +22,8 @@ from exactmerge.train.data.labels import is_classifier
 from exactmerge.train.data.records import Labelled, Record
 from exactmerge.train.data.tokens import question_of
 from exactmerge.train.group import Group
+
+log = logging.getLogger(__name__)
 
 Value = float | Mapping[str, float]  # One function may give several figures, by name.
 Metric = Callable[[Any, Any, Sequence[Record]], Value]
@@ -177,6 +180,22 @@ def named(
             raise Refused(f"two metrics have the name {quote(name)}; rename one of the functions")
         chosen[name] = _from_file(Path(file).expanduser().absolute(), name) if file else own[name]
     return chosen
+
+
+def with_policy(chosen: Mapping[str, Metric], name: str, **options: Any) -> dict[str, Metric]:
+    """Adds the metric by which the admin ranks versions, if it is one of ours. A classifier has its two anyway."""
+    if name in chosen or name not in ("loss", "exact_match"):
+        return dict(chosen)
+    metric = named([name], **options)[name]
+
+    def if_it_fits(model: Any, tokenizer: Any, records: Sequence[Record]) -> Value:
+        try:
+            return metric(model, tokenizer, records)
+        except Refused as refusal:  # The admin's choice must not stop the site.
+            log.warning("the admin ranks versions by %s, which this site cannot measure: %s", name, refusal)
+            return {}
+
+    return {**chosen, name: if_it_fits}
 
 
 @functools.cache

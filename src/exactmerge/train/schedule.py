@@ -14,7 +14,7 @@ from exactmerge.client.http.versions import wait_for_version
 from exactmerge.client.site.history import SEAL_LOST
 from exactmerge.client.site.timing import SPARE_S
 from exactmerge.client.units import time_text
-from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.presence import Activity, Trouble
 from exactmerge.formats.review import asked_epsilon
@@ -25,6 +25,7 @@ from exactmerge.train.member import Arrival, Member
 from exactmerge.train.model import incoming
 from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
+from exactmerge.train.scorer import ASKED
 from exactmerge.train.upload import last_pushed
 
 log = logging.getLogger(__name__)
@@ -213,6 +214,11 @@ class Schedule:
         while True:
             latest = patiently(self._site.latest)
             incoming.check_model(latest.model_id, self._learner.held.stamp)
+            self._learner.scorer.best_by = latest.best_by
+            if self._learner.scorer.has_requests(latest):
+                if in_turn:
+                    raise Refused("the admin asks for scores", ASKED)
+                return None
             if latest.ended:
                 return latest
             if not latest.open or latest.version + 1 != left_out:
@@ -248,6 +254,7 @@ class Schedule:
         def is_news(now: Latest) -> bool:
             return (
                 (now.drawn, now.paused, now.sealed) != (latest.drawn, latest.paused, latest.sealed)
+                or now.asked != latest.asked
                 or now.ended
                 or now.manifest != latest.manifest
             )

@@ -13,11 +13,15 @@ from exactmerge.client.site.site import Site
 from exactmerge.client.threads import Threads
 from exactmerge.client.units import whole_number
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.formats.api import Latest
 from exactmerge.train.metrics import Value, figures_of
 
 log = logging.getLogger(__name__)
 
 Evaluate = Callable[[Any], Value | tuple[Value, int]]  # of the model; the number is how many examples it scored
+
+
+ASKED = "asked"  # the code of the error that leaves the rounds, so that `train` can score other versions
 
 
 class Measured(NamedTuple):
@@ -31,6 +35,8 @@ class Scorer:
         self.evaluate, self.examples = evaluate, 1
         self.may_file = False  # Only a push shows whether a round was trained privately.
         self.files_at_once = False  # for a trainer that knows beforehand that no round is
+        self.best_by = ""  # the policy's metric, as the first process last heard of it
+        self.has_requests: Callable[[Latest], bool] = lambda _: False  # for which the rounds are to be left
         self._last: Measured | None = None
         self._site, self._unsent = site, list[Measured]()
         self._sender = Threads(1, "exactmerge-score")

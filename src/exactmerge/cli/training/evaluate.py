@@ -1,14 +1,16 @@
 """`exactmerge evaluate`: score versions on a local file, and send only the figures."""
 
 import argparse
+import contextlib
 import json
 from pathlib import Path
 from typing import Any
 
-from exactmerge.cli.common import Commands, add_command, names, open_site, which_version
+from exactmerge.cli.common import Commands, add_command, names, open_admin, open_site, which_version
 from exactmerge.cli.site import BASE_HELP, PUBLIC_HELP
 from exactmerge.cli.training.train import above, add_reading
 from exactmerge.cli.training.with_torch import METRIC_HELP, needing_torch, telling_progress
+from exactmerge.errors import Refused
 
 
 def register(commands: Commands) -> None:
@@ -22,6 +24,8 @@ def register(commands: Commands) -> None:
     which(
         "--follow", action="store_true", help="score each new version, and any that the admin asks for, until the end"
     )
+    which("--export", type=Path, metavar="FOLDER", help="score this export, without a cluster; --lora's needs --base")
+    add("--model", help="as an admin: score a version of this model on a central test set, and send nothing")
     add_reading(add)
     add("--dir", type=Path, default=Path("work"), help="this site's folder, which `train` may be using (default: work)")
     add("--base", metavar="FOLDER", help=BASE_HELP)
@@ -41,17 +45,32 @@ def run(args: argparse.Namespace) -> None:
     def report(result: dict[str, Any]) -> None:
         figures = ", ".join(f"{name} {value:.4f}" for name, value in result["metrics"].items())
         outcome = "sent" if result["sent"] else "not sent"
-        text = f"version {result['version']}: {figures} on {result['examples']:,} records, {outcome}"
+        which = result["export"] if "export" in result else f"version {result['version']}"
+        text = f"{which}: {figures} on {result['examples']:,} records, {outcome}"
         print(json.dumps(result) if args.json else text, flush=True)
 
+    if args.model and (args.export or args.follow):
+        raise Refused("--model scores one version for the admin, and takes neither --export nor --follow")
     source = Source(args.file, args.field, args.ignore, args.lines)
     source.take(source.changed())  # A mistake in the file is told before the slow imports.
     own = {name: getattr(args, name) for name in ("batch_size", "length", "completions_only")}
-    with open_site(args, args.dir) as site, telling_progress(), needing_torch():
-        from exactmerge.train.evaluator import Evaluator, Recipe
-        from exactmerge.train.model.loading import language_loader
+    with contextlib.ExitStack() as stack:
+        site = None if args.model or args.export else stack.enter_context(open_site(args, args.dir))
+        admin = stack.enter_context(open_admin(args)) if args.model else None
+        with telling_progress(), needing_torch():
+            from exactmerge.train import central_test
+            from exactmerge.train.evaluator import Evaluator, Recipe
+            from exactmerge.train.model.loading import language_loader
 
-        site.base, given = args.base, {name: value for name, value in own.items() if value is not None}
-        recipe = Recipe(args.metrics or ["loss"], given, args.send, args.public_records)
-        evaluator = Evaluator(site, source, recipe, language_loader(args.device, args.dtype, args.quantize), report)
-        evaluator.follow() if args.follow else evaluator.once(args.version)
+            given = {name: value for name, value in own.items() if value is not None}
+            recipe = Recipe(args.metrics or ["loss"], given, args.send, args.public_records)
+            load = language_loader(args.device, args.dtype, args.quantize)
+            told = {"examples": len(source.records), "sent": False}
+            if site:
+                site.base, evaluator = args.base, Evaluator(site, source, recipe, load, report)
+                evaluator.follow() if args.follow else evaluator.once(args.version)
+            elif admin:
+                report(central_test.of_version(admin, args.model, args.version, args.dir, source, recipe, load) | told)
+            else:
+                found = central_test.of_export(args.export, args.base, source, recipe.chosen(None), load)
+                report({"export": str(args.export), "metrics": found} | told)

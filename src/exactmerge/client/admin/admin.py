@@ -16,6 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from exactmerge import limits
+from exactmerge.client.admin import history
 from exactmerge.client.admin.changing import change, enrol_all
 from exactmerge.client.admin.erasing import Erasing
 from exactmerge.client.admin.exported import Exported
@@ -27,9 +28,10 @@ from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.manifest import Manifest
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, SettingChanges, Settings
-from exactmerge.formats.scores import BEST, HELD
+from exactmerge.formats.scores import BEST, FEWEST_VERSIONS, HELD, VersionScores
 
 log = logging.getLogger(__name__)
 
@@ -501,7 +503,17 @@ class Admin(Erasing, Scores):
         """
         from exactmerge.client.admin.exporting import export
 
-        return export(self, model, out, lambda: self._to_export(model, version, held), dtype, adapter, lora)
+        find = functools.partial(self._to_export, model, version, held)
+        return export(self, model, out, find, dtype, adapter, lora, self._history)
+
+    def _history(self, merged: Manifest) -> str:
+        status, scores = self.model_status(merged.model), list[VersionScores]()
+        rounds = history.rounds_in(merged.version if merged.restores is None else merged.restores, status.rollbacks)
+        shown = history.shown_of(rounds)
+        for at in range(0, len(shown), FEWEST_VERSIONS):
+            with contextlib.suppress(ExactMergeError):  # Lost scores must not cost the weights.
+                scores += self.score_report(merged.model, versions=shown[at : at + FEWEST_VERSIONS]).versions
+        return history.history_text(status, rounds, scores)
 
     def _to_export(self, model: str, version: int | str | None, held: bool) -> tuple[int, str | None]:
         """The version's number, and its manifest where that is known."""

@@ -23,7 +23,9 @@ Fp8Dequantize._dequantize_one = in_whole_blocks
 """
 
 
-def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWriter | None, has_stops: bool) -> str:
+def model_card(
+    layout: Layout, version: Version, merged: Manifest, history: str, lora: LoraWriter | None, has_stops: bool
+) -> str:
     """`merged` is the version whose round made these weights, which after a rollback is an earlier one."""
     manifest, base = version.manifest, f"`{layout.source}`" if layout.source else "not recorded"
     # The hub refuses a card whose `base_model` is not one of its own.
@@ -46,7 +48,7 @@ def model_card(layout: Layout, version: Version, merged: Manifest, lora: LoraWri
         *(f"# {manifest.model}", "", "Trained by a federation, and merged by exactmerge.", ""),
         *("| | |", "|---|---|", *(f"| {name} | {value} |" for name, value in rows.items())),
     ]
-    return "\n".join(lines) + "\n" + (_loading(layout, has_stops) if lora and layout.model_class else "")
+    return "\n".join(lines) + "\n" + history + (_loading(layout, has_stops) if lora and layout.model_class else "")
 
 
 def _loading(layout: Layout, has_stops: bool) -> str:
@@ -56,6 +58,8 @@ def _loading(layout: Layout, has_stops: bool) -> str:
     # The base's own may lack the token that ends a turn.
     stops = f'model.generation_config = GenerationConfig.from_pretrained(f"{{ADAPTER}}/{CONFIGS}")\n' * has_stops
     return f"""
+## Loading
+
 With `BASE` the original base and `ADAPTER` this folder, whose `{CONFIGS}/` has the config and the tokenizer:
 
 ```python

@@ -113,8 +113,9 @@ def export(
     dtype: object,
     adapter: bool,
     lora: int | None,
+    history: Callable[[Manifest], str] = lambda _: "",
 ) -> Exported:
-    """`find` gives the version's number, and its manifest where that is known."""
+    """`find` gives the version's number, and its manifest where that is known. `history` is for the model card."""
     is_site = named_in(client.transport.credential.token) is not None
     rank = None if lora is None else whole_number(lora, "the rank that --lora (lora) takes", 1, MOST_RANK)
     if rank and adapter:
@@ -127,6 +128,7 @@ def export(
         origin = client.run(get_origin(client.transport, wanted.manifest))
         first = client.run(get_version(client.transport, model, 0))
         merged = client.run(last_merged(client.transport, wanted))
+        told = "" if is_site else history(merged)
         exact = client.run(get_exact(client.transport, wanted))
         writer = LoraWriter(origin.layout, rank, code) if rank else None
         job: Export | LoraExport
@@ -140,7 +142,8 @@ def export(
             if generates := origin.layout.task_type == "CAUSAL_LM":
                 add_missing_stops(configs)
             has_stops = generates and (configs / "generation_config.json").exists()
-            (draft / CARD).write_text(model_card(origin.layout, wanted, merged, writer, has_stops), encoding="utf-8")
+            card = model_card(origin.layout, wanted, merged, told, writer, has_stops)
+            (draft / CARD).write_text(card, encoding="utf-8")
     return Exported(number, wanted.digest, folder, writer.left_out if writer else None)
 
 

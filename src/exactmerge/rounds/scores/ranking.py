@@ -244,6 +244,11 @@ def standing_by(model: Model, sheets: Sequence[Sheet], known: Comparisons) -> St
             f"Version {best} shares no site with the older {which}, so the choice of sites may have decided; "
             "ask with `scores request`."
         )
+    if 2 * len(own) < (training := min(len(model.joined), model.policy.sample or len(model.joined))):
+        doubts.append(
+            f"Only {len(own)} of {training} sites scored version {best} by {goal.metric}. "
+            "Each site needs `train --held-out`, and `--metric` for a function of your own."
+        )
     return Standing(**asdict(found), doubts=tuple(doubts))
 
 

@@ -51,11 +51,12 @@ def load_tokenizer(folder: Path) -> Any:
 class LanguageLoader:
     """It is made before the model is known, and must then be told what it may not quantize."""
 
-    load: Callable[[Path, Sequence[str]], Any]
+    load: Callable[[Path, Path, Sequence[str]], Any]
     extras: Sequence[str] = ()
 
-    def __call__(self, folder: Path) -> Any:
-        return self.load(folder, self.extras)
+    def __call__(self, folder: Path, configs: Path | None = None) -> Any:
+        """`configs` is the folder of an adapter's own config, which may give the base another head."""
+        return self.load(folder, configs or folder, self.extras)
 
 
 def loader_for(layout: Layout, given: Load | None) -> Load:
@@ -72,7 +73,7 @@ def default_loader(layout: Layout) -> Load:
     return lambda folder: without_code(kind, folder, use_kernels=are_kernels_wanted(), **config_options(kind, folder))
 
 
-def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> Load:
+def language_loader(device_name: str | None, dtype_name: str | None, quantize: str | None) -> LanguageLoader:
     """For `exactmerge train`."""
     several = own_group().size > 1  # This also chooses the process's GPU.
     try:
@@ -86,12 +87,13 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
     if quantize:
         from exactmerge.train.model.quantizing import quantization
 
-    def load(folder: Path, extras: Sequence[str]) -> Any:
-        config = without_code(transformers.AutoConfig, folder)
+    def load(folder: Path, configs: Path, extras: Sequence[str]) -> Any:
+        config = without_code(transformers.AutoConfig, configs)
         kind = _auto_class(config)
         if quantize:
             options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
-        model = without_code(kind, folder, **options)
+        own = {} if configs == folder else {"config": config, "ignore_mismatched_sizes": True}
+        model = without_code(kind, folder, **options, **own)
         if not is_classifier(config) and _attends_both_ways(model.config):
             raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; {OTHER_WAYS}")
         return model

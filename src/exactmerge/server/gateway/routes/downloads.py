@@ -15,6 +15,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.pack import Buffer, digest
+from exactmerge.formats.scores import Goal
 from exactmerge.rounds import rules, sampling, settings
 from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.identity import erasure
@@ -143,6 +144,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         ended=model.has_ended,
         best=ranked.best,
         uncompared=ranking.uncompared(ranked),
+        best_by=Goal.of(model.policy.best or "").metric,
         score_turn=filing.turn(services.view, model),
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",

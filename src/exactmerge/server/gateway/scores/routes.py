@@ -12,6 +12,8 @@ from exactmerge.formats.names import SiteName, check_site_name
 from exactmerge.formats.scores import (
     BEST,
     CSV_HEADINGS,
+    FEWEST_VERSIONS,
+    MOST_VERSIONS,
     GoalText,
     NewRequest,
     NewScore,
@@ -35,7 +37,6 @@ from exactmerge.server.gateway.scores.reading import read_own_sheets, read_sheet
 
 REQUESTS = "requests/"
 ROWS_AT_ONCE = 65_000  # that one answer is made from, if every site scored each version
-FEWEST_VERSIONS, MOST_VERSIONS = 4, 500
 
 routes = Routes()
 

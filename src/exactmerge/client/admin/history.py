@@ -1,0 +1,50 @@
+"""A model card's history: the rounds that made a version, their scores, and the recipe. It names no site."""
+
+import json
+from collections.abc import Mapping, Sequence
+
+from exactmerge.formats.api import ModelStatus
+from exactmerge.formats.scores import VersionScores
+
+MOST_ROWS = 20
+
+
+def rounds_in(version: int, rollbacks: Mapping[int, int]) -> list[int]:
+    """The rounds whose updates a version's weights hold, from the first on."""
+    rounds = []
+    while version > 0:
+        rounds += [] if version in rollbacks else [version]
+        version = rollbacks.get(version, version - 1)
+    return rounds[::-1]
+
+
+def shown_of(rounds: Sequence[int]) -> list[int]:
+    """Version 0, and evenly spaced rounds up to the last."""
+    return [0, *rounds[:: -max(1, -(-len(rounds) // MOST_ROWS))][::-1]]
+
+
+def history_text(status: ModelStatus, rounds: Sequence[int], scores: Sequence[VersionScores]) -> str:
+    trained, scored = {each.round: each for each in status.metrics}, {each.version: each.means for each in scores}
+    rows = []
+    for number in shown_of(rounds):
+        row = {"Round": str(number)}
+        if each := trained.get(number):
+            row |= {"Sites": str(each.sites), "Examples": f"{each.examples:,}"}
+            row |= {f"Training {name}": f"{mean:.4g}" for name, mean in each.means.items() if name == "loss"}
+        rows.append(row | {f"Held-out {name}": f"{mean:.4g}" for name, mean in scored.get(number, {}).items()})
+    headings = list(dict.fromkeys(name for row in rows[::-1] for name in row))
+    table = [headings, ["---"] * len(headings), *([row.get(name, "") for name in headings] for row in rows)]
+    lines = ["", "## History", "", f"Rounds in these weights: {len(rounds)}. Sites enrolled: {status.sites}."]
+    if len(headings) > 1:
+        lines += ["Each figure is a mean of what the sites sent, weighted by their examples.", ""]
+        lines += [f"| {' | '.join(cells)} |" for cells in table]
+    if settings := status.policy.settings:
+        lines += [
+            "",
+            "## Recipe",
+            "",
+            "The admin had these settings at the export. A site may have its own.",
+            "",
+        ]
+        lines += [f"    {name} = {json.dumps(value, ensure_ascii=False)}" for name, value in sorted(settings.items())]
+    return "\n".join(lines) + "\n"

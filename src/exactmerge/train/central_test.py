@@ -1,0 +1,60 @@
+"""Scores an export, or a version that an admin exports for the purpose, on records that belong to no site."""
+
+import tempfile
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from peft import PeftModel
+
+from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG
+from exactmerge.client import files
+from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.lora import CONFIGS
+from exactmerge.client.site.pull.folding import ADAPTER, BASE
+from exactmerge.errors import Refused
+from exactmerge.train import metrics
+from exactmerge.train.data.source import Source
+from exactmerge.train.evaluator import Recipe
+from exactmerge.train.model.loading import LanguageLoader, load_tokenizer
+
+
+def of_export(
+    folder: Path, base: str | None, source: Source, chosen: Mapping[str, metrics.Metric], load: LanguageLoader
+) -> dict[str, float]:
+    """A whole model, the pair that `--adapter` writes, or the adapter that `--lora` writes for the original `base`."""
+    folder = folder.expanduser()
+    if (folder / ADAPTER_CONFIG).is_file():
+        if base is None or not (weights := Path(base).expanduser()).is_dir():
+            raise Refused(f"{folder} is an adapter for the original base; name that base's folder with --base")
+        configs, adapter = folder / CONFIGS if (folder / CONFIGS).is_dir() else weights, folder
+    elif (folder / ADAPTER / ADAPTER_CONFIG).is_file():
+        configs, weights, adapter = folder / BASE, folder / BASE, folder / ADAPTER
+    elif (folder / "config.json").is_file():
+        configs, weights, adapter = folder, folder, None
+    else:
+        raise Refused(f"{folder} is no export: it has neither a config.json nor an adapter")
+    model = load(weights, configs)
+    if adapter:
+        model = PeftModel.from_pretrained(model, adapter, torch_device=str(model.device))
+    return metrics.score(model, load_tokenizer(configs), source.records, chosen)
+
+
+def of_version(
+    admin: Admin,
+    model: str,
+    version: int | str | None,
+    room: Path,
+    source: Source,
+    recipe: Recipe,
+    load: LanguageLoader,
+) -> dict[str, Any]:
+    """The export lies in the folder `room` meanwhile, since the system's temporary folder may be in memory."""
+    chosen = recipe.chosen(admin.latest(model))
+    with files.disk_errors(room, "the export"):
+        room.mkdir(parents=True, exist_ok=True)
+        passing = tempfile.TemporaryDirectory(prefix="evaluate-", dir=room)
+    with passing as folder:
+        exported = admin.export(model, Path(folder) / "export", version)
+        found = of_export(exported.folder, None, source, chosen, load)
+    return {"version": exported.version, "metrics": found, "manifest": exported.manifest}
