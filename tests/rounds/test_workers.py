@@ -6,6 +6,7 @@ import os
 import pickle
 import resource
 import signal
+import time
 import tracemalloc
 from contextlib import closing
 from dataclasses import replace
@@ -14,22 +15,24 @@ from functools import partial
 import numpy as np
 import psutil
 import pytest
-from threadpoolctl import threadpool_limits
+from threadpoolctl import threadpool_info, threadpool_limits
 
 from exactmerge.arithmetic.head import starting_factors
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import BFLOAT16, Factors
-from exactmerge.codec.shard import bases_in, heads_in
-from exactmerge.flow.memory import deferring_bytes, finishing_bytes, merge_bytes, sum_bytes
+from exactmerge.client.tiles import head_of as head_of_rows
+from exactmerge.codec.deferring import baseline_of
+from exactmerge.codec.shard import bases_in, heads_in, spill_bases_in
+from exactmerge.flow.memory import deferring_bytes, finishing_bytes, merge_bytes, sent_bytes, sum_bytes
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.formats.manifest import KINDS, Piece
+from exactmerge.formats.manifest import KINDS, Against, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
 from exactmerge.server import workers as module
 from exactmerge.server.merger import deferring
 from exactmerge.server.merger.packing import Parent
-from exactmerge.server.merger.results import Earlier, first_version, fold, make
-from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD
+from exactmerge.server.merger.results import Earlier, RecordedHead, first_version, fold, make
+from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, give_memory_back, tune_worker
 from exactmerge.server.workers import Workers
 from tests.arithmetic.test_counts import counted
 from tests.drivers.programs import wait_until
@@ -64,7 +67,7 @@ def with_its_process(work):
     return work(), os.getpid()
 
 
-def signal_if_a_worker(node, number):
+def signal_if_a_worker(node, number, *_):
     if os.getpid() != node:
         os.kill(os.getpid(), number)
     return os.getpid()
@@ -135,11 +138,10 @@ def test_a_worker_makes_the_same_result_as_a_thread(workers, shape):
     assert "patch" in there.result.update
 
 
-def stacked(earlier, sites):
-    head = head_of(earlier)
-    random, total = np.random.default_rng(0), Accumulator(head, 1)
+def stacked(head, sites, tiles=None, move=1e-3):
+    random, total = np.random.default_rng(0), Accumulator(head, 1, tiles)
     for _ in range(sites):
-        b, a = (part + random.normal(0, 1e-3, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
+        b, a = (part + random.normal(0, move, part.shape).astype("f4") for part in starting_factors(head, 16, 2.0, 0))
         total.add(Factors(b, a, 2.0, 16), 1)
     total.close(sites)
     assert total.is_stacked
@@ -152,7 +154,7 @@ def test_a_shard_that_a_worker_defers_is_folded_from_the_sum_that_the_node_still
     shard, known = state.shard, deferring.baselines(state, {0: head_of(state)})
     first = first_version(shard, bases_in(state.original, shard)).result
     previous = deferring.Previous(shard, 1, state.parent, state.norms, first, first)
-    used, copied = stacked(state, sites), stacked(state, sites)
+    used, copied = stacked(head_of(state), sites), stacked(head_of(state), sites)
     work = partial(deferring.make, previous, copied, known, None, False)
     here = deferring.make(previous, used, known, None, False)
     there, process = workers.call(partial(with_its_process, work))
@@ -168,25 +170,103 @@ def test_a_shard_that_a_worker_defers_is_folded_from_the_sum_that_the_node_still
     assert one.residual == other.residual
 
 
+def test_a_worker_makes_a_head_and_its_tiles_as_threads_do_one_by_one(workers):
+    layout = layout_of((1024, 1024), 16, tile_weights=1 << 18)
+    original = np.random.default_rng(1).normal(0, 0.02, (1024, 1024)).astype(BFLOAT16)
+    first, given = first_version(layout.shards[0], []), []
+    (head,), piece = heads_in(first.parts[KINDS.index("head")], layout.shards[0]), Piece(1, "")
+    parent, norms = Parent(piece, piece, False), (float(np.linalg.norm(original.astype("f4"))),)
+    for shard in layout.shards:
+        rows = [(original[tile.slice], head_of_rows(head, tile), tile.number) for tile in shard.tiles]
+        known = [baseline_of(base, b"", None, own, BFLOAT16, number) for base, own, number in rows]
+        given.append((deferring.Previous(shard, 1, parent, norms, first.result, first.result), known))
+    used, copied = (stacked(head, 3, [tile.rows for tile in layout.tiles], 8e-3) for _ in range(2))
+    work = partial(deferring.make_part, given, copied, None)
+    there, process = workers.call(partial(with_its_process, work))
+    assert process != os.getpid()
+
+    of_all = [baseline for _, known in given for baseline in known]
+    made = deferring.make(given[0][0], used, of_all, None, False)
+    pieces = dict(zip(KINDS, made.parts, strict=True))
+    (following,), (basis,) = (
+        heads_in(pieces["head"], layout.shards[0]),
+        spill_bases_in(pieces["spill"], layout.shards[0]),
+    )
+    recorded = RecordedHead(following, Against(0, made.result.head_id), parent, basis)
+    here = [made, *(deferring.make(previous, used, known, recorded, False) for previous, known in given[1:])]
+    assert len(here) == 5
+    assert len(basis)
+    assert [each.result for each in there] == [each.result for each in here]
+    of_tiles = workers.call(partial(deferring.make_part, given[3:], copied, recorded))
+    assert [each.result for each in of_tiles] == [each.result for each in here[3:]]
+    assert len(parcel := pickle.dumps(work)) + peak_bytes(pickle.loads(parcel)) <= sent_bytes(layout.shards)
+
+
+def another_worker(workers):
+    assert wait_until(lambda: workers.call(os.getpid) != os.getpid(), 60)
+    return workers.call(os.getpid)
+
+
+@pytest.mark.parametrize("is_busy", [True, False])
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
-def test_the_caller_does_the_work_of_a_worker_that_dies_or_stalls(monkeypatch, caplog, number):
+def test_a_worker_that_dies_or_is_stopped_is_not_waited_for_and_is_replaced(workers, caplog, number, is_busy):
+    first = workers.call(os.getpid)
+    if not is_busy:
+        os.kill(first, number)
+    # An argument that the link cannot hold keeps the node sending.
+    assert workers.call(partial(signal_if_a_worker, os.getpid(), number, np.zeros(4 * MIB))) == os.getpid()
+    assert "has not answered" not in caplog.text
+    assert another_worker(workers) != first
+    assert not psutil.pid_exists(first)
+    assert caplog.text.count("is lost") == 1
+
+
+def sleep_if_a_worker(node):
+    time.sleep(600 * (os.getpid() != node))
+    return os.getpid()
+
+
+def test_a_worker_that_never_answers_is_given_up(workers, monkeypatch, caplog):
     monkeypatch.setattr(module, "SILENCE_S", 1)
+    assert workers.call(partial(sleep_if_a_worker, os.getpid())) == os.getpid()
+    assert "has not answered" in caplog.text
+
+
+def test_a_slow_worker_is_waited_for(workers):
+    assert workers.call(partial(with_its_process, partial(time.sleep, 3 * module.LOOK_S)))[1] != os.getpid()
+
+
+def test_a_replacement_is_tuned_like_a_fork_and_makes_the_same_result():
+    state = first_state(layout_of((520, 330), 16))
+    with closing(Workers(1, give_memory_back, tune_worker)) as workers:
+        workers.call(partial(signal_if_a_worker, os.getpid(), signal.SIGKILL))
+        replacement = another_worker(workers)
+        assert {pool["num_threads"] for pool in workers.call(threadpool_info)} == {1}
+        work = partial(make, state, summed(state))
+        assert workers.call(work).result == work().result
+        assert workers.call(os.getpid) == replacement
+    assert not psutil.pid_exists(replacement)
+
+
+def test_a_replacement_of_another_release_does_no_work_and_is_not_started_again_at_once(monkeypatch, caplog):
+    monkeypatch.setattr(module, "version", lambda _: "0.0.1")
     with closing(Workers(1)) as workers:
-        assert workers.call(partial(signal_if_a_worker, os.getpid(), number)) == os.getpid()
-        assert workers.call(os.getpid) == os.getpid()
-        assert caplog.text.count("is lost") == 1
+        workers.call(partial(signal_if_a_worker, os.getpid(), signal.SIGKILL))
+        assert wait_until(lambda: workers.call(os.getpid) != os.getpid() or caplog.text.count("is lost") == 2, 60)
+        assert {workers.call(os.getpid) for _ in range(100)} == {os.getpid()}
+        assert caplog.text.count("is lost") == 2
 
 
 def test_a_worker_whose_answer_finds_no_memory_is_ended(workers, monkeypatch):
     """Or it would wait for good to be heard, and keep all that it holds."""
 
-    def no_memory(_):
+    def no_memory(*_):
         raise MemoryError
 
     worker = psutil.Process(workers.call(os.getpid))
     monkeypatch.setattr(parcels, "receive", no_memory)
     assert workers.call(partial(bytes, 8 * MIB)) == bytes(8 * MIB)
-    assert wait_until(lambda: worker.status() == psutil.STATUS_ZOMBIE, 10)
+    assert wait_until(lambda: not worker.is_running() or worker.status() == psutil.STATUS_ZOMBIE, 10)
 
 
 def test_an_error_reaches_the_caller_and_the_worker_goes_on(workers):

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import pickle
 import time
 from itertools import product
 
@@ -10,6 +11,7 @@ import pytest
 from exactmerge import Admin
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.server.merger import deferring, fold_job
+from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.fold_job import FoldJob
 from exactmerge.server.merger.folder import Folder
 from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT, Folded
@@ -303,6 +305,41 @@ def in_random_trouble(cluster, count):
 @pytest.mark.parametrize("seed", range(2))
 def test_rounds_with_no_pause_stay_exact_while_nodes_fail_at_random(seed):
     assert simulate(in_random_trouble, 5, seed=seed) == []
+
+
+def with_workers(cluster, scene, *args):
+    """A worker has copies of its arguments. A third of the time none is free, and the node's own sums are used."""
+    rng, parts, make_part = cluster.world.random_for("workers"), set(), deferring.make_part
+
+    def on_copies(shards, totals, head):
+        made = make_part(shards, pickle.loads(pickle.dumps(totals)) if rng.random() < 2 / 3 else totals, head)
+        parts.add((head is None, *map(bool, made)))
+        return made
+
+    deferring.make_part = on_copies
+    Finisher._suits_a_worker = lambda _, shards, totals: bool(totals) and all(total.is_stacked for total in totals)
+    return scene(cluster, *args), parts
+
+
+def test_so_do_rounds_in_which_workers_take_tiles_against_a_recorded_head():
+    errors, parts = simulate(with_workers, in_random_trouble, 3)
+    assert errors == []
+    assert any(not makes_head for makes_head, *_ in parts)
+
+
+def on_one_node(cluster):
+    model = federation(cluster, nodes=1)
+    for size in (USUAL, USUAL, VIOLENT, USUAL / 10, VIOLENT, VIOLENT, USUAL):
+        model.round(size)
+        model.start()
+        model.check_export()
+    return cluster.world.errors
+
+
+def test_a_worker_makes_a_head_and_its_tiles_together_and_leaves_those_that_need_dense_work():
+    errors, parts = simulate(with_workers, on_one_node)
+    assert errors == []
+    assert parts >= {(True, True, True, True, True), (True, True, False, False, False)}
 
 
 def with_dense_sums(cluster, size):

@@ -1,7 +1,7 @@
 """How a node divides its memory, and which merges fit in it."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum, auto
 from typing import NamedTuple, TypeVar
@@ -187,6 +187,11 @@ def deferring_bytes(shard: Shard) -> int:
         deferring.work_bytes(shape.rows, shape.columns, shape.rank) + _head_work_bytes(shape, not shard.is_whole)
         for shape in shapes
     )
+
+
+def sent_bytes(shards: Sequence[Shard]) -> int:
+    """What a worker takes to defer some shards of one part. It has its own stacks, of up to twice `few` components."""
+    return max(map(deferring_bytes, shards)) + 2 * sum_bytes(shards, is_dense=False)
 
 
 def merge_bytes(shard: Shard) -> int:

@@ -4,6 +4,8 @@ import io
 import pickle
 import socket
 import struct
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -27,7 +29,16 @@ class _Pickler(pickle.Pickler):
         return NotImplemented
 
 
-def send(link: socket.socket, value: object) -> None:
+def _patiently(move: Callable[[], int], on_silence: Callable[[], object]) -> int:
+    """Each time that the link's own timeout passes, `on_silence` may end the wait by raising."""
+    while True:
+        try:
+            return move()
+        except BlockingIOError:
+            on_silence()
+
+
+def send(link: socket.socket, value: object, on_silence: Callable[[], object] = object) -> None:
     large: list[memoryview] = []
 
     def is_small(buffer: pickle.PickleBuffer) -> bool:
@@ -39,24 +50,23 @@ def send(link: socket.socket, value: object) -> None:
     lead = pickle.dumps((rest.getvalue(), [len(part) for part in large]))
     unsent = [memoryview((_SIZE.pack(len(lead)) + lead).ljust(FIRST_BYTES)), *large]
     while unsent:
-        count = link.sendmsg(unsent[:MOST_BUFFERS])
+        count = _patiently(partial(link.sendmsg, unsent[:MOST_BUFFERS]), on_silence)
         while unsent and count >= len(unsent[0]):
             count -= len(unsent.pop(0))
         if count:
             unsent[0] = unsent[0][count:]
 
 
-def receive(link: socket.socket) -> Any:
-    first = _take(link, FIRST_BYTES).data
-    more = _take(link, max(0, _SIZE.size + _SIZE.unpack_from(first)[0] - FIRST_BYTES)).data
+def receive(link: socket.socket, on_silence: Callable[[], object] = object) -> Any:
+    def take(size: int) -> Array:
+        unfilled = (taken := aligned((size,), np.uint8)).data
+        while unfilled:
+            if not (count := _patiently(partial(link.recv_into, unfilled, 0, socket.MSG_WAITALL), on_silence)):
+                raise ConnectionError("the other process has ended")
+            unfilled = unfilled[count:]
+        return taken
+
+    first = take(FIRST_BYTES).data
+    more = take(max(0, _SIZE.size + _SIZE.unpack_from(first)[0] - FIRST_BYTES)).data
     rest, sizes = pickle.loads(b"".join((first[_SIZE.size :], more)))
-    return pickle.loads(rest, buffers=[_take(link, size) for size in sizes])
-
-
-def _take(link: socket.socket, size: int) -> Array:
-    unfilled = (taken := aligned((size,), np.uint8)).data
-    while unfilled:
-        if not (count := link.recv_into(unfilled, 0, socket.MSG_WAITALL)):
-            raise ConnectionError("the other process has ended")
-        unfilled = unfilled[count:]
-    return taken
+    return pickle.loads(rest, buffers=list(map(take, sizes)))

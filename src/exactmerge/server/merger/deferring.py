@@ -11,7 +11,7 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.types import FLOATS, Array, Head
 from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile
 from exactmerge.codec.shard import spill_piece
-from exactmerge.formats.manifest import Result
+from exactmerge.formats.manifest import Against, Result
 from exactmerge.formats.shards import Shard
 from exactmerge.server.merger.packing import PackedResult, Parent, coded_head, pack_deferred
 from exactmerge.server.merger.results import Earlier, RecordedHead, sources
@@ -77,6 +77,32 @@ def make(
 
     `known` has a baseline for each of the shard's tiles or, if it has only a head, for any of its matrix's.
     """
+    return _make(previous, totals, known, recorded, spills_dense_sums, spread)[0]
+
+
+def make_part(
+    shards: Sequence[tuple[Previous, Sequence[Baseline]]], totals: Sequence[Accumulator], recorded: RecordedHead | None
+) -> list[PackedResult | None]:
+    """`make` for shards that share their stacked sums, each with its own baselines. The one with the head is first.
+
+    The tiles are taken against that head, so they count only if it is the one that gets recorded.
+    """
+    of_all, made = [baseline for _, known in shards for baseline in known], []
+    for previous, known in shards:
+        result, recorded = _make(previous, totals, known or of_all, recorded, False, map)
+        made.append(result)
+    return made
+
+
+def _make(
+    previous: Previous,
+    totals: Sequence[Accumulator],
+    known: Sequence[Baseline],
+    recorded: RecordedHead | None,
+    spills_dense_sums: bool,
+    spread: Spread,
+) -> tuple[PackedResult | None, RecordedHead | None]:
+    """And the head for the matrix's further tiles."""
     shard, heads, bases = previous.shard, list[Head](), list[Array]()
     for at, (matrix, shape, total) in enumerate(zip(shard.heads, shard.shapes, totals, strict=False)):
         step = typical_step(previous.norms[at], shape.rows * shape.columns, FLOATS[shape.start_dtype])
@@ -91,9 +117,9 @@ def make(
         means.append(mean := totals[at].complete(tile.rows, spread))
         spill = defer_tile(known[at], mean.move(head), Head(head.b[tile.slice], head.a), basis, spread)
         if spill is None:
-            return None
+            return None, recorded
         spills.append(spill)
-    return pack_deferred(
+    made = pack_deferred(
         [coded_head(head, total.head) for head, total in zip(heads, totals, strict=False)],
         spill_piece(bases, spills),
         [(mean.norm, mean.error) for mean in means],
@@ -101,3 +127,6 @@ def make(
         previous.exact,
         recorded.against if recorded else None,
     )
+    if not shard.tiles:
+        recorded = RecordedHead(heads[0], Against(shard.number, made.result.head_id), previous.parent, bases[0])
+    return made, recorded

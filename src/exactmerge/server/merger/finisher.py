@@ -2,28 +2,30 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from exactmerge import failpoints
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import RETURN_S
-from exactmerge.flow.memory import deferring_bytes, finishing_bytes, sum_bytes
+from exactmerge.flow.memory import deferring_bytes, finishing_bytes, sent_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
-from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.manifest import Against, Receipt
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import rules
 from exactmerge.rounds.cluster import gaps
 from exactmerge.rounds.state.facts import Recorded
-from exactmerge.server.asyncio_tools import persist
+from exactmerge.server.asyncio_tools import all_of, persist
 from exactmerge.server.merger import deferring, results
 from exactmerge.server.merger.deferring import SMALL_WEIGHTS
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.keeping import worth_keeping
 from exactmerge.server.merger.packing import PackedResult
 from exactmerge.server.merger.tools import Tools
+
+READING = "reading the previous version"
 
 log = logging.getLogger(__name__)
 
@@ -45,19 +47,25 @@ class Finisher:
         self._heads: dict[range, results.RecordedHead] = {}  # by the tiles' matrix
         self._reading_a_head = asyncio.Lock()
         self.deferred: dict[int, list[Accumulator]] = {}  # the sums that folds will want, by shard
+        self.wasted: set[int] = set()  # shards that wait for the others, to be summed again
 
-    async def finish(self, number: int, totals: list[Accumulator]) -> None:
-        """Uses up the sums of the shard's matrices, or defers them. The shard stays wanted if they are wasted."""
-        shard = self._layout.shards[number]
+    async def finish(self, sums: Mapping[int, list[Accumulator]]) -> None:
+        """Uses up or defers the sums of one part's shards. A shard stays wanted if its sums are wasted."""
+        tried = await persist(partial(self._defer_in_a_worker, sums), READING, self._note)
+        await all_of(*(self._finish(self._layout.shards[at], totals, at in tried) for at, totals in sums.items()))
+
+    async def _finish(self, shard: Shard, totals: list[Accumulator], was_tried: bool) -> None:
+        if shard.number not in self._wanted:
+            return totals.clear()
         if totals and not shard.heads:
             # Other matrices' last uploads come first, since their heads wait for those.
             await self._tools.summers.run(self._name, partial(self._complete_sum, shard, *totals), priority=-1)
         head = None if shard.heads else await persist(partial(self._head_of, shard), "reading a new head", self._note)
         # Between attempts the room is free, so a model whose data is lost holds up no other.
-        what = "reading the previous version"
-        if not await persist(partial(self._defer, shard, totals, head), what, self._note):
-            await persist(partial(self._attempt, shard, totals, head), what, self._note)
+        if was_tried or not await persist(partial(self._defer, shard, totals, head), READING, self._note):
+            await persist(partial(self._attempt, shard, totals, head), READING, self._note)
         totals.clear()
+        self.wasted |= self._wanted & {shard.number}
 
     def _complete_sum(self, shard: Shard, total: Accumulator) -> None:
         """This needs no head, so it fills the cores while heads are made and recorded."""
@@ -85,27 +93,53 @@ class Finisher:
         known = await inputs.baselines(previous) if shard.tiles else await self._baselines_at_hand(shard)
         if shard.tiles and not known:
             return False
-        size, copies = deferring_bytes(shard), sum_bytes([shard]) + sum(baseline.nbytes for baseline in known)
-        is_sent = self._defers_in_a_worker(shard, totals, size + copies)
         pays = deferring.dense_spills_pay(tools.cores * len(self._mirror.view.fit), len(inputs.model.counted))
         async with tools.results.claim(1, None, priority, name):
-            async with tools.finishing.claim(size + is_sent * copies, None, priority, name):
-                make = partial(deferring.make, previous, totals, known, head, pays)
-                work = partial(tools.workers.call, make) if is_sent else partial(make, tools.finishers.spread)
+            async with tools.finishing.claim(deferring_bytes(shard), None, priority, name):
+                work = partial(deferring.make, previous, totals, known, head, pays, tools.finishers.spread)
                 made = await tools.finishers.run(name, work, priority) if shard.number in self._wanted else None
-            if made is None:
-                return False
-            self.deferred |= {shard.number: totals.copy()} if shard.tiles else {}
-            await self._store_and_record(shard, shard.number, made)
-        self._wanted.discard(shard.number)
-        return True
+            if made:
+                await self._record_deferred(shard, totals, made)
+        return made is not None
 
-    def _defers_in_a_worker(self, shard: Shard, totals: Sequence[Accumulator], size: int) -> bool:
-        """Its calls are too short for threads. But dense sums cost more to copy, and tiles share their head's work."""
+    async def _defer_in_a_worker(self, sums: Mapping[int, list[Accumulator]]) -> set[int]:
+        """A head and its tiles in one call, since they share most of their work. Returns the shards that it tried."""
+        tools, inputs, name = self._tools, self._inputs, self._name
+        shards = [self._layout.shards[number] for number in sums if number in self._wanted]
+        shards = sorted(filter(inputs.may_defer, shards), key=lambda shard: not shard.heads)
+        if not (shards and self._suits_a_worker(shards, totals := sums[shards[0].number])):
+            return set()
+        head = None if shards[0].heads else await self._head_of(shards[0])
+        previous = [await inputs.previous(shard) for shard in shards]
+        known = await all_of(*(inputs.baselines(each) for each in previous if each.shard.tiles))
+        if not (all(known) and (head or shards[0].heads)):
+            return set()
+        size = sent_bytes(shards) + sum(baseline.nbytes for each in known for baseline in each)
+        given = list(zip(previous, [*[()] * (len(previous) - len(known)), *known], strict=True))
+        work = partial(tools.workers.call, partial(deferring.make_part, given, totals, head))
+        priority = not shards[0].is_whole and not head  # Other nodes' tiles may wait for it.
+        async with tools.results.claim(1, None, priority, name):
+            async with tools.finishing.claim(size, None, priority, name):
+                if self._wanted.isdisjoint(sums):
+                    return set()
+                made = dict(zip(shards, await tools.finishers.run(name, work, priority), strict=True))
+            if not (first := shards[0]).tiles and (own := made.pop(first)):
+                await self._record_deferred(first, totals, own)
+                if rules.against(inputs.model, first.number) != Against(first.number, own.result.head_id):
+                    return set()  # Another node's head came first.
+            await all_of(*(self._record_deferred(shard, totals, each) for shard, each in made.items() if each))
+        return {shard.number for shard in shards}
+
+    def _suits_a_worker(self, shards: Sequence[Shard], totals: Sequence[Accumulator]) -> bool:
+        """Threads keep under half of the cores busy with such short calls. But dense sums would cost more to copy."""
         tools = self._tools
-        has_room = tools.cores * size <= tools.memory.finishing  # The copies must not cost a core its turn.
-        is_light = shard.is_whole and all(total.is_stacked for total in totals)
-        return bool(tools.workers.count) and has_room and is_light
+        has_room = tools.cores * sent_bytes(shards) <= 2 * tools.memory.finishing
+        return bool(tools.workers.count and totals) and has_room and all(total.is_stacked for total in totals)
+
+    async def _record_deferred(self, shard: Shard, totals: list[Accumulator], made: PackedResult) -> None:
+        self.deferred |= {shard.number: totals.copy()} if shard.tiles else {}
+        await self._store_and_record(shard, shard.number, made)
+        self._wanted.discard(shard.number)
 
     async def _baselines_at_hand(self, shard: Shard) -> list[Baseline]:
         """Of the tiles that wait for this head."""

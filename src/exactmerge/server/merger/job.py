@@ -5,6 +5,7 @@ import logging
 import statistics
 from collections.abc import AsyncIterator, Collection
 from contextlib import aclosing, asynccontextmanager
+from itertools import groupby
 
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.errors import ExactMergeError
@@ -156,14 +157,10 @@ class Job:
         if self._model.round.restores != self.round.restores:  # Results would name that, and not what this job makes.
             self.shards.clear()
         finisher = Finisher(tools, layout, self._inputs, self.summed, self.shards, self._note)
-        self._deferred = finisher.deferred
-
-        async def finish(number: int, sums: list[Accumulator]) -> None:
-            await finisher.finish(number, sums)
-            self._wasted |= self.shards & {number}
-
+        self._deferred, self._wasted = finisher.deferred, finisher.wasted
         # An owner begins with its first shard, so a repeat gains most by beginning with the last.
-        await all_of(*(finish(*each) for each in sorted(totals.items(), reverse=self.is_repeat)))
+        parts = groupby(sorted(totals.items(), reverse=self.is_repeat), lambda each: layout.shards[each[0]].part)
+        await all_of(*(finisher.finish(dict(sums)) for _, sums in parts))
         self._wasted.clear()
 
     async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:

@@ -32,7 +32,7 @@ from exactmerge.server.node.credentials import SiteCertificate, loaded
 from exactmerge.server.node.logs import log_to_stderr
 from exactmerge.server.node.node import Node
 from exactmerge.server.node.seats import Seats
-from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process
+from exactmerge.server.node.tuning import IS_FREE_THREADED, give_memory_back, tune_process, tune_worker
 from exactmerge.server.replica.mirror import NEW_LEDGER
 from exactmerge.server.workers import Workers
 from exactmerge.wire.connector import Loop, connector
@@ -67,7 +67,7 @@ def _run(config: NodeConfig) -> None:
     # The merger has threads of its own, and BLAS gives the same bytes only for the same number of threads.
     with (
         threadpoolctl.threadpool_limits(1),
-        closing(Workers(_worker_count(config), give_memory_back)) as workers,
+        closing(Workers(_worker_count(config), give_memory_back, tune_worker)) as workers,
         closing(Files()) as files,
         asyncio.Runner(loop_factory=lambda: new_loop(Loop)) as runner,
     ):

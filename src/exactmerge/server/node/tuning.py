@@ -12,6 +12,7 @@ import threading
 import time
 
 import psutil
+import threadpoolctl
 
 from exactmerge.limits import MIB
 
@@ -51,6 +52,12 @@ def tune_process() -> None:
             ctypes.CDLL(None).mallopt(setting, value)
     if IS_FREE_THREADED:
         threading.Thread(target=_keep_collecting, name="collect", daemon=True).start()
+
+
+def tune_worker() -> None:
+    """For one that is no fork of its node."""
+    tune_process()
+    threadpoolctl.threadpool_limits(1)
 
 
 def _keep_collecting() -> None:
