@@ -328,7 +328,8 @@ def test_so_do_rounds_in_which_workers_take_tiles_against_a_recorded_head():
 
 
 def on_one_node(cluster):
-    model = federation(cluster, nodes=1)
+    cluster.add_nodes(1, copies=1)
+    model = federation(cluster, nodes=0)
     for size in (USUAL, USUAL, VIOLENT, USUAL / 10, VIOLENT, VIOLENT, USUAL):
         model.round(size)
         model.start()
