@@ -44,7 +44,7 @@ Code that a slow process added in the last step still missed the save. Waiting f
 But no process can step before all have given their gradients. So each now tells its names from a hook on one parameter's gradient, and nobody waits. Before the first step, the key is a hash of the first factor.
 
 **A patch that comes and goes** between two steps is named because the verifier also looks as PEFT's wrapper begins a pass with gradients. A hook on a module would have covered every way of calling the model, but copies and pickles would take it along, and it would run inside checkpointed layers.
-A look inside a compiled pass would break its graph. There, and past the wrapper, only the backward pass is seen.
+A look inside a compiled pass would break its graph. There, and past the wrapper, only the backward pass was seen, [until the passes themselves were recorded](bugs/patch-gone-before-the-backward-pass.md).
 A whole look takes 47 to 58 ms at 32 layers, which would have been added to each of a step's passes. So a pass first hashes the identities of all attributes, in 16 ms, and looks only if that has changed.
 
 **The cost.** A script with a hook needs one option. A wrong hook that a site allows is merged, where the probe caught most large ones. Unsloth, CUDA and real hub kernels were not run.

@@ -269,6 +269,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A script's own LoRA layer was verified](own-lora-layer-is-verified.md) (superseded)
 - [Padding in a hook lost the proof](padding-in-a-hook-loses-the-proof.md) (superseded)
 - [A patch by a library's own function was verified](patch-by-a-library-function-is-verified.md) (superseded)
+- [A patch that was gone before the backward pass went unnamed](patch-gone-before-the-backward-pass.md)
 - [A patch inside a partial was verified](patch-inside-a-partial-is-verified.md) (superseded)
 - [A patched activation was verified](patched-activation-is-verified.md) (superseded)
 - [A run on a patched model was verified](patched-forward-was-verified.md) (superseded)

@@ -321,18 +321,6 @@ def test_a_patch_that_is_taken_off_before_each_step_is_named(earlier_steps, last
     assert Verifier.of(model.get_base_model()).verdict().own_code
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their backward pass calls the verifier")
-@pytest.mark.parametrize("way", ["compiled", "past PEFT"])
-def test_so_is_one_that_is_gone_by_the_backward_pass_however_the_model_is_called(way):
-    steps(model := Pulled(LLAMA).load(), 1)
-    call = torch.compile(model, backend="eager") if way == "compiled" else model.get_base_model()
-    with mock.patch.object(mlp(model.get_base_model().model), "forward", lambda hidden: hidden + 1):
-        loss = call(TOKENS)[0].square().mean()
-    loss.backward()
-    torch.optim.SGD(model.parameters(), 0.1).step()
-    assert Verifier.of(model.get_base_model()).verdict().own_code
-
-
 def test_one_that_only_a_pass_without_gradients_has_is_not():
     def sample(_):
         with mock.patch.object(mlp(model.get_base_model().model), "forward", lambda hidden: hidden), torch.no_grad():

@@ -5,7 +5,7 @@ import functools
 import inspect
 import sys
 import weakref
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +33,7 @@ def install() -> None:
     from peft.tuners.lora import LoraLayer
     from peft.tuners.tuners_utils import BaseTuner
     from transformers import PreTrainedModel
+    from transformers.modeling_layers import GradientCheckpointingLayer
     from transformers.quantizers.base import HfQuantizer
 
     for each in instances_of(torch.nn.Module):  # A notebook may have made its model already.
@@ -46,8 +47,11 @@ def install() -> None:
         _after(kind, "load_adapter", lambda _, folder: proofs.note_loaded(Path(folder)))
     LoraLayer.weight = noting_reads(LoraLayer.weight)  # type: ignore[assignment, method-assign]
     passing_hooks.install()
-    passes.before_forward(BaseTuner, lambda tuner: _before_forward(tuner.model))
-    passes.before_forward(PeftModel, lambda wrapper: _before_forward(wrapper.get_base_model()))  # without a task
+    passes.begin_at(BaseTuner, "forward", _in_a_pass, lambda tuner: tuner.model)
+    passes.begin_at(PeftModel, "forward", _in_a_pass, PeftModel.get_base_model)  # without a task
+    passes.begin_at(PreTrainedModel, "__call__", _in_a_pass)
+    passes.begin_at(GradientCheckpointingLayer, "__call__", _in_a_pass)
+    passes.begin_at(LoraLayer, "_check_forward_args", _in_a_pass)  # The `forward` of each kind calls it first.
     uncompiled: Any = torch.compiler.disable
     register_optimizer_step_pre_hook(uncompiled(_before_step))
     register_optimizer_step_post_hook(uncompiled(_after_step))
@@ -87,12 +91,13 @@ def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
 
 def _add(model: Any) -> None:
     _models.add(model)
+    passes.follow(model)
     passes.during_backward(model, model.parameters(), _during_backward)
 
 
-def _before_forward(model: Any) -> None:
-    if model in _models and not switch.is_unwanted():
-        Verifier.of(model).before_forward()
+def _in_a_pass(model: Any, in_graph: Collection[str]) -> None:
+    if not switch.is_unwanted():
+        Verifier.of(model).note_forward(in_graph)
 
 
 def _during_backward(model: Any) -> None:

@@ -4,7 +4,7 @@ import copy
 import functools
 import inspect
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain
 from types import BuiltinFunctionType, FunctionType
 from typing import Any, NamedTuple
@@ -24,7 +24,7 @@ from exactmerge.verify.trainer import passing_hooks, twin
 from exactmerge.verify.trainer.comparing import is_computed_as
 from exactmerge.verify.trainer.held import COPY, WRAPPER
 from exactmerge.verify.trainer.libraries import ROUTINES, bare, foreign, home_of, is_kernel, name_of
-from exactmerge.verify.trainer.outline import HOOKS, Outline
+from exactmerge.verify.trainer.outline import HOOKS, Outline, shared_by
 from exactmerge.verify.trainer.published import AGAIN, MODELS, code_in, is_replaced, read_again
 from exactmerge.verify.trainer.shards import Buffer
 
@@ -116,6 +116,18 @@ class Namer:
                 if (own := computed.get(_unwrapped(path))) is not None and not _may_come_from(module, leaf, own)
             ]
         return self._edited_tables
+
+
+def written_on(model: Module, writes: Mapping[int, list[str]]) -> Iterator[str]:
+    """Names the places of a model among these, which are attributes by the ids of their holders."""
+    for module in (modules := list(model.modules())):
+        for name in writes.get(id(module), ()):
+            is_free = OF_THE_RUN.fullmatch(name) or name in IN_TRAINING or is_reassigned(module, name)
+            if hasattr(module, name) and not (is_free or isinstance(module, torch.nn.modules.dropout._DropoutNd)):
+                yield _attribute(module, name)
+        yield from (_attribute(module, table) for table in ("_modules", *HOOKS) if id(vars(module)[table]) in writes)
+    for holder in shared_by(modules):
+        yield from (as_name(f"{holder.__name__}.{name}") for name in writes.get(id(holder), ()))
 
 
 def _may_come_from(module: Module, leaf: str, computed: torch.Tensor) -> bool:

@@ -19,6 +19,13 @@ HOOKS = ("_forward_pre_hooks", "_forward_hooks")
 _END = object()
 
 
+def shared_by(modules: Iterable[Module]) -> list[Any]:
+    """The classes and files that their code is looked up in."""
+    kinds = dict.fromkeys(base for kind in set(map(type, modules)) for base in kind.__mro__)
+    files = (sys.modules[name] for name in {kind.__module__ for kind in kinds} if name.startswith(FILES))
+    return [*kinds, *files, torch, torch.Tensor, torch.nn.functional]
+
+
 class Outline:
     """Every attribute of the modules, of their classes, files and configs, and of the libraries' tables.
 
@@ -29,8 +36,6 @@ class Outline:
     def __init__(self, model: Module) -> None:
         _, *self.modules = model.modules()
         states = [vars(module) for module in self.modules]
-        kinds = dict.fromkeys(base for kind in {type(model), *map(type, self.modules)} for base in kind.__mro__)
-        files = [sys.modules[name] for name in {kind.__module__ for kind in kinds} if name.startswith(FILES)]
         found = (state.get("config") for state in (vars(model), *states))
         configs = {id(each): each for each in found if isinstance(each, transformers.PretrainedConfig)}
         parts = [state[table] for state in states for table in ("_modules", *HOOKS)]
@@ -38,7 +43,7 @@ class Outline:
         tables: Iterable[Any] = chain(
             states,
             filter(None, parts),
-            map(vars, (*kinds, *files, *configs.values(), torch, torch.Tensor, torch.nn.functional)),
+            map(vars, (*shared_by([model, *self.modules]), *configs.values())),
             (of_all := vars(torch.nn.modules.module), *(of_all[f"_global{table}"] for table in HOOKS)),
             (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS, ROPE_INIT_FUNCTIONS),
         )

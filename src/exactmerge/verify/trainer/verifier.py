@@ -123,15 +123,16 @@ class Verifier:
             self.run.watch = None if self.run.chain else Chain(held)
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
-    def before_forward(self) -> None:
+    def note_forward(self, in_graph: Collection[str] = ()) -> None:
         with self._harmless():
             if self.run or self._pulls != self._pulls_now():  # Otherwise the next step will not look either.
-                self._in_passes, self._is_pass_named = self._in_passes | self._namer.names_in_a_pass(), True
+                self._in_passes = self._in_passes.union(self._namer.names_in_a_pass(), in_graph)
+                self._is_pass_named = True
 
     def during_backward(self) -> None:
         """The other processes cannot step before this has returned, so they hear of code that this one alone has."""
         if not self._is_pass_named:
-            self.before_forward()
+            self.note_forward()
         self._is_pass_named = False
         with self._harmless():
             if news := self._in_passes - self.own_code:
