@@ -167,6 +167,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Scores and the dashboard
 
 - [Scores: judging a model where its data is](scores.md)
+- [How `train` answers a request for scores](answering-requests.md)
 - [A status ranks from scores in memory, and says when it doubts the best](scores-in-memory.md)
 - [A score changes another only with a turn](a-correction-needs-a-turn.md)
 - [The best version when no site has scored two](best-under-a-sample.md)

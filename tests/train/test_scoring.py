@@ -2,17 +2,21 @@
 
 import json
 import time
+import weakref
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+import torch
 from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
-from exactmerge.train import metrics
+from exactmerge.train import metrics, schedule
 from exactmerge.train.command import steps
 from exactmerge.train.data.records import read_records
 from exactmerge.train.evaluator import Evaluator
+from exactmerge.train.member import Member
 from examples.clinic_notes import CLINICS, training_notes
 from tests.ops.tools import until
 from tests.train.federation import Federation, take_version, train
@@ -125,6 +129,60 @@ def test_train_that_starts_after_the_end_scores_the_last_version(federation, com
     federation.admin.set_policy(federation.model, ended=True)
     assert command("--held-out", held_out)[:2] == (0, [])
     assert filed(federation) == {0: {"loss": true_loss(federation, 0)}}
+
+
+@pytest.mark.parametrize("overlap", [[], ["--no-overlap"]])
+def test_train_scores_a_held_version_when_asked_and_trains_on(federation, command, held_out, monkeypatch, overlap):  # noqa: F811
+    def review():
+        until(lambda: admin.model_status(model).accepted, "the upload")
+        federation.close()
+        admin.request_scores(model, ["held"], ["site"])
+        try:
+            until(lambda: 1 in filed(federation), "the held version's score")
+        finally:
+            admin.approve(model)
+
+    def note_the_model(*arguments):
+        live = load(*arguments)
+        models.append(weakref.ref(live.model))
+        return live
+
+    def look_for_the_last_model(*arguments):
+        assert not any(each() for each in models)
+        return answer(*arguments)
+
+    admin, model, models, load, answer = federation.admin, federation.model, [], Member._load_model, Evaluator._score
+    admin.set_policy(model, hold=True)
+    monkeypatch.setattr(schedule, "LOOK_AGAIN_S", 0.5)
+    monkeypatch.setattr(Evaluator, "_score", look_for_the_last_model)
+    monkeypatch.setattr(Member, "_load_model", note_the_model)
+    with ThreadPoolExecutor() as pool:
+        reviewed = pool.submit(review)
+        code, lines, said = command("--held-out", held_out, "--rounds", 2, "--steps", 2, *overlap)
+        reviewed.result()
+    assert code == 0 and [(line["round"], line["accepted"]) for line in lines] == [(1, True), (2, True)], said
+    assert said.count("as the admin asked") == 1 and len(models) == 2
+    assert filed(federation)[1] == {"loss": true_loss(federation, 1)}
+
+
+def test_a_request_that_train_cannot_answer_costs_no_round(federation, command, held_out, monkeypatch):  # noqa: F811
+    def full(*_):
+        raise torch.OutOfMemoryError("no room")
+
+    federation.admin.request_scores(federation.model, 0)
+    monkeypatch.setattr(metrics, "score", full)
+    code, lines, said = command("--held-out", held_out, "--rounds", 1, "--steps", 1)
+    assert (code, len(lines), said.count("version 0 gets no score: no room")) == (0, 1, 1)
+
+
+@pytest.mark.parametrize("has_answers", [True, False])
+def test_train_adds_the_policys_metric_if_it_fits_the_records(federation, command, held_out, has_answers):  # noqa: F811
+    federation.admin.set_policy(federation.model, best="exact_match")
+    if has_answers:
+        (held_out := held_out.with_suffix(".jsonl")).write_text('{"prompt": "Which ward?", "completion": "Seven"}')
+    code, lines, said = command("--held-out", held_out, "--rounds", 1, "--steps", 1)
+    assert (code, len(lines)) == (0, 1) and ("cannot measure" in said) != has_answers
+    assert filed(federation)[0].keys() == ({"loss", "exact_match"} if has_answers else {"loss"})
 
 
 def test_evaluate_follows_the_versions_and_the_requests_until_the_end(federation, evaluate, monkeypatch):

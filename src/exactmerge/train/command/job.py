@@ -32,6 +32,7 @@ from exactmerge.train.command import locks, recoverable_refusals, shifts, steps
 from exactmerge.train.command.course import Course, weight
 from exactmerge.train.command.options import Options, Report, check_privacy, follow
 from exactmerge.train.command.recoverable_refusals import Limits, Mendable, PaidRefusal, mendable
+from exactmerge.train.command.requests import Requests
 from exactmerge.train.command.stopping import Stop, Terminated
 from exactmerge.train.command.tally import Tally
 from exactmerge.train.data.records import Record
@@ -39,11 +40,12 @@ from exactmerge.train.data.source import Source, blaming_records
 from exactmerge.train.data.tokens import Piece
 from exactmerge.train.group import own_group
 from exactmerge.train.learner import Learner
-from exactmerge.train.metrics import measure, named
+from exactmerge.train.metrics import measure, named, with_policy
 from exactmerge.train.model.loading import language_loader, recompute_activations
 from exactmerge.train.patience import patiently
 from exactmerge.train.private import payments
 from exactmerge.train.round import Round
+from exactmerge.train.scorer import ASKED
 from exactmerge.train.upload import MISSED, Answer
 
 if TYPE_CHECKING:
@@ -62,10 +64,11 @@ def run_job(
 ) -> None:
     names = [locks.TRAINER] if options.hours else [locks.COMMAND, locks.TRAINER]
     stop, tell = Stop(), recoverable_refusals.tell if own_group().leads else lambda *_: None
+    asked = Requests(site, options, held_out)
 
     def job() -> None:
-        while Job(site, options, source, held_out, report, stop, tally).run() and options.stay:
-            _await_programme(site)
+        while Job(site, options, source, held_out, report, stop, tally, asked).run() and options.stay:
+            _await_programme(site, asked)
 
     with stop.on_sigterm(), _held(*(locks.alone_in(site.workspace.folder, name) for name in names)):
         site.transport.presence.say("starting")
@@ -76,7 +79,8 @@ def run_job(
                 if options.has_had(tally.rounds):
                     tally.check(site.latest)
                     break
-                gc.collect()  # The old base must be gone before the new one is loaded.
+                gc.collect()  # The old base must be gone before another is loaded.
+                own_group().lead("scores", asked.answer)
         except KeyboardInterrupt:
             tell(site, "stopped")
             raise
@@ -87,23 +91,30 @@ def run_job(
 
 
 def _ran_to_its_end(site: Site, job: Callable[[], None]) -> bool:
-    """False if a new model has taken the site over. A push that was in doubt by then ends as `unknown`."""
+    """False if the admin asks for scores, or after a take-over. A push that was in doubt by then ends as `unknown`."""
     try:
         job()
     except ExactMergeError as error:
+        if error.code == ASKED:
+            return False
         if error.code not in ("moved", "unknown") or not own_group().lead("follow", lambda: patiently(site.follow)):
             raise
         return False
     return True
 
 
-def _await_programme(site: Site) -> None:
+def _await_programme(site: Site, asked: Requests) -> None:
     """Without the model, until the admin reopens the programme. A take-over ends it as it does a job."""
     gc.collect()
     torch.cuda.empty_cache()
     log.info("the programme has ended; waiting for the next")
     site.transport.presence.say("waiting")
-    own_group().lead("programme", lambda: recoverable_refusals.watch(site, lambda latest: not latest.ended))
+
+    def wait() -> None:
+        while recoverable_refusals.watch(site, lambda latest: not latest.ended or asked.are_open(latest)).ended:
+            asked.answer()
+
+    own_group().lead("programme", wait)
 
 
 @contextlib.contextmanager
@@ -129,6 +140,7 @@ class Job:
         report: Report,
         stop: Stop,
         tally: Tally,
+        asked: Requests,
     ) -> None:
         self._tally, self._earlier = tally, Tally(tally.rounds, tally.counted)
         self._stop, self._paid_refusal = stop, PaidRefusal(site.workspace.folder)
@@ -171,6 +183,7 @@ class Job:
         )
         self._learner.ending.tells = False  # The command outlasts its loops, and tells of its own end.
         self._learner.scorer.files_at_once = options.epsilon is None and self._group.leads
+        self._learner.scorer.has_requests = asked.are_open
         if options.gradient_checkpointing:
             recompute_activations(self._learner.live.model)
 
@@ -350,7 +363,12 @@ class Job:
 
     def _score_on(self, records: Sequence[Record]) -> None:
         scorer, tokenizer, chosen = self._learner.scorer, self._learner.tokenizer, self._metrics
-        scorer.evaluate, scorer.examples = lambda model: measure(model, tokenizer, records, chosen), len(records)
+
+        def evaluate(model: Any) -> dict[str, float]:
+            wanted = chosen if scorer.best_by == "loss" else with_policy(chosen, scorer.best_by)
+            return measure(model, tokenizer, records, wanted)
+
+        scorer.evaluate, scorer.examples = evaluate, len(records)
 
     def _train(self, round: Round) -> None:
         settings, steps_ahead = self._settings, 0
