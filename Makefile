@@ -37,11 +37,22 @@ unexport PYTHONDONTWRITEBYTECODE
 export OPENBLAS_THREAD_TIMEOUT := 4
 export OMP_WAIT_POLICY := passive
 
-.PHONY: demo test test-real test-simulated test-setup lint dist test-wheel test-wheel-on-newest test-wheels-on-oldest \
-	test-free-threaded test-newer-etcd test-sanitized test-image test-kubernetes clean test-programs
+.PHONY: demo check test test-real test-simulated test-setup lint dist test-wheel test-wheel-on-newest test-wheels-on-oldest \
+	test-free-threaded test-newer-etcd test-sanitized test-image test-kubernetes check-alone check-seeds clean test-programs
 
 demo: $(VENV)/.installed
 	$(BIN)/exactmerge demo
+
+# The quick gate: the linters, the tests that need no cluster, and a few simulated seeds.
+check: $(VENV)/.installed-for-tests
+	$(MAKE) --jobs --keep-going --output-sync --no-print-directory lint check-alone check-seeds
+
+check-alone: $(VENV)/.installed-for-tests
+	$(PYTEST) -n $(call workers,6) $(addprefix tests/,arithmetic checkpoints codec flow formats rounds) \
+		$(addprefix tests/test_,journal.py known_issues.py layers.py)
+
+check-seeds: $(VENV)/.installed-for-tests
+	$(BIN)/python -m tests.simulation seeds --count 4 --folds --processes $(call workers,1)
 
 # .ci/run adds checks: those of FIRST end before any real cluster starts, and those of ALSO run beside the clusters.
 test:
