@@ -320,6 +320,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Limits that no rule in the cluster can lift](what-a-cluster-cannot-know.md)
 - [Open bugs that have no test of their own](open-bugs.md)
 - [What the fixes after 0.7.0 have not settled](after-0.7.0.md) (partly superseded)
+- [The fixes of the release `54fc1d94`](mended-in-54fc1d94.md)
 - [Leads about backups and restores](leads-of-backups.md) (partly superseded)
 - [Leads on tokens, the log, erasure, backups and scores](leads-of-identity.md)
 - [Leads: admin requests that arrive late or twice](leads-of-late-requests.md)
