@@ -169,7 +169,7 @@ class Accumulator:
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
         sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
-        closed, self._batches = Closed(*sums, self.is_stacked), {}
+        closed, self._batches = Closed(*sums, self.is_stacked, list(self._tiles)), {}
         self._outline = None if self.is_stacked else self._outline
         self._closed = closed if self._makes_head else None
         for tile in self._tiles.values():

@@ -72,6 +72,7 @@ class Closed:
     total_weight: int
     probes: Float64Matrix
     is_stacked: bool  # The batches hold every site, and there are no dense sums.
+    tiles: list[range]
     _update: Once[Update] = field(default_factory=Once)
     _products: Once[list[Product]] = field(default_factory=Once)
 
@@ -82,7 +83,7 @@ class Closed:
             shortfall = self.pulls.shortfall(self.head)
             sums = self.head, self.batches, self.span, shortfall, self.total_weight, self.probes, self.is_stacked
             self.batches = [] if self.is_stacked else self.batches  # The update has copies of their factors.
-            return Update(*sums)
+            return Update(*sums, self.tiles)
 
         return self._update.get(make)
 

@@ -1,7 +1,8 @@
 """A thin product with its factors' Gram matrices, from which its norm and its SVD follow without forming it."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from functools import reduce
 
 import numpy as np
 
@@ -19,7 +20,9 @@ TIE_BREAK, TIE_COLUMNS = 1e-2, 256
 class Side:
     """One factor as (length, components), in parts. Each part is multiplied by the earlier ones only once."""
 
-    def __init__(self, part: Array, earlier: "Side | None" = None) -> None:
+    def __init__(self, part: Array, earlier: "Side | None" = None, tiles: Sequence[range] = ()) -> None:
+        """If `tiles` cut up its rows, their Gram matrices will be wanted too, and its own is their sum."""
+        self.tiles = tiles if len(tiles) > 1 and sum(map(len, tiles)) == len(part) else ()
         self._earlier, self._part, self._gram = earlier, np.ascontiguousarray(part, np.float64), Once[Float64Matrix]()
         self.parts: list[Float64Matrix] = [*(earlier.parts if earlier else []), self._part]
         self.depth = sum(part.shape[1] for part in self.parts)
@@ -33,6 +36,8 @@ class Side:
 
     @property
     def gram(self) -> Float64Matrix:
+        if self.tiles:
+            return reduce(np.add, (self.of_rows(rows).gram for rows in self.tiles))
         own = self._gram.get(lambda: self.against(self._part))  # the last part's columns of it
         if not self._earlier:
             return own
@@ -81,14 +86,15 @@ class Thin:
         self.left, self.right, self._spectrum = left, right, Once[Spectrum]()
 
     @classmethod
-    def of(cls, shape: tuple[int, int], pairs: Iterable[Pair]) -> "Thin":
-        return cls(Side(np.empty((shape[0], 0))), Side(np.empty((shape[1], 0)))).plus(pairs)
+    def of(cls, shape: tuple[int, int], pairs: Iterable[Pair], tiles: Sequence[range] = ()) -> "Thin":
+        return cls(Side(np.empty((shape[0], 0)), None, tiles), Side(np.empty((shape[1], 0)))).plus(pairs)
 
     def plus(self, pairs: Iterable[Pair]) -> "Thin":
         left, right = self.left, self.right
         for b, a in pairs:
             if len(a):
-                left, right = Side(b, left if left.depth else None), Side(a.T, right if right.depth else None)
+                left = Side(b, left if left.depth else None, left.tiles)
+                right = Side(a.T, right if right.depth else None)
         return Thin(left, right)
 
     def of_rows(self, rows: range) -> "Thin":

@@ -51,6 +51,7 @@ class Update:
         total_weight: int,
         probes: Float64Matrix,
         is_stacked: bool,
+        tiles: Sequence[range],
     ) -> None:
         """The batches hold a `span` of the rows. If it `is_stacked`, they hold every site, and no sum is dense."""
         self.probes, self._weight = probes, total_weight
@@ -68,7 +69,7 @@ class Update:
         stacks = [batch.factors(1 / total_weight) for batch in batches if is_stacked]
         if len(span) < shape[0]:
             stacks = [(np.pad(b, ((span.start, shape[0] - span.stop), (0, 0))), a) for b, a in stacks]
-        thin = Thin.of(shape, stacks)
+        thin = Thin.of(shape, stacks, tiles)
         self.factors, self._thin = thin.factored().plus(linear.pairs), thin.plus(linear.pairs if is_stacked else [])
         moved = (
             [by_b, trimmed(head_b, head_a.astype(np.float64) + a_change)] if is_stacked else [trimmed(head_b, head_a)]
