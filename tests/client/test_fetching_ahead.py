@@ -158,6 +158,21 @@ def test_a_trainer_follows_rounds_with_and_without_spills(model):
         model.round(size)
 
 
+def test_changes_are_worked_out_after_one_spill_but_not_after_two(model, monkeypatch):
+    monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 40)
+    model.round(SLIGHT)
+    trainer, were_kept = Trainer(model.site(folder="trainer")), []
+    trainer.take()
+    for size in (USUAL, USUAL):
+        model.round(size)
+        assert all(result.spill.size for result in model.manifest().shards)
+        trainer.take()
+        trainer.check(model)
+        assert trainer.site.fetch_ahead()
+        were_kept.append(bool(trainer.site._ahead.ready._kept))
+    assert were_kept == [True, False]
+
+
 def test_no_change_is_held_while_memory_is_short(model, monkeypatch):
     monkeypatch.setattr(ready.machine, "spare_memory", lambda: 1 << 20)
     model.round(SLIGHT)

@@ -26,6 +26,7 @@ class Change:
         self.changed = bool(tiles)
         self._version, self._matrix, self._tiles = version, matrix, tiles
         self.calls: set[str] = set()  # by the trainer
+        self.is_spilled_again = False  # Both bases have a spill.
 
     def whole(self, head: Head | None = None, start_rank: int = 0) -> Array:
         """As (out, in), in the dtype that sites get. With `head`, its components past `start_rank` are folded in."""
@@ -63,6 +64,11 @@ class Change:
 Each = Callable[[int, Change, Head], None]
 
 
+def _spilled(version: Unfolded) -> set[int]:
+    results = version.published.manifest.shards
+    return {tile.matrix for tile in version.layout.tiles if results[tile.shard].spill.size}
+
+
 class Changes:
     """The output of a fetch. `known` has the changes that need no working out, by matrix, and is used up."""
 
@@ -78,6 +84,7 @@ class Changes:
             self._patched = {
                 shard for shard, (old, new) in pairs if old.base == new.base and not (old.spill.size or new.spill.size)
             }
+        self._spilled_again = _spilled(version) & _spilled(since) if since else set()
         self._gathered: defaultdict[int, dict[Tile, Rebuilt | None]] = defaultdict(dict)  # None if it is as it was
         self._lock = threading.Lock()
 
@@ -97,6 +104,7 @@ class Changes:
                     continue
             differing = {each: rebuilt for each in tiles if (rebuilt := gathered[each])}
             change = self._known.get(tile.matrix) or Change(self._version, tile.matrix, differing)
+            change.is_spilled_again = tile.matrix in self._spilled_again
             self._each(tile.matrix, change, heads[tile.matrix])
             del self._gathered[tile.matrix]  # Only now, since a second try would bring this tile alone.
         for matrix in shard.matrices:  # And a second try brings a whole group again.

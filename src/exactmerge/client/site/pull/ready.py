@@ -47,11 +47,14 @@ class Ready:
         self._unwanted: set[int] = set()
 
     def learning_from(self, each: Each) -> Each:
-        """Nothing is kept for a matrix that the trainer takes in another form, such as quantized or with its tail."""
+        """Nothing is kept for a matrix that the trainer takes in another form, such as quantized or with its tail.
+
+        Nor for one that has had a spill twice in a row. It will mostly have another, which changes every weight.
+        """
 
         def hand_on(matrix: int, change: Change, head: Head) -> None:
             each(matrix, change, head)
-            if change.calls == {"whole"}:
+            if change.calls == {"whole"} or change.is_spilled_again:
                 self._unwanted.add(matrix)
 
         return hand_on
@@ -60,11 +63,7 @@ class Ready:
         """The output of a fetch ahead. It goes on where an earlier one stopped."""
         specs, known = expected.layout.matrices, self._changes(expected, since)
         most_share = DENSE_SHARE if 4 * sum(spec.size for spec in specs) <= memory_bytes() else SPARING_SHARE
-        # A spill changes every weight, and a round that had one is mostly followed by another.
-        results = since.published.manifest.shards
-        done = self._unwanted.union(
-            known, (tile.matrix for tile in since.layout.tiles if results[tile.shard].spill.size)
-        )
+        done = self._unwanted.union(known)
 
         def keep(matrix: int, change: Change, _: Head) -> None:
             # The training needs its memory at the same time, and so may other sites on this machine.
