@@ -454,6 +454,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The head of a cut matrix gave the heaviest site's update away](head-gives-the-heaviest-site-away.md)
 - [A site alone at the top ranks of some matrices was not flagged](lone-top-rank-in-a-matrix-unflagged.md)
 - [An optimizer's momentum hid that one site alone had trained an expert](momentum-counts-as-cover.md)
+- [Momentum was cover under DeepSpeed, and under a script's own optimizer](momentum-under-other-optimizers.md)
 - [A budget for new records erased the cluster's count of the first](new-budget-erases-the-charge.md)
 - [Noise between steps left a pattern of decay](noise-between-steps.md)
 - [Private training could not draw noise for a large extra](noise-for-a-large-extra.md)

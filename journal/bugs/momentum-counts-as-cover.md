@@ -30,3 +30,4 @@ The first design left those matrices out of the upload's changes. But then a sit
 So such a move still needs cover, and gives none to a site that trained the matrix. Dropping the move at the push was not built, since the version would no longer be the mean of the saved adapters.
 Under FSDP each process notes its own shards, and the proof has the matrices that all of them name (`tests/verify/test_sharded_gradients.py`).
 The bug stays open without a proof, since saved files show no gradients, for DeepSpeed and other optimizers that may add noise, since the note would show what the noise hides, and for Nesterov's `foreach` step with a closure, which writes its momentum into the gradients.
+DeepSpeed and most other optimizers were [mended later](momentum-under-other-optimizers.md).

@@ -14,6 +14,7 @@ OPTIMIZERS = {
     "AdamW": torch.optim.AdamW,
     "Nesterov": functools.partial(torch.optim.SGD, momentum=0.9, nesterov=True, foreach=True),
     "Adam with L2": functools.partial(torch.optim.Adam, weight_decay=0.01),
+    "the script's own": type("Own", (torch.optim.AdamW,), {}),
 }
 
 

@@ -7,6 +7,7 @@ from peft import LoraConfig, PeftModel, get_peft_model
 from transformers import AutoModelForCausalLM
 from transformers.models.llama import modeling_llama as llama
 
+from exactmerge.verify import switch
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
 from tests.train.architectures import TOKENS
 from tests.verify.pulled import LLAMA, Pulled, alone, steps
@@ -137,6 +138,60 @@ def test_each_of_the_experts_in_one_parameter_is_reached_by_itself():
     (model := pull.load())(TOKENS[:1, :1])[0].square().mean().backward()
     torch.optim.AdamW(model.parameters()).step()
     assert len(unreached(pull, model)) == len(pull.layout.matrices) * 3 // 4
+
+
+class Own(torch.optim.AdamW):
+    pass
+
+
+def with_a_hook(weights, **options):
+    (optimizer := torch.optim.SGD(weights, momentum=0.9, **options)).register_step_post_hook(lambda *_: None)
+    return optimizer
+
+
+def kept(kind, model):
+    """As after an earlier round, in which every matrix had gradients."""
+    optimizer = kind(weights := [each for each in model.parameters() if each.requires_grad], lr=0, weight_decay=0.01)
+    for each in weights:
+        each.data.normal_(std=0.02)
+    with pytest.MonkeyPatch.context() as patches:
+        patches.setenv(switch.SWITCH_VARIABLE, "0")
+        for each in weights:
+            each.grad = torch.randn_like(each)
+        optimizer.step()
+    for name, each in model.named_parameters():
+        each.data.mul_("lora_B" not in name)
+    return optimizer
+
+
+def warm_up(model, optimizer, count, has_closure=False):
+    for step in range(count):
+        optimizer.param_groups[0]["lr"] = 1e-4 * step
+        step_without(model, optimizer, "0.mlp.up_proj", has_closure)
+
+
+@pytest.mark.parametrize("has_closure", [False, True])
+@pytest.mark.parametrize("kind", [Own, with_a_hook])
+def test_momentum_is_no_training_under_an_optimizer_that_is_unknown(kind, has_closure):
+    model = (pull := Pulled(LLAMA)).load()
+    warm_up(model, kept(kind, model), 12, has_closure)
+    assert unreached(pull, model) == ["model.layers.0.mlp.up_proj"]
+
+
+@pytest.mark.parametrize("count", [2, 3, 12])
+@pytest.mark.parametrize("noised", ["gradients", "values", "the last values"])
+def test_a_proof_does_not_show_what_the_records_reach_if_a_step_adds_noise(noised, count):
+    def add_noise(optimizer, *_):
+        group = optimizer.param_groups[0]
+        for each in group["params"] if "last" not in noised or group["lr"] == 1e-4 * (count - 1) else ():
+            (each.grad if noised == "gradients" else each.data).add_(
+                torch.randn_like(each), alpha=1 if noised == "gradients" else group["lr"]
+            )
+
+    optimizer = kept(torch.optim.AdamW, model := (pull := Pulled(LLAMA)).load())
+    (optimizer.register_step_pre_hook if noised == "gradients" else optimizer.register_step_post_hook)(add_noise)
+    warm_up(model, optimizer, count)
+    assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
 
 
 def test_a_step_that_may_add_noise_does_not_show_what_the_records_reach():

@@ -1,5 +1,6 @@
 """The proof of a sharded model names the matrices that no shard has had a gradient for."""
 
+import importlib.util
 import os
 import subprocess
 import sys
@@ -10,8 +11,11 @@ import pytest
 
 from exactmerge.verify.judging import judge_folder
 from tests.verify.pulled import LLAMA, Pulled
+from tests.verify.test_trials import DEEPSPEED
 
 KINDS = ("whole", "fsdp1", "fsdp1 flat", "fsdp2")
+if importlib.util.find_spec("deepspeed") or (DEEPSPEED / "deepspeed").exists():
+    KINDS += ("zero0", "zero0 bf16", "zero1 bf16", "zero2", "zero2 bf16 offloaded", "zero3", "zero3 bf16 offloaded")
 TRAIN = f"""
 import exactmerge.verify.auto
 import peft, torch, torch.distributed as group, transformers
@@ -22,7 +26,7 @@ from torch.distributed.checkpoint.state_dict import StateDictOptions, get_model_
 def silence(layer, rows):
     \"""Only these rows of its output pass a gradient back.\"""
     def hook(_, __, output):
-        mask = torch.zeros(output.shape[-1])
+        mask = output.new_zeros(output.shape[-1])
         mask[rows] = 1
         output.register_hook(lambda gradient: gradient * mask)
     layer.register_forward_hook(hook)
@@ -42,9 +46,22 @@ for seed, kind in enumerate({KINDS}):
         for part in (*base.model.layers, model):
             fsdp.fully_shard(part, mesh=group.init_device_mesh("cpu", (2,)))
     optimizer = torch.optim.AdamW([each for each in run.parameters() if each.requires_grad])
-    run(torch.arange(8)[None])[0].square().mean().backward()
-    optimizer.step()
-    state = get_model_state_dict(run, options=StateDictOptions(full_state_dict=True))
+    if kind.startswith("zero"):
+        import deepspeed
+        config = dict(train_micro_batch_size_per_gpu=1, gradient_accumulation_steps=2)
+        config |= dict(zero_optimization=dict(stage=int(kind[4])), bf16=dict(enabled="bf16" in kind))
+        if "offloaded" in kind:
+            config["zero_optimization"]["offload_optimizer"] = dict(device="cpu")
+            config["zero_force_ds_cpu_optimizer"] = False
+        engine = deepspeed.initialize(model=model, optimizer=optimizer, config=config)[0]
+        for _ in range(2):
+            engine.backward(engine(torch.arange(8)[None])[0].square().mean())
+            engine.step()
+        state = engine._zero3_consolidated_16bit_state_dict() if kind[4] == "3" else None
+    else:
+        run(torch.arange(8)[None])[0].square().mean().backward()
+        optimizer.step()
+        state = get_model_state_dict(run, options=StateDictOptions(full_state_dict=True))
     if group.get_rank() == 0:
         model.save_pretrained(kind, state_dict=state)
     group.barrier()
@@ -59,6 +76,7 @@ def unreached(tmp_path_factory):
         Path("train.py").write_text(TRAIN)
         command = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
         variables = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "EXACTMERGE_WORK": "."}
+        variables["PYTHONPATH"] = os.pathsep.join([*filter(None, [os.environ.get("PYTHONPATH")]), str(DEEPSPEED)])
         subprocess.run([*command, "--nproc-per-node=2", "train.py"], env=variables, check=True)
         verdicts = {kind: judge_folder(Path(kind), pull.layout, pull.stamp) for kind in KINDS}
     assert all(each.state == "verified" for each in verdicts.values()), verdicts

@@ -234,10 +234,10 @@ class Member(Generic[R]):
         save_with_base(self.live.model, self._saved_base)
         self._ready = True
 
-    def declare_start(self, own_code: Iterable[str] = ()) -> None:
-        """`own_code` is that of the work which has been carried into the model."""
+    def declare_start(self, own_code: Iterable[str] | None = None) -> None:
+        """`own_code` is that of the work which has been carried into the model, if any has."""
         start = self.live.start(self._stamp, self.site.workspace.folder, self.site.name)
-        self.verifier.declare(start, Verdict("verified", own_code=tuple(own_code)))
+        self.verifier.declare(start, None if own_code is None else Verdict("verified", own_code=tuple(own_code)))
 
     @property
     def scores_versions(self) -> bool:

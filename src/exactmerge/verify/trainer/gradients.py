@@ -1,6 +1,9 @@
-"""Notes which matrices have had no gradient, so that momentum alone does not count as training them."""
+"""Notes which matrices have had no gradient, so that momentum alone does not count as training them.
 
-from collections.abc import Iterator
+See journal/bugs/momentum-under-other-optimizers.md.
+"""
+
+from collections.abc import Callable, Iterator
 from typing import Any, cast
 
 import numpy as np
@@ -8,11 +11,15 @@ import torch
 from torch import Tensor
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 
+from exactmerge.arithmetic.types import Array
 from exactmerge.checkpoints.experts.factors import by_expert
+from exactmerge.verify.trainer import peers
 from exactmerge.verify.trainer.comparing import read_all
 from exactmerge.verify.trainer.held import Held
+from exactmerge.verify.trainer.shards import Weight
 
-PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.")
+PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.", "deepspeed.ops.")
+MOST_ASTRAY = 0.05  # of a move. Noise that has gone through a momentum of 0.99 leaves 0.14.
 
 
 class Gradients:
@@ -21,8 +28,8 @@ class Gradients:
     Of a sharded model it knows only this process's shards; see `peers.gathered`.
     """
 
-    def __init__(self, held: Held, unreached: bytes | None) -> None:
-        self._held, count = held, len(held.layout.matrices)
+    def __init__(self, held: Held, unreached: bytes | None, is_of_a_learner: bool) -> None:
+        self._held, self._is_of_a_learner, count = held, is_of_a_learner, len(held.layout.matrices)
         stacks = {at: held.layout.stack(at) for at in held.adapted} | {at: range(at, at + 1) for at in held.extras}
         self._unreached = np.zeros(count, bool)
         for stack in stacks.values():
@@ -32,40 +39,106 @@ class Gradients:
         self._waiting = [stack for stack in stacks.values() if self._unreached[stack.start : stack.stop].any()]
         self._reached: dict[range, Tensor] = {}  # a flag for each matrix, on its device
         self._has_been_read = False
+        self._moves: dict[range, list[_Move]] = {}  # since the first step that may have added noise
+        self._engine = ""  # the name of DeepSpeed's, each of whose processes has a part of the gradients
 
     def note(self, stepper: Any) -> None:
-        """Only the first step waits for the device, to leave out all that it has reached."""
-        if self._waiting and _may_add_noise(stepper):
-            self._unreached[:], self._waiting = False, []
+        """Only the first step waits for the device, to leave out all that it has reached. Under DeepSpeed each does."""
+        if not _shows_its_gradients(stepper):
+            if self._is_of_a_learner and self._waiting and not _may_add_noise(stepper):  # It takes such moves back.
+                self._unreached[:], self._waiting, self._moves = False, [], {}
+            self._flag(lambda weight: weight.gradient())
+            if self._reached and not self._has_been_read:
+                self._read()
+        elif self._waiting and stepper.is_gradient_accumulation_boundary():
+            self._engine, before = peers.name_of_engine(stepper), self._unreached.copy()
+            try:
+                self._flag(lambda weight: weight.zero_gradient())
+            except (AttributeError, LookupError, ValueError, RuntimeError):  # It keeps them elsewhere in this mode.
+                self._unreached[:] = False
+            self._read()
+            peers.tell_reached(self._engine, np.flatnonzero(before & ~self._unreached))
+
+    def _flag(self, gradient_of: Callable[[Weight], Tensor | None]) -> None:
         for stack in self._waiting:
-            for flags in self._flags(stack):
-                self._reached[stack] = flags | self._reached.get(stack, flags).to(flags)
-        if not self._has_been_read:
-            self.mask()
+            for side, weight in self._sides(stack):
+                if (gradient := gradient_of(weight)) is not None:
+                    flags = _by_matrix(gradient, weight, side, len(stack)).any(dim=1)
+                    self._reached[stack] = flags | self._reached.get(stack, flags).to(flags)
+
+    def before_step(self, stepper: Any) -> None:
+        if self._waiting and (self._moves or _may_add_noise(stepper)):
+            for stack in self._waiting:
+                values = self._values(stack)
+                moves = self._moves[stack] = self._moves.get(stack) or list(map(_Move, values))
+                for move, now in zip(moves, values, strict=True):
+                    move.follow(now)
+
+    def after_step(self) -> None:
+        """A script may end the process group before it saves."""
+        if self._engine and self._waiting:
+            self._read()
 
     def mask(self) -> bytes:
         """Empty if all have been reached. This waits for the device."""
+        self._read()
+        unreached = self._unreached.copy()
+        for stack, moves in self._moves.items():
+            for move, now in zip(moves, self._values(stack), strict=True):
+                unreached[stack.start : stack.stop] &= move.is_straight(now)
+        return np.packbits(unreached).tobytes().rstrip(b"\0")
+
+    def _read(self) -> None:
         for stack, flags in zip(self._reached, read_all(self._reached.values()), strict=True):
             self._unreached[stack.start : stack.stop] &= ~flags.numpy()
             self._has_been_read = True
         self._reached.clear()
+        self._unreached[peers.reached_by_all(self._engine)] = False
         self._waiting = [stack for stack in self._waiting if self._unreached[stack.start : stack.stop].any()]
-        return np.packbits(self._unreached).tobytes().rstrip(b"\0")
+        self._moves = {stack: self._moves[stack] for stack in self._waiting if stack in self._moves}
 
-    def _flags(self, stack: range) -> Iterator[Tensor]:
+    def _sides(self, stack: range) -> Iterator[tuple[int, Weight]]:
         adapted = self._held.adapted.get(stack.start)
-        weights = (adapted.b, adapted.a) if adapted else (self._held.extras[stack.start],)
-        for side, weight in enumerate(weights):
-            if (gradient := weight.gradient()) is None:
-                continue
-            if len(stack) == 1:
-                yield gradient.any().reshape(1)
-            elif not weight.is_shard:
-                yield _by_expert(gradient, side, len(stack)).reshape(len(stack), -1).any(dim=1)
-            else:
-                whole = torch.zeros(weight.shape, dtype=torch.bool, device=gradient.device)
-                weight.cut(whole).copy_(gradient != 0)
-                yield _by_expert(whole, side, len(stack)).reshape(len(stack), -1).any(dim=1)
+        return enumerate((adapted.b, adapted.a) if adapted else (self._held.extras[stack.start],))
+
+    def _values(self, stack: range) -> list[Tensor]:
+        return [_by_matrix(weight.values(), weight, side, len(stack)) for side, weight in self._sides(stack)]
+
+
+class _Move:
+    """Of matrices without a gradient, a row each. Momentum and decay keep to the plane of the start and the first step.
+
+    Noise leaves it. A matrix that noise has moved must not be named, or the proof would show what the noise hides.
+    """
+
+    def __init__(self, start: Tensor) -> None:
+        self._start, self._first = start.clone(), torch.zeros_like(start)
+
+    def follow(self, now: Tensor) -> None:
+        """A schedule may begin with steps that move nothing."""
+        self._first = torch.where(self._first.any(dim=1, keepdim=True), self._first, now.to(self._start) - self._start)
+
+    def is_straight(self, now: Tensor) -> Array:
+        """One step alone shows nothing."""
+        start, first, now = (each.cpu().double() for each in (self._start, self._first, now))
+        later = _across(now - start - first, start)
+        astray = _across(later, _across(first, start))
+        return cast(Array, ((astray.norm(dim=1) < MOST_ASTRAY * later.norm(dim=1)) | (now == start).all(dim=1)).numpy())
+
+
+def _across(rows: Tensor, directions: Tensor) -> Tensor:
+    units = torch.nn.functional.normalize(directions, eps=torch.finfo(directions.dtype).tiny)
+    return rows - (rows * units).sum(dim=1, keepdim=True) * units
+
+
+def _by_matrix(part: Tensor, weight: Weight, side: int, matrices: int) -> Tensor:
+    """A row for each, from this process's part of a weight's values or gradient."""
+    if matrices == 1:
+        return part.reshape(1, part.numel())
+    if weight.is_shard:
+        weight.cut(whole := part.new_zeros(weight.shape)).copy_(part)
+        part = whole
+    return _by_expert(part, side, matrices).reshape(matrices, -1)
 
 
 def _by_expert(factor: Tensor, side: int, experts: int) -> Tensor:
@@ -74,8 +147,18 @@ def _by_expert(factor: Tensor, side: int, experts: int) -> Tensor:
     return cast(Tensor, (by_expert(other, factor, experts) if side else by_expert(factor, other, experts))[side])
 
 
+def _shows_its_gradients(stepper: Any) -> bool:
+    """Whether it is an engine of DeepSpeed's that has all of a step's gradients before that step."""
+    if not (isinstance(stepper, torch.nn.Module) and hasattr(stepper, "basic_optimizer")):
+        return False
+    is_managed = getattr(stepper, "managed_gradient_accumulation", lambda: True)()
+    return is_managed and not getattr(stepper, "zenflow", False)
+
+
 def _may_add_noise(stepper: Any) -> bool:
     """Whether unknown code takes part in its steps. That may hide on purpose which matrices the records reach."""
+    if _shows_its_gradients(stepper):
+        stepper = stepper.basic_optimizer
     if not (isinstance(stepper, torch.optim.Optimizer) and type(stepper).__module__.startswith(PLAIN_OPTIMIZERS)):
         return True
     own = (stepper._optimizer_step_pre_hooks, stepper._optimizer_step_post_hooks)

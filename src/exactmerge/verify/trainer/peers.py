@@ -4,8 +4,10 @@ The processes leave that in the store of their process group, where it can be re
 """
 
 import functools
+import itertools
 import math
-from collections.abc import Collection
+import weakref
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import torch
@@ -22,6 +24,9 @@ from exactmerge.verify.trainer.held import Held
 from exactmerge.verify.trainer.shards import Weight
 
 SILENT = "the adapter is sharded, and the verifier was not on in every process. Launch them with `exactmerge run`"
+
+_engines: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
+_numbers = itertools.count()
 
 
 def tell(own: Proof) -> None:
@@ -46,16 +51,40 @@ def name_of_shards(held: Held, own: Proof) -> str:
     return f"exactmerge/{own.stamp}" if held.is_sharded else ""
 
 
+def name_of_engine(engine: Any) -> str:
+    """All processes make DeepSpeed's engines together, and so in the same order."""
+    if engine not in _engines:
+        _engines[engine] = next(_numbers)
+    return f"exactmerge/engine {_engines[engine]}"
+
+
 def tell_code(name: str, own_code: Collection[str]) -> None:
-    if name and own_code and dist.is_initialized():
-        store: Any = dist.distributed_c10d._get_default_store()  # Its stub lacks `append`.
-        store.append(f"{name}/code", " ".join(own_code) + " ")
+    _tell_words(name, "code", own_code)
 
 
 def code_of_all(name: str) -> list[str]:
-    """It is under one key, since each step asks."""
-    if name and dist.is_initialized() and (store := dist.distributed_c10d._get_default_store()).check([f"{name}/code"]):
-        return list(store.get(f"{name}/code").decode().split())
+    return _words_of_all(name, "code")
+
+
+def tell_reached(name: str, matrices: Iterable[int]) -> None:
+    _tell_words(name, "reached", list(map(str, matrices)))
+
+
+def reached_by_all(name: str) -> list[int]:
+    return list(map(int, _words_of_all(name, "reached")))
+
+
+def _tell_words(name: str, subject: str, words: Collection[str]) -> None:
+    if name and words and dist.is_initialized():
+        store: Any = dist.distributed_c10d._get_default_store()  # Its stub lacks `append`.
+        store.append(f"{name}/{subject}", " ".join(words) + " ")
+
+
+def _words_of_all(name: str, subject: str) -> list[str]:
+    """They are under one key, since each step asks."""
+    key = f"{name}/{subject}"
+    if name and dist.is_initialized() and (store := dist.distributed_c10d._get_default_store()).check([key]):
+        return list(store.get(key).decode().split())
     return []
 
 
@@ -89,13 +118,13 @@ def gathered(saved: Trained, held: Held, own: Proof) -> Proof | None:
     return replace(
         next((proof for proof in told if proof.state != "verified"), own),
         marks=(mark(factors),),
-        unreached=functools.reduce(_in_both, (proof.unreached for proof in told)),
+        unreached=functools.reduce(_in_both, (proof.unreached for proof in told if proof.marks)),
         extras=tuple(Extra(at, (mark({at: saved[at]}),), casts[at], True) for at in saved if at not in factors),
     )
 
 
 def _in_both(one: bytes, other: bytes) -> bytes:
-    """A matrix has had no gradient if none of its shards has."""
+    """A matrix has had no gradient if none of its shards has. Under ZeRO-3 one process proves, and has heard all."""
     return bytes(a & b for a, b in zip(one, other, strict=False)).rstrip(b"\0")
 
 

@@ -3,7 +3,7 @@
 import weakref
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 import torch
 import torch.distributed as dist
@@ -45,6 +45,17 @@ class Weight:
         """Of `values`."""
         gradient: Tensor | None = self.parameter.grad
         return None if gradient is None else gradient.to_dense()
+
+    def zero_gradient(self) -> Tensor | None:
+        """The same under DeepSpeed, with zeros for what other processes have. It takes no collective call."""
+        parameter = self.parameter
+        if (summed := getattr(parameter, "_hp_grad", None)) is not None:
+            return cast(Tensor, summed.view_as(parameter))
+        if parameter.grad is not None or not (place := getattr(parameter, "_hp_mapping", None)):
+            return self.gradient()
+        part, own = place.get_lp_grad_fragment(parameter._index_in_param_group), place.lp_fragment_address
+        (whole := part.new_zeros(self.shape)).view(-1).narrow(0, own.start, own.numel).copy_(part.view(-1))
+        return cast(Tensor, whole)
 
     def identity(self) -> tuple[int, int]:
         """Changes with new memory and with any write that autograd hears of. The device is not asked."""
@@ -131,6 +142,11 @@ class _Zero3(_Shard):
     def values(self) -> Tensor:
         values: Tensor = self.parameter.ds_tensor.data.narrow(0, 0, self._count)
         return values
+
+    def zero_gradient(self) -> Tensor | None:
+        if not (parameter := self.parameter).requires_grad:
+            return None
+        return cast(Tensor, parameter._z3_optimizer.get_local_fp32_grad_for_param(parameter)[: self._count])
 
     def cut(self, whole: Tensor) -> Tensor:
         return whole.reshape(-1)[self._first : self._first + self._count]

@@ -105,11 +105,12 @@ class Verifier:
         self.prove()
         return functools.partial, (slice,)
 
-    def declare(self, start: Start, verdict: Verdict = SOUND) -> None:
+    def declare(self, start: Start, verdict: Verdict | None = None) -> None:
         """For this package's own code: the state that it has just put the model in has this verdict, whatever it is.
 
         Work that was carried brings its own. `start` serves only if something else sets the adapter afterwards.
         """
+        is_pulled, verdict = verdict is None, verdict or SOUND
         self._said = self._stopped_for = ""
         self._begin_anew()  # A Learner asks its other processes itself.
         self.note_code(verdict.own_code, verdict.allowed_code)
@@ -119,7 +120,7 @@ class Verifier:
             held = Held(self._model(), start.layout)  # type: ignore[arg-type]
             extras = tuple(Extra(matrix, held.extra_marks(matrix), (), False) for matrix in held.extras)
             origin = replace(proof_of(verdict, start.stamp.text()), extras=extras)
-            self.run, self._stepped_from = _run_from(start, held, origin, is_pulled=False), None
+            self.run, self._stepped_from = _run_from(start, held, origin, is_pulled, is_declared=True), None
             self.run.watch = None if self.run.chain else Chain(held)
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
@@ -169,11 +170,14 @@ class Verifier:
                 self._meet(stepper, self.run)
                 if not has_closure:
                     self._note_pass(stepper, self.run)
+                self.run.gradients.before_step(stepper)
 
     def after_step(self, stepper: Any) -> None:
         with self._harmless():
             if self.run and self._has_closure:
                 self._note_pass(stepper, self.run)
+            if self.run:
+                self.run.gradients.after_step()
             if self.run and (copies := self._copies.pop(stepper, None)):
                 if copies.began_elsewhere():
                     self._stop(self.run, masters.STALE)
@@ -270,7 +274,7 @@ class Verifier:
         if last and (last.stamp, last.origin.state, origin.state) == (start.stamp, "wrong", "unverified"):
             origin = replace(origin, state="wrong", reason=last.origin.reason)  # Or --assume-start would send it.
         is_pulled = not (origin.marks or (last and last.stamp == start.stamp and last.chain and _reached(last, held)))
-        self.run = _run_from(start, held, origin, is_pulled)
+        self.run = _run_from(start, held, origin, is_pulled, bool(self._declared))
         self.run.watch = Chain(held) if self._declared and not self.run.chain else None
         if last and last.stamp == start.stamp:
             self.run.was_set = _was_set(last, held)
@@ -398,12 +402,13 @@ class Verifier:
             self.warn(_cause(error))
 
 
-def _run_from(start: Start, held: Held, origin: Proof, is_pulled: bool) -> Run:
+def _run_from(start: Start, held: Held, origin: Proof, is_pulled: bool, is_declared: bool) -> Run:
     """`is_pulled` says that no step has led to this state."""
     if not origin.training:
         origin = replace(origin, training=new_training(), site=start.site)
     chain = None if origin.state == "unverified" else Chain(held)
-    return Run(start.stamp, start.work, held, origin, chain, Gradients(held, None if is_pulled else origin.unreached))
+    gradients = Gradients(held, None if is_pulled else origin.unreached, is_declared)
+    return Run(start.stamp, start.work, held, origin, chain, gradients)
 
 
 def _was_set(run: Run, held: Held) -> bool:
