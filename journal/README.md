@@ -252,6 +252,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [What a save of unsent work costs](saving-work.md)
 - [Sites that run for weeks](unattended-sites.md)
 - [A kit for a clinic's IT person](site-kits.md)
+- [Resting a site, and seeing who holds a round up](steering-sites.md)
 - [Many sites from one model](simulating.md)
 
 ## Carried and late work

@@ -183,10 +183,9 @@ def test_late_work_on_a_record_that_was_removed_is_not_sent(
 def test_a_setting_that_train_will_not_follow_is_named_to_the_admin(federation, caplog):
     federation.admin.set_policy(federation.model, settings={"batch-size": 4, "targets": "q_proj"})
     assert not caplog.records
-    federation.admin.set_policy(federation.model, settings={"learningrate": 1, "steps": "many", "epsilon": 3})
-    misspelt, invalid, epsilon = caplog.messages
+    federation.admin.set_policy(federation.model, settings={"learningrate": 1, "epsilon": 3})
+    misspelt, epsilon = caplog.messages
     assert "is learning_rate meant" in misspelt
-    assert "steps of 'many'" in invalid
     assert "refuses to run without --epsilon" in epsilon
 
 

@@ -176,6 +176,8 @@ def test_a_learner_sends_its_trainers_loss_and_the_versions_held_out_loss(federa
         federation.close()
         sent = federation.admin.round_report(federation.model, round=round.number).sites[0].metrics
         assert 0 <= sent.pop("idle_share") < 1
+        assert (sent.pop("training_s") > 0, sent.pop("pull_s") > 0) == (True, True)
+        assert (sent.pop("last_push_s", None) is None) == (round.number == 1)
         assert sent == pytest.approx({"loss": loss, "eval_loss": held_out, "accuracy": 0.5}, rel=1e-4)
 
 
@@ -401,7 +403,8 @@ def test_a_round_follows_its_model_into_another_shape(federation, opacus):
     learner.load_newest()
     step(opacus == "after")
     round.push(1)
-    assert set(learner.site.latest().metrics) == ({"loss", "eval_loss", "idle_share"} if opacus == "never" else set())
+    told = {"loss", "eval_loss", "idle_share", "training_s", "pull_s"}
+    assert set(learner.site.latest().metrics) == (told if opacus == "never" else set())
     assert (round.model, round.share) == (learner.model, 1.0)
 
 

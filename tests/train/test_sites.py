@@ -91,7 +91,9 @@ def test_a_four_bit_a_two_process_a_private_and_a_plain_site_train_together(clus
     rows = {row.site: row for row in federation.admin.round_report(federation.model, round=3).sites}
     assert rows["private"].metrics == {"epsilon": later[-1]["epsilon"], "private_rounds": 3}
     assert rows["private"].examples == budget["records"]
-    assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in ("loss", "eval_loss", "idle_share")}
+    assert all(rows["plain"].metrics.pop(name) > 0 for name in ("training_s", "pull_s", "last_push_s"))
+    told = ("loss", "eval_loss", "idle_share", "steps")
+    assert rows["plain"].metrics == {name: lines["plain"][-1][name] for name in told}
     assert rows["small"].metrics["base_bits"] == 4
     pieces = steps.tokenize(held_out, AutoTokenizer.from_pretrained(tiny_model()), 64)
     original = steps.evaluate(AutoModelForCausalLM.from_pretrained(tiny_model()), pieces)
@@ -144,7 +146,8 @@ def test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model(c
         pytest.fail(output)
 
 
-def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model, tmp_path, capsys):
+def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model, tmp_path, capsys, monkeypatch):
+    monkeypatch.setattr("exactmerge.client.admin.admin.remarks", lambda _: [])  # As an earlier release would set them
     settings = {"steps": 2, "rank": 2, "batch_size": "many", "for_another_program": 1}
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=1, settings=settings)
     (tmp_path / "notes.txt").write_text("Triage: arrived by ambulance")
@@ -157,6 +160,6 @@ def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model
         assert "batch_size of 'many' is not used" in err
         assert federation.admin.round_report(federation.model, round=number).sites[0].rank == 2
 
-    federation.admin.set_policy(federation.model, settings={"rank": 999, "targets": 7, "batch-size": 0})
+    federation.admin.set_policy(federation.model, settings={"rank": "999", "targets": 7, "batch-size": 0})
     assert run(command) == 0
     assert capsys.readouterr().err.count("is not used") >= 3

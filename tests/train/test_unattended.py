@@ -71,7 +71,7 @@ def test_a_mistyped_setting_is_reported_and_waited_out(federation, command, monk
 
 
 def test_a_setting_that_is_passed_over_is_reported(federation, command):
-    change(federation, rank=999)
+    change(federation, learnin_rate=1)
     assert command("--rounds", 1, "--steps", 1)[0] == 0
     assert "cannot use one of the admin's settings" in status(federation).last_error
 

@@ -1,18 +1,20 @@
 """The admin's settings that `exactmerge train` follows, and what to say of the others. No I/O."""
 
 import difflib
+import math
 import sys
 from collections.abc import Mapping
 from typing import Annotated, Any
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.review import EPSILON, plain
 
 Count = Annotated[int, Meta(ge=1)]
 PRIVACY = (EPSILON, "delta")
+DECAY_TO = 0.1
 
 
 class Settings(Struct, frozen=True):
@@ -28,6 +30,18 @@ class Settings(Struct, frozen=True):
     gradient_accumulation: Count = 1  # batches in a step
     warmup_steps: Annotated[int, Meta(ge=0)] = 0  # of each new optimizer
     weight_decay: Annotated[float, Meta(ge=0, le=sys.float_info.max)] = 0.0
+    # Lets the rate fall over the programme. Off, since only the admin knows how long that will be. Turn it on if the
+    # scores wander in late rounds. See journal/steering-sites.md. UNSET keeps the digests of earlier recipes.
+    decay_rounds: Annotated[int, Meta(ge=2)] | UnsetType = UNSET  # the round in which the rate is at its lowest
+    decay_to: Annotated[float, Meta(gt=0, le=1)] | UnsetType = UNSET  # that rate, as a share of `learning_rate`
+
+    def in_round(self, number: int) -> "Settings":
+        """With that round's learning rate. It falls from round 1 along half a cosine, and then stays."""
+        if self.decay_rounds is UNSET:
+            return self
+        last = DECAY_TO if self.decay_to is UNSET else self.decay_to
+        left = (1 + math.cos(math.pi * min(1, (number - 1) / (self.decay_rounds - 1)))) / 2
+        return msgspec.structs.replace(self, learning_rate=self.learning_rate * (last + (1 - last) * left))
 
     @property
     def step_size(self) -> int:
@@ -48,7 +62,7 @@ def one_setting(name: str, value: Any) -> Settings:
 
 
 def remarks(settings: Mapping[str, Any]) -> list[str]:
-    """For the admin who sets these."""
+    """For the admin who sets these. A bad value of a setting that `train` knows is refused."""
     found = []
     for name, value in settings.items():
         if name.lower() == EPSILON:
@@ -63,5 +77,7 @@ def remarks(settings: Mapping[str, Any]) -> list[str]:
             try:
                 one_setting(name, value)
             except Refused as refusal:
+                if plain(name) in Settings.__struct_fields__:
+                    raise Refused(f"the setting {name} cannot be {quote(value)}: {refusal}") from None
                 found.append(f"the setting {name} of {quote(value)} reaches only sites' own programs: {refusal}")
     return found

@@ -167,6 +167,8 @@ class SiteStatus(Struct, frozen=True):
     counted: int = 0  # in how many of the `recent_rounds`
     recent_rounds: int = 0  # the last 20 that were published, or those since its enrolment
     unconfirmed: bool = False  # its token is locked, since the cluster cannot know whether that was revoked
+    paused: bool = False
+    awaited: bool = False  # The round under way asks it, and has no upload of it yet.
 
 
 class Latest(Struct, frozen=True):
@@ -207,7 +209,7 @@ class Latest(Struct, frozen=True):
     score_turn: int | None = None  # for the query of a score that is sent now
     asked: tuple[ScoreRequest, ...] = ()  # the versions that the admin wants the calling site to score
     why_private: str = ""  # in words, if the calling site may send no score of its own records
-    paused: bool = False  # the admin asks the sites not to train for now
+    paused: bool = False  # the admin asks the sites, or the calling one, not to train for now
     refuse_outliers: bool = False
     # A site of the caller's name was erased, with its receipts. So `receipt` says nothing of the rounds before this.
     receipts_from: int = 0
@@ -328,6 +330,7 @@ class ModelStatus(Struct, frozen=True):
     unranked: bool = False  # The scores could not be read in time, so `best` names no version.
     returned: bool = False  # The round has come back with a restore or a recovery, and only an admin can publish it.
     missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it
+    paused_sites: tuple[str, ...] = ()
 
 
 class Usage(Struct, frozen=True):

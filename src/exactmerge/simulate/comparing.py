@@ -113,7 +113,7 @@ class Comparison:
         count = sum(steps_of(site, self._settings) for site in sites)
         torch.manual_seed(hash((self._seed, round, sites[0].number)))  # for the model's own dropout
         with self._timed("training"):
-            steps.train_by(self._settings, model, batches(), count)
+            steps.train_by(self._settings.in_round(round), model, batches(), count)
 
     def _score(
         self, model: Any, method: Method, round: int, sites: Sequence[Player], trained_at: str | None = None

@@ -6,6 +6,7 @@ import functools
 import math
 import time
 from collections import deque
+from collections.abc import Iterator
 
 from exactmerge.client.files import write_whole
 from exactmerge.client.http.trial import TRIAL_BYTES, try_upload
@@ -26,6 +27,7 @@ class Uplink:
     def __init__(self, site: Site) -> None:
         self._site, self._path = site, site.workspace.folder / ".pushes.json"
         self._tried_bytes_per_s: float | None = None
+        self.last_push_s: float | None = None  # of this process, as it was measured
 
     @functools.cached_property
     def _pushes(self) -> Pushes:
@@ -52,7 +54,14 @@ class Pace:
 
     def __init__(self) -> None:
         self.scoring_s = self.switch_s = 0.0  # the last; a switch includes a scoring
+        self.pull_s = 0.0  # of the last version, until it was in the model or ready for it
         self._busy_s: deque[float] = deque(maxlen=KEPT)  # of the last rounds that the deadline stopped
+
+    @contextlib.contextmanager
+    def timing_pull(self) -> Iterator[None]:
+        began_at = time.monotonic()
+        yield
+        self.pull_s = time.monotonic() - began_at
 
     def is_cut_short(self, done: float, busy_s: float, round_s: float, is_told: bool) -> bool:
         """Of a round that was stopped with the share `done` of its steps, by a pause or a signal if it `is_told`.

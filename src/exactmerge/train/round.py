@@ -45,8 +45,31 @@ log = logging.getLogger(__name__)
 UNTOLD_PROGRESS = (
     0.25  # So the work of a loop that does not tell its progress goes at once when it has missed two rounds.
 )
+CURRENT_ROUND = "current_round"
 READS_OF_AN_ANSWER = 100  # Then several processes agree anew, so that a loop whose steps change nothing ends too.
 _serials = itertools.count()  # of a process's rounds, which every process of a site makes in the same order
+
+
+class RoundSettings(dict[str, Any]):
+    """The admin's settings, which also answer for `current_round`, as Flower's config does.
+
+    That name is not among the keys, since programs pass `**round.settings` to a trainer.
+    """
+
+    def __init__(self, settings: Mapping[str, Any], number: int) -> None:
+        super().__init__(settings)
+        self.number = number
+
+    def __missing__(self, name: str) -> int:
+        if name != CURRENT_ROUND:
+            raise KeyError(name)
+        return self.number
+
+    def __contains__(self, name: object) -> bool:
+        return name == CURRENT_ROUND or super().__contains__(name)
+
+    def get(self, name: str, default: Any = None) -> Any:
+        return self[name] if name in self else default
 
 
 class Round:
@@ -65,7 +88,7 @@ class Round:
         until: int | None = None,
         awaited: Trip[Arrival | None] | None = None,
     ) -> None:
-        self.number, self.model, self.settings = number, learner.live.model, dict(settings)
+        self.number, self.model, self.settings = number, learner.live.model, RoundSettings(settings, number)
         self.metrics: dict[str, float] = {}
         self.share = 1.0  # of its examples that the site got through, where the deadline stopped it
         self.progress: float | None = None  # the share of its steps that has been taken, if the trainer says
@@ -79,7 +102,7 @@ class Round:
         self.is_interrupted = False  # whether a signal has stopped its steps
         self.keeps_reference = False  # whether a trainer is under way whose reference could not follow a switch
         self.had_reference = False  # whether there was one at all. The next round's would work it out twice if ahead.
-        self.is_lost = False  # A restore took its upload, so the site may take part in it again.
+        self.is_lost = False  # A restore or the site's pause took its upload, so the site may take part in it again.
         # For the first process, on the thread that sends: before any byte leaves, before each try, and once the
         # cluster has answered.
         self.before_upload: Callable[[], object] = lambda: None
@@ -304,7 +327,7 @@ class Round:
         lap = learner.group.each("push", learner.clock.lap)[0]
         self.idle_share = lap.idle_share
         timing = Timing(stopped_at or called_at, self._upload_bytes, deadline.push_s)
-        sent, is_second = self._all_metrics(metrics, is_private), self._sent is not None
+        sent, is_second = self._all_metrics(metrics, is_private, lap), self._sent is not None
         upload = Upload(values, self._stamp, self.claim, sent, verdict, timing, assume_start, learner.exact, is_second)
         cut_short = not is_private and self._is_cut_short(late, lap, stopped_at is not None, deadline)
         upload = dataclasses.replace(upload, cut_short=cut_short, fallback=self._fallback(own))
@@ -328,6 +351,7 @@ class Round:
         """The model has just been set to this round's version."""
         self._stamp, self._deadline, self._upload_bytes = self._learner.start, deadline, upload_bytes
         self.number, self._begun_at = self._stamp.version + 1, time.monotonic()
+        self.settings.number = self.number
         self._score, loss = self._learner.measure(self.settings)
         self._pace.scoring_s = time.monotonic() - self._begun_at
         self.metrics |= {} if loss is None else {OF_START: loss}
@@ -561,6 +585,7 @@ class Round:
             return answer
 
         self._answer = through.lead("push", deliver)
+        self.is_lost |= self._answer.code == "paused"
         self.after_answer(self._answer.counted)
 
     def _follow(self) -> None:
@@ -571,7 +596,7 @@ class Round:
         newest = self._learner.newest_round or self
         return None if newest._over else newest
 
-    def _all_metrics(self, users: dict[str, float], is_private: bool) -> dict[str, float]:
+    def _all_metrics(self, users: dict[str, float], is_private: bool, lap: Lap) -> dict[str, float]:
         learner = self._learner
         totals, counts = zip(*learner.group.each("push", self._losses.sums), strict=True)
         own = {"loss": sum(totals) / sum(counts)} if sum(counts) else {}
@@ -579,6 +604,13 @@ class Round:
         own = own | self.metrics if learner.send_losses and not is_private else {}
         own |= {BASE_BITS: learner.live.base_bits} if learner.live.base_bits else {}
         sent = checked_metrics({name: value for name, value in own.items() if math.isfinite(value)} | users)
-        if learner.send_losses and not is_private and len(sent) < METRICS_A_PUSH and self.idle_share is not None:
-            sent.setdefault(IDLE_SHARE, self.idle_share)
+        times = {
+            "training_s": max(0.0, lap.busy_s - self._pace.scoring_s),
+            "pull_s": self._pace.pull_s,
+            "last_push_s": learner.uplink.last_push_s,  # This push's own is not known before it leaves.
+        }
+        pace = {IDLE_SHARE: lap.idle_share} | {name: round(each, 3) for name, each in times.items() if each is not None}
+        for name, value in pace.items() if learner.send_losses and not is_private else ():
+            if len(sent) < METRICS_A_PUSH:
+                sent.setdefault(name, value)
         return sent

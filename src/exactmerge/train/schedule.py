@@ -115,8 +115,11 @@ class Schedule:
         latest = trip.lead("rounds", functools.partial(self._next_open, last, in_turn=False))
         if latest is None or latest.ended or latest.sampled or latest.paused or latest.settings != last.settings:
             return None
+        if last.is_lost:
+            return None
         last.heed(latest)
-        prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
+        with self._pace.timing_pull():
+            prepared = incoming.prepare(self._site, learner.live, trip.group, *learner.held)
         with contextlib.ExitStack() as unless_wanted:
             unless_wanted.callback(prepared.close)
             fate = trip.lead("rounds", lambda: learner.carrier.judge(prepared.stamp))
@@ -140,7 +143,8 @@ class Schedule:
                 self._score_last(latest)
                 break
             self._adjust(dict(latest.settings))
-            stamp = learner.load()
+            with self._pace.timing_pull():
+                stamp = learner.load()
             latest, push_s = learner.timing()
             if not latest.open or latest.version > stamp.version or last_pushed(latest) > stamp.version:
                 continue  # A round ended during the download.

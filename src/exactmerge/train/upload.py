@@ -33,6 +33,7 @@ MISSED = {
     "round_closed": "it closed while this site was training",
     "forgotten": "it is long over",
     "set_aside": "an admin set this site's upload aside",
+    "paused": "an admin has paused this site",
     "outlier": "its update is far larger than those of other sites; look at the records and the learning rate",
     "withdrawn": "this site has withdrawn records since it began",
     "duplicate": "an earlier upload of this site already counts in it",
@@ -151,7 +152,7 @@ class Uploader:
                     cut_short=upload.cut_short,
                 )
 
-        began_at, size, expected_s = upload.timing
+        (began_at, size, expected_s), sent_at = upload.timing, time.monotonic()
         try:
             receipt = patiently(send)
         except Refused as refusal:
@@ -159,6 +160,7 @@ class Uploader:
             if refusal.code == "round_closed" and tries == 1 and took_s > expected_s > 0:
                 self.uplink.note(size, CUT_SHORT * took_s, late=True)
             raise
+        self.uplink.last_push_s = time.monotonic() - sent_at
         if tries == 1:  # Otherwise it has timed an outage.
             self.uplink.note(size, time.monotonic() - began_at)
         return receipt

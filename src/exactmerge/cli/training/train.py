@@ -72,6 +72,8 @@ def add_settings(add: Callable[..., object]) -> None:
     add("--batch-size", type=count, help="records in a batch, over all processes (default: 8)")
     add("--length", type=above(1, int), help="longer records are cut into pieces (default: 512 tokens)")
     add("--learning-rate", type=amount, help="for AdamW (default: 2e-4)")
+    add("--decay-rounds", type=above(1, int), metavar="N", help="the rate falls along a cosine until round N")
+    add("--decay-to", type=_share, metavar="SHARE", help="of the learning rate, from that round on (default: 0.1)")
     add("--completions-only", action=argparse.BooleanOptionalAction, help="put the loss on the answers only")
     add("--gradient-accumulation", type=count, metavar="N", help="batches in a step (default: 1)")
     add("--warmup-steps", type=_unsigned(int), metavar="N", help="the rate rises over each round's first N steps")
@@ -160,6 +162,12 @@ def above(bound: int, kind: Callable[[str], float]) -> Callable[[str], float]:
         return value
 
     return number
+
+
+def _share(text: str) -> float:
+    if not 0 < (value := float(text)) <= 1:
+        raise argparse.ArgumentTypeError("must be above 0, and at most 1")
+    return value
 
 
 def _unsigned(kind: Callable[[str], float]) -> Callable[[str], float]:

@@ -383,10 +383,11 @@ class Job:
             round.progress, steps_ahead = (earlier + batches.taken) / whole, steps_ahead + round.is_ahead
             return round.time_is_up() or self._is_to_stop()
 
+        in_round = settings.in_round(round.number)
         batches = steps.Until(itertools.islice(course.batches(round.order), earlier, None), stop)
         torch.manual_seed(hash((self._options.seed, round.number, self._group.position)))  # for the model's dropout
         try:
-            loss = steps.train_by(settings, round.model, batches, planned, self._group) if planned else None
+            loss = steps.train_by(in_round, round.model, batches, planned, self._group) if planned else None
         except Refused:
             self._learner.carrier.forget()  # Or a restart would resume a run that has diverged.
             raise
@@ -403,7 +404,7 @@ class Job:
         told = {"loss": loss, "steps": batches.taken, "steps_ahead": steps_ahead + round.is_ahead}
         with self._stop.deferred(not round.is_ahead):  # This wait has no bound, and its work is saved.
             round.await_version()
-        self._push(round, course.records, {} if loss is None else {"loss": loss}, told)
+        self._push(round, course.records, {"steps": batches.taken} | ({} if loss is None else {"loss": loss}), told)
         if self._is_to_stop():
             self._learner.settle()
 
@@ -424,16 +425,18 @@ class Job:
         log.info("round %d: training privately for %d steps", round.number, planned)
         drawn = privacy.poisson_batches(self._pieces, budget.plan.rate, self._group)
         batches = steps.Until(itertools.islice(drawn, planned), round.has_ended)
-        rate, rest = self._settings.learning_rate, (self._settings.warmup_steps, self._settings.weight_decay)
+        rate = self._settings.in_round(round.number).learning_rate
+        rest = self._settings.warmup_steps, self._settings.weight_decay
         loss = privacy.train(round.model, iter(batches), budget, rate, self._group, *rest)
         told = {"loss": loss if math.isfinite(loss) else None, "steps": batches.taken, "steps_ahead": 0}
         latest = self._group.lead("privacy", self._check_privacy)
-        if batches.taken < planned or not _takes_upload(latest, round.number):
-            log.warning(
-                "round %d ended before its private steps did, so nothing is pushed or charged. If that keeps "
-                "happening, give fewer --steps, or a --length that most records fit",
-                round.number,
+        round.is_lost = latest.paused and not latest.drawn  # This site is paused, and not only the model.
+        if batches.taken < planned or round.is_lost or not _takes_upload(latest, round.number):
+            late = (
+                "ended before its private steps did, so nothing is pushed or charged. If that keeps "
+                "happening, give fewer --steps, or a --length that most records fit"
             )
+            log.warning("round %d %s", round.number, "is not charged, as the site is paused" if round.is_lost else late)
             if self._group.leads:
                 self._report(_result(round, told, False))
             return

@@ -86,8 +86,8 @@ async def delete_model(call: Call) -> None:
 
 
 async def check_settings(call: Call, settings: Mapping[str, object]) -> None:
-    """Only a change of the targets waits for the layout, so that the others work while no blob can be read."""
-    if settings.get(targets.SETTING):
+    """Only a change of the targets or rank waits for the layout, so that the others work while no blob can be read."""
+    if settings.get(targets.SETTING) or settings.get("rank"):
         targets.check_setting(await call.services.catalog.layout(call.model), settings)
 
 
