@@ -50,6 +50,9 @@ class Adding:
     def apply(self, rows, residual, out):
         timed("move", np.add)(self.values[rows], 0.0 if residual is None else residual, out)
 
+    def rough_squares(self, rows):
+        return float(np.vdot(self.values[:rows], self.values[:rows])) * max(len(self.values) / rows, 1)
+
     def release(self):
         pass
 

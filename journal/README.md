@@ -66,6 +66,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [The integer products with AMX](amx.md)
 - [Checking every rank's start by a sample](sampled-starts.md)
 - [The spill, and promise 6 without the weights](spill.md)
+- [Renewing the grid only where it pays](renewing-the-grid.md)
 - [Trying to get a wrong answer from the tiles](breaking-the-tiles.md)
 
 ## Coding uploads and downloads

@@ -9,7 +9,7 @@ import pytest
 
 from exactmerge.arithmetic import sampling, starts
 from exactmerge.arithmetic._kernels import LOT
-from exactmerge.arithmetic.grid import Shared, place, survey, typical_step
+from exactmerge.arithmetic.grid import WIDEST_MARGIN, Placing, Shared, place, survey, typical_step
 from exactmerge.arithmetic.rounding import fold_errors, fold_tail
 from exactmerge.arithmetic.sampling import Sample, by_sample, is_mean_below
 from exactmerge.arithmetic.starts import allowances, share
@@ -62,7 +62,9 @@ def test_the_terms_of_all_entries_add_up_to_the_full_check(kind, rank, dtype, in
 def test_each_entry_is_drawn_by_its_bound_and_no_term_is_larger(kind, steps_moved, dtype, instruction_set):
     original, residual, head = hostile(kind, (6, 300), 1 if kind == "normal" else 9, dtype, steps_moved)
     surveyed = survey(original, residual, head, dtype)
-    sample = Sample(original, residual, head, place(residual, surveyed.steps, None, MATRIX)[0], dtype, MATRIX)
+    last, _ = place(np.zeros_like(residual), surveyed.steps, None, MATRIX)
+    grid, _ = Placing(residual, surveyed.steps, last.cells, MATRIX, WIDEST_MARGIN).finish()
+    sample = Sample(original, residual, head, grid, dtype, MATRIX)
     edges = np.append(0, sample.bounds_of_lots(slice(0, 6)).cumsum())
     lots = [
         range(row + first, row + min(first + LOT, 300)) for row in range(0, 1800, 300) for first in range(0, 300, LOT)

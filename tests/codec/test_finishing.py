@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 
-from exactmerge.arithmetic.grid import Shared
+from exactmerge.arithmetic.grid import Shared, is_worth_deferring
 from exactmerge.arithmetic.rounding import fold_errors, fold_tail
 from exactmerge.arithmetic.starts import share
 from exactmerge.arithmetic.types import BFLOAT16, Head
@@ -30,6 +30,9 @@ class Adding:
     def apply(self, rows, residual, out):
         out[:] = self.values[rows] + (0 if residual is None else residual)
 
+    def rough_squares(self, rows):
+        return float(np.vdot(self.values[:rows], self.values[:rows])) * max(len(self.values) / rows, 1)
+
     def release(self):
         pass
 
@@ -47,7 +50,8 @@ def test_the_pieces_decode_to_what_the_dense_steps_give(shape, dtype):
     for _ in range(3):
         head, move = random_head(random, shape, 3, 1e-4), Adding(np.rint(random.normal(0, 1e7, shape)) * 2.0**-40)
         residual = residual + move.values
-        grid = share(original, residual, head, last, dtype, DITHER)
+        squares = move.rough_squares(64) * is_worth_deferring(*shape, dtype)
+        grid = share(original, residual, head, last, dtype, DITHER, move_squares=squares)
         pieces, grid_hash, kept, *_ = finish_tile(original, stored, last, move, head, dtype, DITHER)
         assert np.array_equal(decode_residual(pieces["residual"], shape), residual)
         grids = [grid, kept, decode_grid(pieces["grid"], *shape, DITHER)]

@@ -301,14 +301,16 @@ static PyObject *place(PyObject *self, PyObject *args) {
     Cells before;
     Placing found = {0};
     unsigned int matrix, first;
-    if (!PyArg_ParseTuple(args, "(w*y*y*p)y*z*II", GRID_INTO(grid, buffers), residual, old, &matrix, &first)) return NULL;
+    double margin;
+    if (!PyArg_ParseTuple(args, "(w*y*y*p)y*z*dII", GRID_INTO(grid, buffers), residual, old, &margin, &matrix, &first))
+        return NULL;
     Size rows = buffers[1].len / sizeof(double), columns = buffers[2].len / sizeof(double);
     if (!take_grid(&grid, buffers, rows, columns, matrix) || !holds(residual, rows * columns, F64) ||
         !take_cells(&before, old->buf, old->len, rows * columns))
         return finish(buffers, 5, 0);
     grid.key = dither_from(grid.key, first);
     Py_BEGIN_ALLOW_THREADS
-    kernels->place(residual->buf, rows, before, &grid, &found);
+    kernels->place(residual->buf, rows, before, margin, &grid, &found);
     Py_END_ALLOW_THREADS
     release(buffers, 5);
     return Py_BuildValue("nidd", found.moves, found.extent, found.plain, found.centred);

@@ -4,6 +4,9 @@
 
 `count * step` is unbiased, and is zero where the residual is. Once the residual has spread over a good part of a step,
 `(count - u + 1/2) * step` has half the squared error, and is as unbiased. The grid says which reading is the nearer.
+
+On a large tile a count stays until the residual is a *margin* past its edge, so that fewer go back and forth. The
+counts are then those of a residual that trails the exact one by at most the margin. See journal/renewing-the-grid.md.
 """
 
 import math
@@ -28,8 +31,11 @@ SHORTEST_LINE = 32  # The size of a shorter row or column is mostly chance.
 # A start may be off by one unit in the last place, in norm. Its last rounding takes a sixth of the square of that,
 # and the grid may take this much, less what a matrix with few entries must allow for chance.
 LIMIT, LEAST_LIMIT, CHANCE = 0.80, 1 / 64, 4.5
-# Of the limit. The rest lets a grid last while the weights drift, and is room for the lag of a deferred start.
-AIM, AIM_FOR_LAG = 0.92, 0.825
+# Of the limit, for the steps. The rest lets a grid last while the weights drift, and is room for a margin and a lag.
+AIM, AIM_FOR_LAG = 0.92, 0.72
+WITH_MARGIN = 0.85  # of the limit, which the steps and the margin may take together
+WIDEST_MARGIN = 1 / 8  # of a step
+MARGIN_IN_MOVES = 4.0  # It is at most so many times the round's move in RMS, so that a slow drift gets through.
 LEAST_DEFERRED = 1 << 20  # weights. For fewer, the check takes about as long as the dense work that it puts off.
 # In units of a typical weight. Promise 6 would let one huge weight make the grid coarse for all the others.
 COARSEST = 5.0
@@ -50,6 +56,10 @@ class Steps:
 
     def by_line(self) -> tuple[Array, Array]:
         return (_POWERS * self.size).take(self.row_scales), _POWERS.take(self.column_scales)
+
+    def squares(self) -> float:
+        """Of all entries' steps together."""
+        return math.prod(float(line @ line) for line in self.by_line())
 
     def equals(self, other: "Steps") -> bool:
         return all(map(np.array_equal, self.by_line(), other.by_line()))
@@ -134,8 +144,7 @@ def felt_part(head: Head, original: Array) -> Head:
 
 def _steps(by_row: Array, by_column: Array, squared_error: float, coarsest: float) -> Steps:
     shape = Steps(1.0, _scales(by_row, len(by_column)), _scales(by_column, len(by_row)))
-    spread = math.prod(float(line @ line) for line in shape.by_line())
-    return replace(shape, size=min(math.sqrt(12 * squared_error / spread), coarsest))
+    return replace(shape, size=min(math.sqrt(12 * squared_error / shape.squares()), coarsest))
 
 
 def _scales(roots: Array, length: int) -> Array:
@@ -145,18 +154,21 @@ def _scales(roots: Array, length: int) -> Array:
     return scales.astype(np.int8)
 
 
+def margin_for(steps: Steps, surveyed: Survey, move_squares: float) -> float:
+    """In steps. It adds at most its square to a grid's squared error, so it can take what these steps leave."""
+    room = WITH_MARGIN * surveyed.limit - steps.squares() / 12
+    squares = min(room, MARGIN_IN_MOVES**2 * move_squares) / steps.squares()
+    # Whole shares, since the last bits of the move's norm vary by machine.
+    return math.floor(256 * math.sqrt(min(squares, WIDEST_MARGIN**2))) / 256 if squares > 0 else 0.0
+
+
 class Placing:
     """Puts a residual on steps. As a `Residual` it places each strip that is read, so a survey can share its pass."""
 
-    def __init__(self, residual: Residual, steps: Steps, old: Array | None, matrix: int) -> None:
+    def __init__(self, residual: Residual, steps: Steps, old: Array | None, matrix: int, margin: float = 0.0) -> None:
         self.shape, self.take = residual.shape, residual.take
-        self._residual, self._steps, self._lines, self._old, self._matrix = (
-            residual,
-            steps,
-            steps.by_line(),
-            old,
-            matrix,
-        )
+        self._residual, self._steps, self._lines = residual, steps, steps.by_line()
+        self._old, self._matrix, self._margin = old, matrix, margin
         self._cells = np.empty(self.shape, CELLS[0] if old is None else old.dtype)
         self._found: dict[int, tuple[int, int, float, float]] = {}  # by the strip's first row
 
@@ -164,7 +176,8 @@ class Placing:
         values, (by_row, by_column) = np.ascontiguousarray(self._residual[rows]), self._lines
         grid, old = (self._cells[rows], by_row[rows], by_column, False), None if self._old is None else self._old[rows]
         if rows.start not in self._found:
-            self._found[rows.start] = _kernels.place(grid, values, old, self._matrix, rows.start * len(by_column))
+            first = rows.start * len(by_column)
+            self._found[rows.start] = _kernels.place(grid, values, old, self._margin, self._matrix, first)
         return values
 
     def finish(self, spread: Spread = map) -> tuple[Grid, float]:

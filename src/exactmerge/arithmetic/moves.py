@@ -75,6 +75,14 @@ class Move:
         mean = self._mean
         return self._turn.thin.of_rows(mean.rows), mean.dense, 0.0 if mean.dense is None else mean.norm
 
+    def rough_squares(self, rows: int) -> float:
+        """Its squared norm, by about so many of its rows."""
+        thin, dense, _ = self.terms()
+        some = slice(None, None, max(len(self._mean.rows) // rows, 1))
+        values = thin.right.mixed(np.hstack([part[some] for part in thin.left.parts]))
+        values += 0.0 if dense is None else dense[some]
+        return float(np.vdot(values, values)) * len(self._mean.rows) / len(values)
+
     def release(self) -> None:
         """Frees the sum and the factors. Of the move and its mean, only the figures are left."""
         del self._mean, self._turn

@@ -15,7 +15,7 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic import _kernels
 from exactmerge.arithmetic.blocks import Spread, row_blocks
-from exactmerge.arithmetic.grid import Grid, Survey
+from exactmerge.arithmetic.grid import WIDEST_MARGIN, Grid, Survey
 from exactmerge.arithmetic.panels import KINDS, LEAST_FACTOR
 from exactmerge.arithmetic.strips import Residual
 from exactmerge.arithmetic.types import Array, Head
@@ -66,7 +66,8 @@ class Sample:
 
     def _bounding(self, rows: slice) -> "_kernels.Bounding":
         weights, (unit, least) = (self._grid.cells[rows], self._base[rows], KINDS[self._base.dtype]), self._units
-        sizes = self._scale, unit, max(least * self._scale, LEAST_POWER), 0.5 if self._grid.centred else 1.0
+        most_missed = WIDEST_MARGIN + (0.5 if self._grid.centred else 1.0)
+        sizes = self._scale, unit, max(least * self._scale, LEAST_POWER), most_missed
         return *weights, self._by_row[rows], self._by_column, *sizes
 
 

@@ -5,7 +5,9 @@ of the merged weights, which are smaller wherever the head cancels the rest.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,7 +15,18 @@ from ml_dtypes import finfo
 
 from exactmerge.arithmetic.blocks import Spread, row_blocks
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import SCALES, Grid, Placing, Shared, Steps, felt_part, place, survey
+from exactmerge.arithmetic.grid import (
+    SCALES,
+    Grid,
+    Placing,
+    Shared,
+    Steps,
+    Survey,
+    felt_part,
+    margin_for,
+    place,
+    survey,
+)
 from exactmerge.arithmetic.rounding import dense_base, fold_errors, fold_tail
 from exactmerge.arithmetic.sampling import by_sample
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, Residual, strips
@@ -37,24 +50,18 @@ def beside(
     dtype: np.dtype[Any],
     matrix: int,
     spread: Spread,
+    move_squares: float = 0.0,
 ) -> Shared | None:
     """The residual as sites get it beside this head. None if the head is to blame that there is no grid."""
-    shared = _shared(original, residual, head, last, dtype, matrix, spread)
+    grid = share(original, residual, head, last, dtype, matrix, spread, move_squares=move_squares)
+    shared = Shared(original, grid) if grid else _on_a_dense_base(original, residual, head, dtype, matrix, spread)
     return shared if shared.grid or not head.b.any() or not np.isfinite(shared.base).all() else None
 
 
-def _shared(
-    original: Array,
-    residual: Residual,
-    head: Head,
-    last: Grid | None,
-    dtype: np.dtype[Any],
-    matrix: int,
-    spread: Spread,
+def _on_a_dense_base(
+    original: Array, residual: Residual, head: Head, dtype: np.dtype[Any], matrix: int, spread: Spread
 ) -> Shared:
     """A residual of more steps than a cell can count goes into a base of its own, and the grid holds the remainder."""
-    if grid := share(original, residual, head, last, dtype, matrix, spread):
-        return Shared(original, grid)
     base = np.empty(original.shape, original.dtype)
 
     def of_strip(rows: slice) -> bool:
@@ -103,6 +110,7 @@ def share(
     matrix: int,
     spread: Spread = map,
     last_resort: bool = False,
+    move_squares: float = 0.0,
 ) -> Grid | None:
     """The residual on the last grid's steps while those keep promise 6 for starts in `dtype`, and else on new ones.
 
@@ -113,8 +121,8 @@ def share(
     if not head.b.any():
         head = Head(head.b[:, :0], head.a[:0])  # Every rank then has the same start.
     allowed = allowances(head)
-    placing = last and Placing(residual, last.steps, last.cells, matrix)
-    surveyed = survey(original, placing or residual, head, dtype, float(allowed[-1]), spread)
+    surveying = partial(survey, original, head=head, dtype=dtype, allowance=float(allowed[-1]), spread=spread)
+    surveyed, placing = _on_last_steps(residual, surveying, last, matrix, move_squares)
     if float(finfo(dtype).eps) * norm(head.b) > LARGEST_HEAD * math.sqrt(surveyed.squares):  # type: ignore[no-untyped-call]
         return None
 
@@ -164,10 +172,11 @@ def for_later(
     dtype: np.dtype[Any],
     matrix: int,
     spread: Spread,
+    move_squares: float = 0.0,
 ) -> Grid | None:
     """The residual's grid for the next version's starts, which are checked then. None if its counts would overflow."""
-    placing = last and Placing(residual, last.steps, last.cells, matrix)
-    surveyed = survey(original, placing or residual, felt_part(head, original), dtype, 0.0, spread)
+    surveying = partial(survey, original, head=felt_part(head, original), dtype=dtype, spread=spread)
+    surveyed, placing = _on_last_steps(residual, surveying, last, matrix, move_squares)
     if last and placing and surveyed.steps.size < OUTGROWN * last.steps.size:
         grid, error = placing.finish(spread)
         if error <= surveyed.limit:
@@ -178,6 +187,17 @@ def for_later(
         return None
     grid, error = place(residual, surveyed.steps, None, matrix, spread)
     return grid if error < math.inf else None
+
+
+def _on_last_steps(
+    residual: Residual, surveying: Callable[[Residual], Survey], last: Grid | None, matrix: int, move_squares: float
+) -> tuple[Survey, Placing | None]:
+    """A margin needs the survey first. Without one, the placing shares the survey's pass."""
+    if last and move_squares:
+        margin = margin_for(last.steps, surveyed := surveying(residual), move_squares)
+        return surveyed, Placing(residual, last.steps, last.cells, matrix, margin)
+    placing = Placing(residual, last.steps, last.cells, matrix) if last else None
+    return surveying(placing or residual), placing
 
 
 def _finest_steps(residual: Residual) -> list[Steps]:

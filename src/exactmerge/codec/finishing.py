@@ -1,5 +1,6 @@
 """One tile of a version: from its last residual and grid, and the round's move, to the pieces that are stored."""
 
+import math
 import operator
 from collections.abc import Callable
 from functools import partial
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.blocks import Spread
-from exactmerge.arithmetic.grid import Grid, Shared
+from exactmerge.arithmetic.grid import Grid, Shared, is_worth_deferring
 from exactmerge.arithmetic.moves import Move
 from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.spills.baseline import Baseline
@@ -41,12 +42,14 @@ def finish_tile(
     dtype: np.dtype[Any],
     dither: int,
     spread: Spread = map,
+    is_unmoved: bool = False,
 ) -> Finished | None:
     """None if no grid keeps promise 6 with this head. That never happens with a `b` of zero."""
     if not len(residual) and (not move or move.is_zero):
         return Finished({})
+    squares = _for_a_margin(move, original, dtype, is_unmoved)
     moved = _moved(residual, move, original.shape, last, spread)
-    shared = beside(original, moved, head, last, dtype, dither, spread)
+    shared = beside(original, moved, head, last, dtype, dither, spread, squares)
     return shared and _coded(original, moved, shared, last, dither, spread)
 
 
@@ -59,6 +62,7 @@ def finish_matrix(
     dtype: np.dtype[Any],
     dither: int,
     spread: Spread = map,
+    is_unmoved: bool = False,
 ) -> tuple[Head, Finished]:
     """For a matrix that is one tile, and so can give up its head by itself.
 
@@ -67,8 +71,9 @@ def finish_matrix(
     if not len(residual) and (not move or move.is_zero):
         return head, Finished({})
     spread = map if _has_long_strips(*original.shape) else spread
+    squares = _for_a_margin(move, original, dtype, is_unmoved)
     moved = _moved(residual, move, original.shape, last, spread)
-    while not (shared := beside(original, moved, head, last, dtype, dither, spread)):  # at most once
+    while not (shared := beside(original, moved, head, last, dtype, dither, spread, squares)):  # at most once
         moved, head = _with_head(moved, head), Head(np.zeros_like(head.b), head.a)
     return head, _coded(original, moved, shared, last, dither, spread)
 
@@ -86,8 +91,9 @@ def fold_tile(
     """For a tile whose head and starts are published, so it cannot fail. If no grid suits, it has only a residual."""
     if not len(residual) and move.is_zero:
         return Finished({}, baseline=baseline_of(original, b"", None, head, dtype, dither, spread))
+    squares = _for_a_margin(move, original, dtype)
     moved = _moved(residual, move, original.shape, last, spread)
-    grid = for_later(original, moved, head, last, dtype, dither, spread)
+    grid = for_later(original, moved, head, last, dtype, dither, spread, squares)
     finished = _coded(original, moved, Shared(original, grid), last, dither, spread)
     baseline = baseline_of(original, finished.pieces["residual"], grid, head, dtype, dither, spread)
     return finished._replace(baseline=baseline)
@@ -119,6 +125,18 @@ def _strip_bytes(rows: int, columns: int) -> int:
 def _has_long_strips(rows: int, columns: int) -> bool:
     """With an odd number of columns a strip has 1,024 rows. A large matrix without tiles takes those one at a time."""
     return columns % 2 == 1 and rows * columns > TILE_WEIGHTS
+
+
+def _for_a_margin(move: Move | None, original: Array, dtype: np.dtype[Any], is_unmoved: bool = False) -> float:
+    """The move's squared norm, which limits the margin. `is_unmoved` says that the last grid is this residual's own.
+
+    A residual that stays keeps its counts. After a rollback they must show nothing of the rounds that it takes back.
+    """
+    if not is_worth_deferring(len(original), original.shape[1], dtype):
+        return 0.0
+    if move:
+        return math.inf if move.is_zero else move.rough_squares(rows=64)
+    return math.inf if is_unmoved else 0.0
 
 
 def _moved(stored: Buffer, move: Move | None, shape: tuple[int, ...], last: Grid | None, spread: Spread) -> Packing:

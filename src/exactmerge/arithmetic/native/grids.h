@@ -297,10 +297,17 @@ TARGET static void OWN(survey)(const Panels *head, Survey *job) {
     job->fourths = OWN(sum_of_parts)(sums[1]);
 }
 
-/* Sets the counts of a multiple of PARTS values, and adds the squared errors of the two readings. Returns whether
-   every count is in range. */
+/* Each value, or the nearer of `limit` and its negative if it lies beyond them. */
+TARGET INLINE Doubles OWN(clamped)(Doubles values, double limit) {
+    const Longs bits = (Longs)values, signs = bits & INT64_MIN, is_beyond = (Doubles)(bits ^ signs) > limit;
+    return (Doubles)((bits & ~is_beyond) | ((signs | (int64_t)bits_of_double(limit)) & is_beyond));
+}
+
+/* Sets the counts of a multiple of PARTS values, and adds the squared errors of the two readings. A value is first
+   brought up to `margin` steps nearer to the middle of its old count. Returns whether every count is in range. */
 TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps, double row_step, uint32_t key,
-                                   int count, Doubles errors[2][VECTORS], int32_t *restrict counts) {
+                                   int count, const int32_t *restrict old_cells, double margin,
+                                   Doubles errors[2][VECTORS], int32_t *restrict counts) {
     const double lift = 0x1.8p52 + MOST_COUNT; /* A sum with this has a whole number in its low bits. */
     int64_t wholes[STRIP] __attribute__((aligned(64)));
     Doubles plain[VECTORS] = {0}, centred[VECTORS] = {0};
@@ -312,7 +319,9 @@ TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps,
             if (!part) __builtin_prefetch(values + i + 2 * STRIP);
             const Doubles value = AT(Doubles, values + i), step = row_step * AT(Doubles, steps + i);
             const Doubles dither = FROM_INTS(AT(HalfInts, counts + i)) * 0x1p-31;
-            const Doubles position = value / step + dither, nearest = position + lift;
+            const Doubles exact = value / step + dither;
+            const Doubles middle = FROM_INTS(AT(HalfInts, old_cells + i) >> HISTORY_BITS) + 0.5;
+            const Doubles position = exact - OWN(clamped)(exact - middle, margin), nearest = position + lift;
             const Longs lifted = (Longs)nearest + (nearest - lift > position);
             seen |= AT(Longs, wholes + i) = lifted ^ (int64_t)bits_of_double(0x1.8p52);
             const Doubles missed = ((Doubles)lifted - lift) * step - value, shifted = missed + (0.5 - dither) * step;
@@ -329,7 +338,8 @@ TARGET INLINE int OWN(count_steps)(const AnyDouble *values, const double *steps,
     return all < 2 * MOST_COUNT;
 }
 
-TARGET static void OWN(place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found) {
+TARGET static void OWN(place)(const char *residual, Size rows, Cells old, double margin, const Grid *grid,
+                              Placing *found) {
     int32_t cells[STRIP] __attribute__((aligned(64))), counts[STRIP] __attribute__((aligned(64)));
     double last_values[STRIP], last_steps[STRIP];
     Doubles errors[2][VECTORS] = {0};
@@ -347,9 +357,10 @@ TARGET static void OWN(place)(const char *residual, Size rows, Cells old, const 
                 steps = last_steps;
             }
             const uint32_t key = dither_from(grid->key, (uint32_t)entry);
-            is_in_range &= OWN(count_steps)(values, steps, row_step, key, length, errors, counts);
             if (old.values) prefetch((const char *)old.values + (entry + 4 * STRIP) * old.width, STRIP * old.width);
             load_cells(old, entry, count, cells);
+            for (unsigned i = count; i < length; i++) cells[i] = 0;
+            is_in_range &= OWN(count_steps)(values, steps, row_step, key, length, cells, margin, errors, counts);
             int32_t moves = 0;
             for (unsigned i = 0; i < count; i++) {
                 const int32_t before = count_of(cells[i]), moved = -(counts[i] != before);

@@ -223,7 +223,7 @@ typedef struct {
     int (*fold_at)(const Grid *grid, const Narrowing *job, const int64_t *positions, Size count);
     void (*judge)(const Panels *head, int precise, const Grid *grid, Judging *job);
     void (*survey)(const Panels *head, Survey *job);
-    void (*place)(const char *residual, Size rows, Cells old, const Grid *grid, Placing *found);
+    void (*place)(const char *residual, Size rows, Cells old, double margin, const Grid *grid, Placing *found);
     void (*bound_lots)(const Bounding *job, double *sums);
     void (*pick)(const Bounding *job, int64_t *places, double *sizes, Size count);
     void (*sample)(const Grid *grid, Sampling *job);

@@ -134,9 +134,8 @@ def make(
         mean = totals[at].mean(source.tile.rows, spread) if totals else None
         last, is_held = source.last_grid()
         move, dtype = mean.move(heads[at]) if mean else None, FLOATS[shard.shapes[at].start_dtype]
-        heads[at], finished = finish_matrix(
-            source.original, source.residual, last, move, heads[at], dtype, source.tile.number, spread
-        )
+        inputs = source.original, source.residual, last, move, heads[at], dtype, source.tile.number
+        heads[at], finished = finish_matrix(*inputs, spread, source.is_as_sites_have_it)
         tiles.append(_coded(source, finished, is_held, mean))
     return pack(list(map(coded_head, heads, held)), tiles, earlier.parent, merged=bool(totals))
 
@@ -185,7 +184,8 @@ def _make_tile(
     moving = mean or (None if head.b.any() else _no_update(earlier, tile))
     last, is_held = source.last_grid()
     move, rows = moving.move(head) if moving else None, Head(head.b[tile.slice], head.a)
-    if finished := finish_tile(source.original, source.residual, last, move, rows, dtype, tile.number, spread):
+    inputs = source.original, source.residual, last, move, rows, dtype, tile.number
+    if finished := finish_tile(*inputs, spread, source.is_as_sites_have_it):
         return pack([], [_coded(source, finished, is_held, mean)], earlier.parent, recorded.against, bool(total))
     without = coded_head(Head(np.zeros_like(head.b), head.a), None)
     return GiveUp(
@@ -210,6 +210,10 @@ class _Source(NamedTuple):
     grid: Buffer
     held_grid: Buffer | None  # None if that is `grid`
     decoded: Grid | None  # `grid`, if that is at hand
+
+    @property
+    def is_as_sites_have_it(self) -> bool:
+        return self.held_grid is None or self.held_grid == self.grid
 
     def own_grid(self) -> Grid | None:
         return self.decoded or grid_of(self.grid, self.tile)
