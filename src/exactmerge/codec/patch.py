@@ -20,6 +20,7 @@ VERSION = 2
 _PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the bytes of the flags.
 _WHOLE = struct.Struct("<BQI")  # The version, the bits of the step's size, the bytes of the scales. Then a patch.
 _PLAIN = struct.Struct("<BB?5xQ")  # The version, a cell's bytes, centred, the bits of the step's size.
+PLAIN_HEADER_BYTES = _PLAIN.size
 TRACE_VERSION = 3
 _TRACE = struct.Struct("<BB?II")  # The version, a cell's bytes, centred, the number of moves, the body's CRC-32.
 _LONG_GAP = 255  # and all above it, which have a list of their own
@@ -143,6 +144,15 @@ def parse_plain_grid(data: Buffer, rows: int, columns: int) -> Grid:
     cells = np.require(np.frombuffer(rest, _WIDTHS[width], rows * columns), requirements="A")
     steps = _steps(size, np.frombuffer(rest[cells.nbytes :], np.int8), rows)
     return Grid(steps, cells.reshape(rows, columns), bool(centred))
+
+
+def blank_grid(data: Buffer, rows: int, columns: int) -> Grid:
+    """With cells of zero, from a plain grid that lacks its cells."""
+    (width, centred, size), scales = split_header(data, _PLAIN, VERSION, "grid")
+    if width not in _WIDTHS or len(scales) != rows + columns:
+        raise Damaged(f"The grid is not one of {rows} x {columns}. Fetch it again.")
+    steps = _steps(size, np.frombuffer(scales, np.int8), rows)
+    return Grid(steps, np.zeros((rows, columns), _WIDTHS[width]), bool(centred))
 
 
 def _encode(old: Array | None, new: Grid, matrix: int) -> bytes:

@@ -40,7 +40,7 @@ class Span(NamedTuple):
     path: str
     offset: int
     size: int
-    hash: str
+    hash: str  # empty if the caller checks what it makes of the bytes
 
 
 # Gets each checked piece as buffers to put end to end, in no fixed order. Its lane waits for it.
@@ -149,7 +149,7 @@ class _Run:
                 return
             buffers, found = self._buffers, self._hasher.hexdigest()
             self._hasher, self._buffers = blake3(), []
-            if found != span.hash:
+            if span.hash not in ("", found):
                 self.position = span.offset
                 if self._second_chances:
                     self._furthest, self._second_chances = span.offset, self._second_chances - 1

@@ -214,7 +214,7 @@ class Site(Client):
             with self.workspace.new_start(stamp) as folder:
                 last = self.workspace.untouched_base(stamp.model_id)
                 folding = Folding(folder, self.workspace.base, version, stamp, scaling, last)
-                downloaded_bytes = self._update(version, latest.kept, folding)
+                downloaded_bytes = self._update(version, latest, folding)
                 folding.finish()
                 if late:
                     late.put_into(folder, version, stamp, scaling, self.workspace)
@@ -247,7 +247,7 @@ class Site(Client):
             # A second try follows one that handed on some matrices of another version.
             earlier = held.pop() if held else None
             known = self._ahead.ready.take(version, earlier) if self._ahead.ready and earlier else {}
-            self._update(version, latest.kept, each and Changes(version, earlier, ready.learning_from(each), known))
+            self._update(version, latest, each and Changes(version, earlier, ready.learning_from(each), known))
             return version
 
         latest = self._wait(None, timeout, has_turn) if wait else self.latest()
@@ -480,7 +480,7 @@ class Site(Client):
                 warn_of_new_code(version.layout, place.base)
                 with place.new_start(stamp := version.stamp(rank, targets), for_scoring=True) as folder:
                     folding = Folding(folder, place.base, version, stamp, scaling, place.untouched_base(stamp.model_id))
-                    downloaded_bytes = self._update(version, [*latest.kept, number], folding, place)
+                    downloaded_bytes = self._update(version, latest, folding, place)
                     folding.finish()
                 scoring.share_base(place, self.workspace)
         return Start(
@@ -498,11 +498,10 @@ class Site(Client):
             consent = "give --trust-code, or trust_code=True to the Site"
             refuse_unasked_code(version.layout, map(version.file, naming_steps(version.layout)), consent)
 
-    def _update(
-        self, version: Unfolded, kept: Sequence[int], output: Output | None, place: Workspace | None = None
-    ) -> int:
-        pull = Pull(self.transport, (place or self.workspace).pieces, version.origin, version.published, output)
-        self.run(pull.run(kept, self.progress_bar, self.base))
+    def _update(self, version: Unfolded, latest: Latest, output: Output | None, place: Workspace | None = None) -> int:
+        pieces = (place or self.workspace).pieces
+        pull = Pull(self.transport, pieces, version.origin, version.published, output, takes_turns=latest.sampled)
+        self.run(pull.run([*latest.kept, version.version], self.progress_bar, self.base))
         # A repeated pull would throw away what was fetched ahead.
         if place or not version.published.manifest.deferred or self.workspace.history().last_pulled != version.version:
             pull.tidy()

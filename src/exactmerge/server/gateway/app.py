@@ -28,6 +28,7 @@ from exactmerge.server.gateway.routes import (
     backups,
     cluster,
     dashboard,
+    derived,
     downloads,
     erasure,
     fleet,
@@ -62,7 +63,7 @@ ROUTES: list[Route] = [
 ]
 ROUTES += [*review.routes, *recovery.routes, *takeover.routes, *withdrawal.routes]
 ROUTES += [*people.routes, *erasure.routes, *log_reading.routes]
-ROUTES += score_routes
+ROUTES += [*score_routes, *derived.routes]
 ROUTES += [*backups.routes, *dashboard.routes, *metrics.routes, *proxied.routes, openapi.route_for(ROUTES)]
 # How many requests one site may have under way on one route of one node, so that it cannot crowd out the others.
 SITE_WRITES, SITE_READS = 4, 64

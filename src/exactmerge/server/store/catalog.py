@@ -3,9 +3,9 @@
 import asyncio
 import math
 from collections import OrderedDict, defaultdict
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
@@ -42,9 +42,14 @@ class Address:
     blob: BlobId
     part: int
     size: int  # as it is served
+    # What no blob holds has a name, and is made when it is asked for. It is forgotten with its `blob`.
+    name: str = ""
+    make: Callable[[], Awaitable[memoryview]] | None = field(default=None, compare=False)
 
 
 async def _read(store: Store, address: Address, largest_bytes: int) -> memoryview:
+    if address.make:
+        return await address.make()
     if not address.size:
         return memoryview(b"")
     if 2 * address.size > largest_bytes:  # It arrives in chunks, which are then joined.
@@ -164,6 +169,7 @@ class Catalog:
         """Or memory would creep up for thousands of rounds, with versions that nobody can ask for."""
         for cache in (self._documents, self._files):
             cache.forget(lambda key: key[0] not in self._store.mirror.view.blobs)
+        self.bases.forget(lambda blob: blob not in self._store.mirror.view.blobs)
 
     async def layout(self, model: Model) -> Layout:
         return (await self.document(model.blob(model.round.layout, 0), 0, Layout))[1]

@@ -13,7 +13,8 @@ from collections.abc import Iterator
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.files import disk_errors
 from exactmerge.client.http.blocking import THREAD_NAME, Client
-from exactmerge.client.http.versions import get_expected
+from exactmerge.client.http.versions import get_expected, get_latest
+from exactmerge.client.site.pull.pieces import COUNTS
 from exactmerge.client.site.pull.pulling import Pull, load_origin, load_version
 from exactmerge.client.site.pull.ready import Ready
 from exactmerge.client.site.pull.unfolded import Unfolded
@@ -86,7 +87,12 @@ class Ahead:
         transport, workspace, ready = client.transport, self._workspace, self.ready
         with disk_errors(workspace.folder, "fetching ahead"):
             version = await load_version(transport, workspace.pieces, model, start.version, start.manifest)
-            if version.manifest.model != model or not (expected := await get_expected(transport, version)):
+            # A site that takes turns and has caught up will do so again, which needs neither history nor patch.
+            has_caught_up = any(name.startswith(COUNTS) for name in workspace.pieces.names())
+            is_idle = version.manifest.model != model or (
+                has_caught_up and (await get_latest(transport, model)).sampled
+            )
+            if is_idle or not (expected := await get_expected(transport, version)):
                 self._is_done = True
                 return
             origin = await load_origin(transport, workspace.pieces, version)

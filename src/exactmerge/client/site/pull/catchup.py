@@ -1,12 +1,16 @@
 """Decides how each shard gets from what a workspace has to a version's heads and grids. No I/O."""
 
-from collections.abc import Container, Sequence, Set
+from collections.abc import Callable, Container, Sequence, Set
 from typing import NamedTuple
 
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
-from exactmerge.client.site.pull.pieces import cells_name, heads_name, name_of, trace_of
+from exactmerge.client.site.pull.pieces import cells_name, counts_name, heads_name, name_of, trace_of
 from exactmerge.formats.manifest import Kind
+
+LEAST_WEIGHTS = 1 << 16  # of a shard, for which a syndrome is worth its requests and its margin
+# From which a site that takes turns gives up its history. It has to buy that back if its turns come one after another.
+PATCHES_FOR_A_TURN = 4
 
 
 class Way(NamedTuple):
@@ -22,6 +26,14 @@ class Way(NamedTuple):
         return [self.source if isinstance(self.source, str) else name_of(self.source), *map(name_of, self.patches)]
 
 
+class CatchUp(NamedTuple):
+    """What makes the source of a way out of an older version's grids."""
+
+    since: Version
+    way: Way  # to that version's grids, from pieces that are all here
+    for_history: bool  # The source is those very grids with their history, and not the wanted counts.
+
+
 class Ways(NamedTuple):
     """Each is None if the shard has no such piece."""
 
@@ -29,6 +41,7 @@ class Ways(NamedTuple):
     head: Way | None
     grid: Way | None
     spill: Span | None
+    catch_up: CatchUp | None = None
 
     @property
     def spans(self) -> tuple[Span, ...]:
@@ -77,9 +90,33 @@ def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: 
     heads, cells = [heads_name(shard, each) for each in results], [cells_name(shard, each) for each in results]
     base = chain[0].spans("base")[shard] if results[0].base.size else None
     head = cheapest("head", "head_patch", heads) if results[0].head.size else None
-    grid = cheapest("grid", "patch", cells) if results[0].grid.size else None
+    counts = counts_name(shard, results[0])
+    grid = Way(counts) if counts in have else cheapest("grid", "patch", cells) if results[0].grid.size else None
     spill = chain[0].spans("spill")[shard] if results[0].spill.size else None
     return Ways(base, head, grid, spill), open_ended
+
+
+def with_catch_up(
+    shard: int, ways: Ways, version: Version, held: Callable[[], list[list[Version]]], have: set[str], takes_turns: bool
+) -> Ways:
+    """`held` gives the chain of each version that the workspace may have grids of, the newest first."""
+    result = version.manifest.shards[shard]
+    lacking = [span.kind for span in (ways.grid.spans if ways.grid else ()) if name_of(span) not in have]
+    if not (result.counts_hash and ("grid" in lacking or (takes_turns and len(lacking) >= PATCHES_FOR_A_TURN))):
+        return ways
+    for chain in held():
+        since, way = chain[0], ways_of(shard, chain, have, set())[0].grid
+        if not (way and have.issuperset(way.names)):
+            continue
+        if since.digest != version.manifest.parent:
+            return ways._replace(grid=Way(counts_name(shard, result)), catch_up=CatchUp(since, way, False))
+        # The site follows the rounds again, and patches are the cheaper way for that.
+        last = since.manifest.shards[shard]
+        if way.source == counts_name(shard, last) and result.patch.size:
+            patched = Way(cells_name(shard, last), (version.spans("patch")[shard],))
+            return ways._replace(grid=patched, catch_up=CatchUp(since, way, True))
+        break
+    return ways
 
 
 def _series(name: str) -> str:

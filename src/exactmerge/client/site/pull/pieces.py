@@ -21,7 +21,7 @@ from exactmerge.formats.manifest import KINDS, Result
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
 
-TRACE, CELLS, FACTORS = "trace", "cells", "factors"
+TRACE, CELLS, COUNTS, FACTORS = "trace", "cells", "counts", "factors"
 PATCHES = ("patch", "head_patch")
 SHORT_BYTES = MIB // 8  # of a patch
 MOST_HELD = 512  # short patches
@@ -39,6 +39,11 @@ def trace_of(patch: Span) -> Span:
 def cells_name(shard: int, result: Result) -> str:
     """Of the bundle of the shard's grids in their plain form."""
     return f"{CELLS}.{shard}.{result.grid_hash}"
+
+
+def counts_name(shard: int, result: Result) -> str:
+    """Likewise with no history, as a catch-up leaves them. No patch applies to those."""
+    return f"{COUNTS}.{shard}.{result.counts_hash}"
 
 
 def heads_name(shard: int, result: Result) -> str:
@@ -66,6 +71,17 @@ class Pieces:
             while parent := chain[-1].manifest.parent:
                 chain.append(Version.of(bytes(self.read(manifest_name(parent)))))
         return chain
+
+    def chains(self, origin: str) -> list[list[Version]]:
+        """Of each version of this model that has its manifest here, the newest first."""
+        versions, chains = [], dict[str | None, list[Version]]()
+        for name in self.names():
+            with contextlib.suppress(Damaged):
+                versions += [Version.of(bytes(self.read(name)))] if name.startswith(manifest_name("")) else []
+        for version in sorted(versions, key=lambda version: (version.number, version.digest)):
+            if version.manifest.origin == origin:
+                chains[version.digest] = [version, *chains.get(version.manifest.parent, ())]
+        return list(chains.values())[::-1]
 
     def names(self) -> set[str]:
         return {*os.listdir(self.folder), *self._held.copy()}
@@ -95,7 +111,7 @@ class Pieces:
                     self.read(name_of(span))
 
     def discard_all_but_bases(self, shards: Iterable[int]) -> None:
-        kinds = (TRACE, CELLS, FACTORS, *(kind for kind in KINDS if kind != "base"))
+        kinds = (TRACE, CELLS, COUNTS, FACTORS, *(kind for kind in KINDS if kind != "base"))
         series = {f"{kind}.{shard}" for shard in shards for kind in kinds}
         self.discard(name for name in self.names() if name.rpartition(".")[0] in series)
 

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
-from functools import partial
+from functools import cache, partial
 from itertools import groupby, starmap
 from pathlib import Path
 from typing import Protocol
@@ -16,7 +16,7 @@ from exactmerge.client.files import need_space
 from exactmerge.client.http.download import LANES, LANES_AHEAD, Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
-from exactmerge.client.site.pull.catchup import Ways, plan
+from exactmerge.client.site.pull.catchup import LEAST_WEIGHTS, Way, Ways, plan, with_catch_up
 from exactmerge.client.site.pull.own_base import OwnBase
 from exactmerge.client.site.pull.pieces import (
     TRACE,
@@ -29,6 +29,7 @@ from exactmerge.client.site.pull.pieces import (
 )
 from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
 from exactmerge.client.site.pull.space import grid_bytes, pull_bytes, round_bytes
+from exactmerge.client.site.pull.syndromes import CatchingUp, shards_at_once
 from exactmerge.client.workers import Budget, shard_threads, workers
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
@@ -89,23 +90,28 @@ class Pull:
         version: Version,
         output: Output | None,
         ahead: bool = False,
+        takes_turns: bool = False,
     ) -> None:
         """`ahead` if the version is only expected. Without an output, that is for a pull that will write folders."""
         self._transport, self._pieces, self._output, self._ahead = transport, pieces, output, ahead
-        self._layout = origin.layout
+        self._layout, self._takes_turns = origin.layout, takes_turns
         self._chain = pieces.chain(version)
         self._rebuilder = Rebuilder(pieces, origin.layout, version, bool(output.size) if output else ahead, ahead)
         self._bases, self._fixed = [span for span in version.spans("base") if span.size], fixed_spans(origin)
         self._shards_left = {shard.number for shard in origin.layout.shards if shard.tiles}
         self._chunks_left = set(range(len(self._fixed)))
-        self.downloaded_bytes = 0
+        self._catching_up, self._fetched_bytes = CatchingUp(transport, pieces, self._layout, version, takes_turns), 0
+
+    @property
+    def downloaded_bytes(self) -> int:
+        return self._fetched_bytes + self._catching_up.downloaded_bytes
 
     async def run(self, kept: Sequence[int], bars: Bars, own_base: str | Path | None = None) -> None:
         threads = shard_threads(self._layout, THREADS_PER_CORE)
         async with workers(1, threads, THREADS_PER_CORE) as pool:
             for number in range(PASSES):
                 have = self._pieces.names()
-                ways = await self._plan(kept, have)
+                ways = self._with_catch_ups(await self._plan(kept, have), have)
                 missing = [span for span in self._needed(ways) if name_of(span) not in have]
                 is_new = have.isdisjoint(map(name_of, self._bases))
                 self._check_space(missing, is_new, with_output=number == 0)
@@ -153,6 +159,16 @@ class Pull:
                 return ways
             self._chain += self._pieces.chain(parent)
 
+    def _with_catch_ups(self, ways: list[Ways], have: set[str]) -> list[Ways]:
+        version = self._chain[0]
+        held = cache(partial(self._pieces.chains, version.manifest.origin))
+        return [
+            with_catch_up(shard.number, own, version, held, have, self._takes_turns)
+            if shard.weights >= LEAST_WEIGHTS
+            else own
+            for shard, own in zip(self._layout.shards, ways, strict=True)
+        ]
+
     def _parts_left(self) -> list[tuple[Shard, list[Shard]]]:
         """Each shard with heads that is still needed, and the shards with tiles that need it."""
         shards = (self._layout.shards[number] for number in sorted(self._shards_left))
@@ -195,15 +211,25 @@ class Pull:
         return [span for span in missing if span not in taken]
 
     async def _pass(
-        self, pool: Executor, budget: Budget, ways: Sequence[Ways], missing: Sequence[Span], bars: Bars
+        self, pool: Executor, budget: Budget, ways: list[Ways], missing: Sequence[Span], bars: Bars
     ) -> None:
+        catching_up = asyncio.Semaphore(LANES_AHEAD if self._ahead else shards_at_once(self._layout))
         loop, arrivals = asyncio.get_running_loop(), {span: asyncio.Event() for span in missing}
 
         async def receive(span: Span, buffers: list[Buffer]) -> None:
             if not self._pieces.hold(span, buffers):
                 await asyncio.to_thread(self._pieces.write, name_of(span), buffers)
-            self.downloaded_bytes += span.size
-            arrivals[span].set()
+            self._fetched_bytes += span.size
+            if span in arrivals:
+                arrivals[span].set()
+
+        async def catch_up(shard: Shard) -> None:
+            own, whole = ways[shard.number], self._chain[0].spans("grid")[shard.number]
+            if own.catch_up and own.grid:
+                async with catching_up:
+                    if not await self._catching_up.write(pool, shard, own.catch_up, own.grid.names[0]):
+                        await download(self._transport, [whole], receive)
+                        ways[shard.number] = own._replace(grid=Way(whole))
 
         async def arrival(spans: Iterable[Span]) -> None:
             for span in spans:
@@ -222,6 +248,8 @@ class Pull:
 
         async def part(first: Shard, shards: list[Shard]) -> None:
             """A matrix that was begun before all of it had arrived would hold memory while it waited for the link."""
+            if behind := [shard for shard in shards if ways[shard.number].catch_up]:
+                await together(map(catch_up, behind))
             await arrival(_spans(first, shards, ways))
             async with budget.claim(sum(map(self._output.held_bytes, shards)) if self._output else 0):
                 with contextlib.suppress(Damaged):

@@ -12,7 +12,7 @@ from exactmerge.arithmetic.types import Array, Empty, Head
 from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.pull.catchup import Way
-from exactmerge.client.site.pull.pieces import FACTORS, TRACE, Pieces, cells_name, heads_name, name_of, trace_of
+from exactmerge.client.site.pull.pieces import COUNTS, FACTORS, TRACE, Pieces, cells_name, heads_name, name_of, trace_of
 from exactmerge.client.workers import Scratch
 from exactmerge.codec.patch import Patched, encode_trace, follow_patch, follow_traces, parse_plain_grid, plain_grid
 from exactmerge.codec.shard import (
@@ -62,6 +62,13 @@ class Rebuilt(NamedTuple):
             return grid.cells if grid.cells.dtype == dtype and grid.cells.flags.writeable else np.empty(shape, dtype)
 
         return grid, empty
+
+
+def plain_bundle(grids: Sequence[Grid | None]) -> tuple[list[Buffer], str]:
+    """A shard's grids as a workspace keeps them, and their hash."""
+    plain = [plain_grid(grid) if grid else [] for grid in grids]
+    buffers = [bundle.index([sum(map(len, each)) for each in plain]), *chain.from_iterable(plain)]
+    return buffers, bundle.joint_hash([digest(*each) if each else "" for each in plain])
 
 
 def _in_passes(patches: Sequence[Span]) -> Iterator[list[Span]]:
@@ -134,11 +141,10 @@ class Rebuilder:
                 writes |= any(len(step.whole) for step in steps)  # No trace leads to a grid that came whole.
                 taken = [_take_step(*each, tracing=not writes) for each in zip(tiles, steps, shard.tiles, strict=True)]
                 tiles, traces[spans[0]] = [tile for tile, _ in taken], bundle.join([trace for _, trace in taken])
-            plain = [plain_grid(tile.grid) if tile.grid else [] for tile in tiles]
-            self._check(shard, bundle.joint_hash([digest(*each) if each else "" for each in plain]), result.grid_hash)
+            buffers, found = plain_bundle([tile.grid for tile in tiles])
+            self._check(shard, found, result.counts_hash if way.names[0].startswith(COUNTS) else result.grid_hash)
         if writes:
-            index = bundle.index([sum(map(len, each)) for each in plain])
-            self._pieces.write(cells_name(shard.number, result), [index, *chain.from_iterable(plain)])
+            self._pieces.write(cells_name(shard.number, result), buffers)
         for span, trace in () if writes else traces.items():
             self._pieces.write(name_of(trace_of(span)), [trace])
         self._pieces.discard(way.names if writes and not self._ahead else map(name_of, traces))

@@ -31,6 +31,7 @@ from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call,
 from exactmerge.server.gateway.overload.fair_share import CROWD
 from exactmerge.server.gateway.overload.polling import Poll
 from exactmerge.server.gateway.renewing import renew
+from exactmerge.server.gateway.routes import derived
 from exactmerge.server.gateway.services import ANSWER_WAITS_S
 from exactmerge.server.store.catalog import MANIFEST, ORIGIN, RECEIPTS, PieceFile, check_folded
 from exactmerge.wire.transport import PAUSE_BYTES
@@ -284,7 +285,8 @@ async def version_file(call: Call) -> web.StreamResponse:
 
     The admin may also read residual and receipts. A held version is for the admin, and for the sites that were asked
     by name to score it. One Range and the ETag are honoured. `fold` is the exact manifest, which describes the
-    residual, and with its digest as `id` any other file. Only version 0 has `fixed`.
+    residual, and with its digest as `id` any other file. Only version 0 has `fixed`. `syndrome-N` and `history-N`
+    are of shard N, for a site that catches up.
     """
     number, file, catalog = call.number("version"), call.path("file"), call.services.catalog
     asked = call.query(FileQuery)
@@ -327,6 +329,8 @@ async def version_file(call: Call) -> web.StreamResponse:
         return await _send(call, digest(pieces), pieces, may_change=True)
     elif file == "fixed" and number == 0:
         pieces = await catalog.file(model, 0, None)
+    elif derived.FILE.fullmatch(file) and not is_exact:
+        pieces = await derived.file_of(call.services, model, number, file)
     elif file in KINDS:
         pieces = await catalog.file(model, number, file, is_exact)
     else:
@@ -334,4 +338,4 @@ async def version_file(call: Call) -> web.StreamResponse:
     if call.admin and file not in ("manifest", "fold", "receipts"):
         await access_log.release_version(call, model, number)
     may_change = file == "fold" and is_exact and asked.id != manifest  # A recovery may repeat the fold.
-    return await _send(call, f"{manifest}-{file}", pieces, may_change, is_timed=not is_exact)
+    return await _send(call, f"{manifest}-{file}", pieces, may_change, is_timed=not (is_exact or "-" in file))

@@ -1,0 +1,3 @@
+from exactmerge.arithmetic.types import Array
+
+def decode_plane(old: Array, found: Array, table: Array, bit: int, known_before: Array, bits: Array, /) -> None: ...

@@ -1,0 +1,103 @@
+"""A shard's syndrome and its history, which are made from a version's grid when a site first asks for them.
+
+One node in each zone makes them, and the others read from it. They are only ever in a cache, and any node makes the
+same bytes. See journal/catching-up.md.
+"""
+
+import re
+from contextlib import suppress
+from functools import partial
+from itertools import pairwise
+
+import aiohttp
+from aiohttp import web
+from msgspec import Struct
+
+from exactmerge import limits
+from exactmerge.codec.shard import grids_in
+from exactmerge.codec.syndrome import encode_history, encode_syndrome, plane_offsets
+from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.formats.shards import Shard
+from exactmerge.rounds.cluster import placement
+from exactmerge.rounds.state.view import Model
+from exactmerge.server.gateway.call import Access, Call, Number, Routes
+from exactmerge.server.gateway.services import Services
+from exactmerge.server.store.catalog import ROOM_WAIT_S, Address, PieceCache, PieceFile
+
+FILE = re.compile(r"(syndrome|history)-([0-9]{1,9})")
+CHUNK_BYTES = limits.MIB // 4  # of a syndrome, that another node reads at once. Sites want under half of them.
+WORK_BYTES = 16  # a weight, with the widest cells
+MAKER_WAIT_S = 8.0  # Then a node makes the file itself, before the site gives up on it.
+
+routes = Routes()
+
+
+class MadeQuery(Struct):
+    grid: str  # its hash
+    start: Number
+    end: Number
+
+
+async def _chosen(services: Services, model: Model, number: int, file: str) -> tuple[Shard, str]:
+    """The shard, and the hash of the grid that the version's starts use."""
+    results, named = (await services.catalog.manifest(model, number)).shards, FILE.fullmatch(file)
+    if not (named and (at := int(named[2])) < len(results) and results[at].counts_hash):
+        raise Refused(f"version {number} has no file {quote(file)}", "not_found")
+    return (await services.catalog.layout(model)).shards[at], results[at].grid_hash
+
+
+def _made_here(services: Services, model: Model, number: int, file: str, shard: Shard, grid: str) -> Address:
+    """A history's size is not known yet, so it counts as its plain half byte a weight."""
+    is_history = file.startswith("history")
+
+    async def make() -> memoryview:
+        async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S):
+            data = await services.catalog.piece(model, number, shard.number, "grid")
+            if (await _chosen(services, model, number, file))[1] != grid:
+                raise Unavailable(f"version {number} has just been merged again")
+            encode = encode_history if is_history else encode_syndrome
+            return memoryview(await services.threads.run(lambda: encode(grids_in(data, shard), shard)))
+
+    size = shard.weights // 2 if is_history else plane_offsets(shard)[-1]
+    return Address(model.version_blob(number), 0, size, file, make)
+
+
+async def file_of(services: Services, model: Model, number: int, file: str) -> PieceFile:
+    shard, grid = await _chosen(services, model, number, file)
+    store, cache, own = services.store, services.catalog.bases, _made_here(services, model, number, file, shard, grid)
+    near = frozenset(store.peers.in_own_zone(services.view.fit)) - store.peers.avoided() | {store.node}
+    maker = placement.rendezvous_order(grid, near)[0]
+
+    async def read(start: int, end: int) -> memoryview:
+        if maker not in store.peers.avoided():
+            path = f"derived/{model.name}/{number}/{file}?grid={grid}&start={start}&end={end}"
+            with suppress(Unavailable):
+                async with store.peers.call(maker, "GET", path, timeout=aiohttp.ClientTimeout(MAKER_WAIT_S)) as answer:
+                    return memoryview(await answer.read())
+        async with cache.hold(own) as data:
+            return memoryview(bytes(data[start:end]))
+
+    if file.startswith("history"):
+        whole = own if maker == store.node else Address(own.blob, 1, own.size, file, partial(read, 0, 1 << 53))
+        async with cache.hold(whole) as data:
+            return PieceFile([whole], [0, len(data)], cache)
+    if maker == store.node:
+        return PieceFile([own], [0, own.size], cache)
+    offsets = [*range(0, own.size, CHUNK_BYTES), own.size]
+    chunks = [Address(own.blob, at, end - at, file, partial(read, at, end)) for at, end in pairwise(offsets)]
+    # They pass through one at a time, and would otherwise push out what this node has made.
+    return PieceFile(chunks, offsets, PieceCache(store, 0, 0))
+
+
+@routes.add("GET", "/peer/derived/{model}/{version}/{file}", Access.PEER)
+async def get_derived(call: Call) -> web.StreamResponse:
+    """Part of a syndrome or a history."""
+    services, asked, number, file = call.services, call.query(MadeQuery), call.number("version"), call.path("file")
+    await services.mirror.check(lambda _: call.model.stored(number))
+    shard, grid = await _chosen(services, call.model, number, file)
+    if grid != asked.grid:
+        raise Unavailable(f"version {number} has another grid here")
+    async with services.catalog.bases.hold(_made_here(services, call.model, number, file, shard, grid)) as data:
+        response = await call.start(len(wanted := data[asked.start : asked.end]))
+        await call.write(wanted)
+    return response

@@ -1,0 +1,184 @@
+"""Sites that miss rounds catch up in one step, and hold the bytes that everyone holds.
+
+A longer run: python -m tests.simulation.test_absences ROUNDS SEED
+"""
+
+import sys
+import time
+from collections import Counter
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import pytest
+
+from exactmerge.client.site.pull import syndromes
+from exactmerge.server.gateway.routes import derived
+from tests.client.federation import contents
+from tests.drivers import folded
+from tests.drivers.folded import USUAL, Folded
+from tests.faults import patches
+from tests.simulation.nemesis import Nemesis
+from tests.simulation.runner import simulate
+
+SHARDS = 4  # that are large enough: two tiles, a matrix and a group
+EXPIRY_S = 10
+SMALL = USUAL / 4  # moves the residual about as far as a short round of real training does
+
+
+def federation(cluster, zones=3, **policy):
+    folded.SHAPES.update({folded.CUT: (640, 256), folded.WHOLE: (320, 256)} | dict.fromkeys(folded.GROUP, (200, 180)))
+    folded.TILE_WEIGHTS = 320 * 256
+    patches.fold_small_matrices()
+    for number in range(3):
+        cluster.add_nodes(1, zone=f"zone{number % zones}")
+    model = Folded(cluster.urls, cluster.token, cluster.folder, **{"keep_versions": 2, "keep_uploads": 0} | policy)
+    model.round(8 * USUAL)  # as far as many rounds would
+    return model
+
+
+def counting(module, *names):
+    calls = Counter()
+
+    def counted(name, function):
+        return lambda *arguments: calls.update([name]) or function(*arguments)
+
+    for name in names:
+        setattr(module, name, counted(name, getattr(module, name)))
+    return calls
+
+
+def rounds(model, count):
+    for _ in range(count):
+        model.push("a", SMALL)
+        model.close()
+        model.expect()
+    time.sleep(EXPIRY_S)
+
+
+def pulled(site, model):
+    """The bytes that it took, once the start has been compared with a newcomer's and a follower's."""
+    start = site.pull(rank=0)
+    assert contents(start.base) == model.start()
+    return start.downloaded_bytes
+
+
+def kinds_held(site):
+    return Counter(name.partition(".")[0] for name in site.workspace.pieces.names())
+
+
+def away_and_back(cluster):
+    model, made = federation(cluster, zones=1), counting(derived, "encode_syndrome", "encode_history")
+    rounds(model, 3)
+    sites = [model.site(folder=f"away{number}") for number in range(6)]
+    for site in sites:
+        site.pull(rank=0)
+        site.close()
+        rounds(model, 1)
+    rounds(model, 4)
+    manifest = model.manifest()
+    sizes = [pulled(site, model) for site in sites]
+    whole = sum(result.grid.size + result.head.size + result.spill.size for result in manifest.shards)
+    assert sizes[-1] < sizes[0] < 0.7 * whole, (sizes, whole)
+    assert [site.fetch_ahead() > 0 for site in sites] == [True] * len(sites)
+    assert made == {"encode_syndrome": SHARDS, "encode_history": SHARDS}, made
+    rounds(model, 1)
+    on_the_clock = sum(result.update_bytes - result.patch.size for result in model.manifest().shards)
+    assert pulled(sites[0], model) == on_the_clock and not kinds_held(sites[0])["counts"]
+
+
+def test_one_syndrome_serves_absences_that_outlast_the_kept_versions_and_the_site_then_follows_again():
+    simulate(away_and_back)
+
+
+def by_turns(cluster):
+    model = federation(cluster, keep_versions=8, sample=2, round_every_s=3600)
+    rounds(model, 1)
+    site, made = model.site(folder="turns"), counting(derived, "encode_syndrome", "encode_history")
+    pulled(site, model)
+    for gap, is_one_step in [(2, False), (6, True), (2, True), (11, True), (1, False), (2, False)]:
+        rounds(model, gap)
+        pulled(site, model)
+        assert kinds_held(site)["counts"] == SHARDS * is_one_step, (gap, kinds_held(site))
+        assert bool(site.fetch_ahead()) != is_one_step
+    assert made["encode_syndrome"] and made["encode_history"]
+
+
+def test_a_site_that_takes_turns_gets_the_history_only_once_two_follow_each_other():
+    simulate(by_turns)
+
+
+def in_memory(cluster):
+    from tests.client.test_fetching_ahead import Trainer
+
+    model, calls = federation(cluster), counting(syndromes, "decode_syndrome", "with_history")
+    trainer = Trainer(model.site(folder="trainer"))
+    for gap in (1, 5, 1, 1, 4, 4):
+        rounds(model, gap)
+        trainer.take()
+        trainer.check(model)
+        trainer.site.close()
+    assert calls["decode_syndrome"] == 3 * SHARDS and calls["with_history"] >= SHARDS, calls
+
+
+def test_a_trainer_that_keeps_the_weights_in_memory_catches_up_likewise():
+    simulate(in_memory)
+
+
+def spoilt(cluster, how):
+    model = federation(cluster)
+    rounds(model, 1)
+    (site := model.site(folder="away")).pull(rank=0)
+    site.close()
+    rounds(model, 5)
+    encode = derived.encode_syndrome
+    if how == "an earlier release":
+        derived.FILE = SimpleNamespace(fullmatch=lambda _: None)
+    elif how == "other counts":
+        derived.encode_syndrome = lambda grids, shard: encode([grid.cells.fill(0) or grid for grid in grids], shard)
+    else:
+        derived.encode_syndrome = lambda *arguments: encode(*arguments)[::-1]
+    pulled(site, model)
+    assert not kinds_held(site)["counts"]
+
+
+@pytest.mark.parametrize("how", ["an earlier release", "other counts", "noise"])
+def test_a_site_takes_the_whole_grid_if_the_nodes_give_no_right_syndrome(how):
+    simulate(spoilt, how)
+
+
+def any_absences(cluster, count):
+    """Each fault begins at some moment of the pulls, and lasts through the next round."""
+    model, rng = federation(cluster, zones=2, keep_versions=3), cluster.world.random_for("absences")
+    nemesis = Nemesis(cluster, SimpleNamespace(record=None), rng)
+    kept, wrong = counting(syndromes.CatchingUp, "_keep"), []
+    chances = {model.site(folder=f"site{number}"): chance for number, chance in enumerate((0.08, 0.15, 0.3, 0.6, 0.9))}
+
+    def fail(fault):
+        with contextmanager(fault)():
+            time.sleep(rng.uniform(1, 20))
+
+    for number in range(count):
+        rounds(model, 1)
+        faults = nemesis.tolerable()
+        failing = cluster.after(rng.uniform(0, 0.1), lambda: fail(faults[rng.choice(sorted(faults))]))  # noqa: B023
+        present = [site for site, chance in chances.items() if rng.random() < chance]
+        for site in present:
+            files = sorted(site.workspace.pieces.folder.glob("c*")) if rng.random() < 0.1 else []
+            if files:
+                (file := rng.choice(files)).write_bytes(file.read_bytes()[:-99] + bytes(range(99)))
+        starts = [contents(site.pull(rank=0).base) for site in present]
+        wrong += [number] * (len(starts) - starts.count(model.start()))
+        for site in present:
+            site.fetch_ahead() if rng.random() < 0.5 else site.close()
+        failing.ended.wait()
+        nemesis.revive()
+    assert not wrong
+    return kept["_keep"]
+
+
+def test_sites_with_any_absences_hold_the_same_bytes_while_nodes_fail():
+    assert simulate(any_absences, 25) >= 3 * SHARDS
+
+
+if __name__ == "__main__":
+    print(simulate(any_absences, int(sys.argv[1]), seed=int(sys.argv[2])), "shards caught up in one step")
