@@ -15,6 +15,9 @@ A kit is four files, of which two are fixed text. No site's name goes into a com
 
 The folder is tried before the token is issued, since a token is shown once. Only certificates are copied from the admin's CA file, which may hold a key too.
 
+The page's commands were run in a bare Debian 12 from debootstrap, under `chroot` with an empty environment, on an export of 41,000 rows. The install took 135 s, and the unit's command then had its round accepted.
+The image was built by buildah on that base with torch for CPUs, at 1.67 GB, and its user ran `check` and a round. The default base and CUDA's torch were not tried.
+
 ## `check FILE`
 
 Reading the file finds bad JSON, but not a role that the chat template lacks, a label that the model lacks, or a batch that the GPU cannot hold. Those were the failures of the trial.

@@ -42,7 +42,10 @@ TABLE = [
     ({"owner"}, "POST /v1/admins, POST /v1/admins/{admin}/token, DELETE /v1/admins/{admin}/token"),
     ({"owner"}, "POST /v1/models, PUT M/chunks/{number}, POST M/ready, DELETE M, PATCH M/policy, DELETE M/lock"),
     ({"owner"}, "POST M/sites, POST M/sites/{site}/token, DELETE M/sites/{site}/token, PUT M/sites/{site}/cap"),
-    ({"owner"}, "PATCH M/settings, PATCH M/sites/{site}/settings"),
+    (
+        {"owner"},
+        "PATCH M/settings, PATCH M/sites/{site}/settings, PUT M/sites/{site}/pause, DELETE M/sites/{site}/pause",
+    ),
     ({"owner"}, "PUT /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}/drain, DELETE /v1/nodes/{node}"),
     ({"owner"}, "POST /v1/restore/models, PUT /v1/restore/models/{model}/blobs/{blob}, POST /v1/restore/models/finish"),
     ({"auditor", "owner"}, "POST /v1/backup/done, GET /v1/backup/folds/{model}/{version}"),

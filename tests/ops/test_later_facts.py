@@ -33,7 +33,7 @@ def test_a_restore_keeps_what_was_made_stricter(federation, folder, start_cluste
     early = back_up(admin, folder).snapshot
     admin.set_policy(model, hold=True, min_sites=3, max_examples=500, keep_versions=3)
     admin.change_settings(model, {"epsilon": 8, "lr": 0.1})
-    admin.cap_site(model, "capped", 20)
+    admin.cap_site(model, "capped", 20), admin.pause_site(model, "plain")
     admin.change_settings(model, {"epsilon": 2}, site="private")
     if known_to == "the ledger":
         delete(admin, model)
@@ -48,6 +48,7 @@ def test_a_restore_keeps_what_was_made_stricter(federation, folder, start_cluste
     limits = {site: (each.max_examples, each.settings) for site, each in now.sites.items()}
     assert limits == {"capped": (20, {}), "private": (None, {"epsilon": 2}), "plain": (None, {})}
     assert "hold=True" in caplog.text and "epsilon of 'capped', 'private'" in caplog.text
+    assert "pause or resumption of 'plain'" in caplog.text
 
     admin.set_policy(model, hold=False), admin.cap_site(model, "capped", 30)
     lifted = back_up(admin, folder).snapshot

@@ -22,6 +22,7 @@ def test_going_back_to_a_backup_keeps_what_was_made_stricter_until_it_is_lifted(
         scene.recover("--backup", folder, "--from", f"snapshot:{name}")
         restore(scene.admin, folder, snapshot=name)
         (now,) = facts_of(scene.admin, look=True).models
+        assert now.sites["a"].paused == now.policy.hold
         return now.policy.hold, now.sites["a"].max_examples, now.policy.seal_uploads
 
     scene = one_machine()
@@ -29,10 +30,12 @@ def test_going_back_to_a_backup_keeps_what_was_made_stricter_until_it_is_lifted(
     scene.admin.add_site(model, "a")
     early = back_up(scene.admin, folder).snapshot
     scene.admin.set_policy(model, hold=True), scene.admin.cap_site(model, "a", 5)
+    scene.admin.pause_site(model, "a")
     back_up(scene.admin, folder)
     scene.admin.set_policy(model, seal_uploads=True)
     assert go_back(early) == (True, 5, True)
     scene.admin.set_policy(model, hold=False, seal_uploads=False), scene.admin.cap_site(model, "a", None)
+    scene.admin.resume_site(model, "a")
     assert go_back(back_up(scene.admin, folder).snapshot) == (False, None, False)
 
 

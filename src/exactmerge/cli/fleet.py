@@ -20,7 +20,10 @@ def register(commands: Commands) -> None:
     sites = add_group(commands, "site", "enrol sites and manage their tokens")
     add_model_command(sites, "list", "list the sites, with their states, errors and last uploads", _list)
     own = add_model_command(sites, "set", "give one site settings in place of the model's", _set)
-    own.add_argument("site", help="the site's name")
+    pause = add_model_command(sites, "pause", "go on without a site, which waits and keeps its token", _pause_site)
+    resume = add_model_command(sites, "resume", "let a paused site take part again", _resume_site)
+    for parser in (own, pause, resume):
+        parser.add_argument("site", help="the site's name")
     for parser in (central, own):
         parser.add_argument("changes", nargs="+", type=_changes, metavar="NAME=VALUE", help=CHANGES_HELP)
 
@@ -46,6 +49,21 @@ def _resume(args: argparse.Namespace) -> None:
     show(args, {"model": args.model, "paused": False}, f"{args.model} is running.")
 
 
+def _pause_site(args: argparse.Namespace) -> None:
+    admin = open_admin(args)
+    admin.pause_site(args.model, args.site)
+    text = f"{args.site} is paused. An upload that is accepted already still counts, unless you run `round exclude`."
+    model = admin.model_status(args.model)
+    if (left := model.sites - len(model.paused_sites)) < model.min_sites:
+        text += f"\nRounds now wait, since they need {model.min_sites:,} sites (min_sites) and {left:,} are not paused."
+    show(args, {"model": args.model, "site": args.site, "paused": True}, text)
+
+
+def _resume_site(args: argparse.Namespace) -> None:
+    open_admin(args).resume_site(args.model, args.site)
+    show(args, {"model": args.model, "site": args.site, "paused": False}, f"{args.site} takes part again.")
+
+
 def _set(args: argparse.Namespace) -> None:
     changes = {name: value for given in args.changes for name, value in given.items()}
     now = open_admin(args).change_settings(args.model, changes, site=args.site)
@@ -65,6 +83,7 @@ def _list(args: argparse.Namespace) -> None:
         presence = (site.state, moment(site.last_seen), f"{site.counted} of {site.recent_rounds}")
         token = "revoked" if site.revoked else "expired" if site.expired else "valid"
         token = "unconfirmed" if token == "valid" and site.unconfirmed else token
+        token = "paused" if token == "valid" and site.paused else token
         token = f"moved to {site.moved_to}" if site.moved_to else token
         error = f"{moment(site.last_error_at)}: {site.last_error}" if site.last_error else "-"
         rows.append((site.name, token, *upload, *presence, _settings_text(site.settings) or "-", error))

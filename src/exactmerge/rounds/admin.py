@@ -57,7 +57,7 @@ def _names(sites: Sequence[str]) -> str:
 
 
 def check_policy(policy: Policy) -> None:
-    if policy.close_at and policy.min_sites and policy.close_at < policy.min_sites:
+    if isinstance(policy.close_at, int) and policy.min_sites and policy.close_at < policy.min_sites:
         raise Refused(f"close_at ({policy.close_at}) must be at least min_sites ({policy.min_sites})")
     sampling.check_policy(policy)
     if policy.plateau and not policy.best:

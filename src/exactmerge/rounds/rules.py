@@ -133,6 +133,10 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(f"model {enrolment.moved_to} has taken this site over; pull from it and train again", "moved")
     if enrolment is None or enrolment.token_hash != offer.token_hash:
         raise Refused("the token was revoked or replaced; ask the admin for a new one", "unauthorized")
+    if enrolment.paused:
+        raise Refused(
+            "an admin has paused this site, so its uploads do not count; `pull --wait` waits it out", "paused"
+        )
     if cover.manifest != model.versions[model.version].manifest:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"

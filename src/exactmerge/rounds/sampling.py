@@ -28,7 +28,7 @@ def check_policy(policy: Policy) -> None:
         return
     if policy.sample < (least := policy.min_sites or obstacles.MIN_SITES):
         raise Refused(f"sample ({policy.sample}) must be at least min_sites ({least}); raise it, or lower that")
-    if policy.close_at and policy.sample < policy.close_at:
+    if isinstance(policy.close_at, int) and policy.sample < policy.close_at:
         raise Refused(f"sample ({policy.sample}) must be at least close_at ({policy.close_at})")
     if policy.round_every_s is None:
         raise Refused(
@@ -47,10 +47,12 @@ def is_drawn(model: Model, site: str) -> bool:
 
 
 def awaited(model: Model) -> set[str]:
-    """The drawn sites that can still upload."""
+    """The sites that the round asks, and that can still upload."""
     roll = model.roll
     if roll.awaited is None:
-        valid = (roll.names[each] for each in model.drawn or () if each in roll.names)
+        valid = (
+            roll.names[each] for each in (roll.names if model.drawn is None else model.drawn) if each in roll.names
+        )
         roll.awaited = {site for site in valid if not (model.has_upload_of(site) or model.sits_out(site))}
     return roll.awaited if model.round.open else set()
 
@@ -88,7 +90,7 @@ def _turns(model: Model, last: Draw) -> Iterator[tuple[int, int, int]]:
 
 def _filled(model: Model, draw: Draw, size: int) -> Draw:
     """With the next sites in turn. One whose turn comes while it is in the draw already is owed that turn."""
-    valid = model.roll.names
+    valid = model.roll.names.keys() - map(name_hash, model.roll.paused)
     if size >= len(valid) or size > SAMPLE:
         return replace(draw, sites=None)
     sites, owed, lap, place = set(draw.sites or ()), dict[int, None](), draw.lap, draw.place
@@ -104,7 +106,8 @@ def _filled(model: Model, draw: Draw, size: int) -> Draw:
     turns = _turns(model, draw)
     while len(sites) < size:
         lap, place, site = next(turns)
-        take(site)
+        if site in valid:
+            take(site)
     return replace(draw, sites=frozenset(sites), lap=lap, place=place, owed=tuple(owed)[:SAMPLE])
 
 

@@ -296,6 +296,13 @@ class Admin(Erasing, Scores):
         """The open round gets its whole time again."""
         self.set_policy(model, paused=False)
 
+    def pause_site(self, model: str, site: str) -> None:
+        """No round asks the site, waits for it or takes its uploads. One that is accepted already still counts."""
+        self._do("PUT", _model(model, "sites", check_site_name(site), "pause"))
+
+    def resume_site(self, model: str, site: str) -> None:
+        self._do("DELETE", _model(model, "sites", check_site_name(site), "pause"))
+
     def add_site(self, model: str, name: str, max_examples: int | None = None) -> str:
         """Enrol a site and return its token, which cannot be shown again."""
         (token,) = self.add_sites(model, {name: max_examples}).values()
@@ -344,7 +351,7 @@ class Admin(Erasing, Scores):
         self._do("DELETE", _model(model, "sites", check_site_name(site), "token"))
         if (left := self.model_status(model)).sites < left.min_sites:
             log.warning("%s", too_few_remain(model, left.sites, left.min_sites, left.policy.close_at))
-        elif left.sites < (left.policy.close_at or 0):
+        elif isinstance(left.policy.close_at, int) and left.sites < left.policy.close_at:
             log.warning("only %d sites can still take part, so lower --close-at (%d)", left.sites, left.policy.close_at)
 
     def confirm_sites(self, model: str) -> None:

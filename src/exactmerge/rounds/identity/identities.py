@@ -81,6 +81,7 @@ def as_at(record: Identity, model_id: str, enrolment: Enrolment) -> Enrolment:
         moved=record.moved,
         moved_to=None,
         max_examples=record.max_examples,
+        paused=record.paused,
         settings=with_epsilon(enrolment.settings, record.epsilon),
     )
 
@@ -198,6 +199,7 @@ def merged(own: Identity, other: Identity, ended: Container[str]) -> Identity:
         events=tuple(sorted({*own.events, *other.events})) if unseen[id(other)] else own.events,
         max_examples=max(own, other, key=lambda side: last(side, "cap")).max_examples,
         epsilon=max(own, other, key=lambda side: last(side, "epsilon")).epsilon,
+        paused=max(own, other, key=lambda side: last(side, "pause")).paused,
         withdrawals=max(own.withdrawals, other.withdrawals),
         withdrawn=dict(sorted([*own.withdrawn.items(), *other.withdrawn.items()])),
     )

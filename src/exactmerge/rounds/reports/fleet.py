@@ -48,6 +48,7 @@ def site_statuses(
 ) -> list[SiteStatus]:
     """`now` is by the sightings' clock."""
     counted, versions = _times_counted(model, recent), [part.version for part in recent]
+    awaited = sampling.awaited(model)
 
     def status(site: str) -> SiteStatus:
         enrolment, seen = model.sites[site], sightings.get((model.round.model_id, site))
@@ -62,6 +63,8 @@ def site_statuses(
             accepted_at=accepted_at,
             first_round=enrolment.first_round,
             moved_to=enrolment.moved_to,
+            paused=enrolment.paused,
+            awaited=site in awaited,
             drawn=sampling.is_drawn(model, site),
             settings=enrolment.settings,
             state=_state(seen, last_seen, now),

@@ -112,7 +112,7 @@ def _short_by_withdrawals(model: Model) -> str | None:
     least = obstacles.min_sites(model)
     if len(model.counted) >= least or len(model.counted) + model.awaited >= least:
         return None
-    absent = [site for site in model.roll.withdrawn if model.sits_out(site)]
+    absent = [site for site in model.roll.withdrawn if model.roll.withdrawn[site] >= model.version]
     if not (absent := sorted({*absent} - {receipt.site for receipt in model.counted})):
         return None
     last = min(model.roll.withdrawn[site] for site in absent) + 1
@@ -127,13 +127,17 @@ def _short_by_withdrawals(model: Model) -> str | None:
 
 def waits_in_vain(model: Model) -> str | None:
     """Whether a round that has begun needs more uploads than its sites can still send, and the ways out."""
+    paused = sorted(site for site in model.roll.paused if not model.has_upload_of(site))
+    if paused and model.round.open and len(model.counted) + model.awaited < obstacles.min_sites(model):
+        return f"It cannot reach min_sites while {obstacles.listed(paused)} stay paused: resume some, or enrol more"
     if (short := _short_by_withdrawals(model)) or not (model.round.open and model.accepted):
         return short
     awaited, close_at = model.awaited, model.policy.close_at
     cause = f"Only {counted(awaited, 'more site')} can upload to it" if awaited else "No other site can upload to it"
     if len(model.counted) + awaited < obstacles.min_sites(model):
         return f"{cause}: enrol more, discard the round, or lower --min-sites"
-    if close_at and model.deadline is None and len(model.accepted) + awaited < close_at and not model.sitting_out:
+    is_too_high = isinstance(close_at, int) and len(model.accepted) + awaited < close_at
+    if is_too_high and model.deadline is None and not model.sitting_out:
         return f"{cause}: enrol more, close the round yourself, or lower --close-at"
     return None
 
@@ -335,7 +339,8 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         awaited=model.awaited,
         locked=model.round.model_id in view.locked,
         drawn=len(model.drawn) if model.drawn else None,
-        drawn_awaited=tuple(sorted(sampling.awaited(model))),
+        drawn_awaited=tuple(sorted(sampling.awaited(model))) if model.drawn else (),
+        paused_sites=tuple(sorted(model.roll.paused)),
         late=tuple(sorted(model.roll.late)),
         ended=model.has_ended,
         best=model.best,

@@ -49,12 +49,13 @@ def is_to_join(model: Model, site: str) -> bool:
     return site not in model.joined and len(model.joined) < MIN_SITES
 
 
-def too_few_remain(name: str, remaining: int, least: int, close_at: int | None) -> str:
+def too_few_remain(name: str, remaining: int, least: int, close_at: int | str | None) -> str:
     """What to do about a model whose valid tokens are fewer than its minimum."""
     advice = f"{counted(remaining, 'site')} can still take part, and a round needs {least} (min_sites). Enrol more"
     if not remaining:
         return advice
-    options = f"--min-sites {remaining}" + (f" --close-at {remaining}" if (close_at or 0) > remaining else "")
+    is_too_high = isinstance(close_at, int) and close_at > remaining
+    options = f"--min-sites {remaining}" + f" --close-at {remaining}" * is_too_high
     risk = "; with fewer than three, a site can work out another's update" if remaining < MIN_SITES else ""
     return f"{advice}, or run `exactmerge model policy {name} {options}`. That applies to the round under way too{risk}"
 

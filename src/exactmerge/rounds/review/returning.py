@@ -69,7 +69,7 @@ def missing(model: Model) -> tuple[str, ...]:
 
 def stays_open(model: Model) -> bool:
     """Whether the round has come back, and a site that it asks can still upload. Then only an admin closes it."""
-    return model.round.has_returned and bool(model.awaited if model.drawn is None else sampling.awaited(model))
+    return model.round.has_returned and bool(sampling.awaited(model))
 
 
 def decision(model: Model) -> str:

@@ -191,7 +191,7 @@ class Moved(Struct, frozen=True):
     graces: int = 0  # that this model gave before the token came, and that are not for it; see expiry.py
 
 
-EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon"]
+EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon", "pause"]
 
 
 class Event(Struct, frozen=True, order=True, array_like=True):
@@ -217,6 +217,7 @@ class Identity(Struct, frozen=True, omit_defaults=True):
     events: tuple[Event, ...] = ()  # none if nothing has changed since a release before 0.8.0
     withdrawals: int = 0  # how often the site has withdrawn records
     withdrawn: dict[str, int] = {}  # by model id, the newest version from which none of its work may count
+    paused: bool = False  # see pausing.py
 
 
 class Enrolment(Struct, frozen=True):
@@ -238,6 +239,7 @@ class Enrolment(Struct, frozen=True):
     withdrawn: int | None = None  # the newest version from which none of its work may count; see withdrawal.py
     withdrawals: int = 0  # how many of its Identity's that covers
     id: str = ""  # of its Identity; none for what is left of an erased site
+    paused: bool = False
 
 
 class Entry(Struct, frozen=True):

@@ -30,8 +30,9 @@ class Roll:
     def __init__(self) -> None:
         self.names: dict[int, str] = {}  # of the sites with a valid token, by their hashes
         self.late: set[str] = set()  # those that have missed the close MISSES times since their last accepted upload
-        self.awaited: set[str] | None = None  # those that are drawn and have yet to upload; made by sampling.py
+        self.awaited: set[str] | None = None  # those that are asked and have yet to upload; made by sampling.py
         self.withdrawn: dict[str, int] = {}  # as in their enrolments, of the sites with a valid token that have it
+        self.paused: set[str] = set()  # likewise
         self._hashes: NDArray[np.uint64] | None = None
 
     @property
@@ -50,7 +51,8 @@ class Roll:
             self.withdrawn[site] = enrolment.withdrawn
         else:
             self.withdrawn.pop(site, None)
-        if drawn and own in drawn:
+        (self.paused.add if enrolment and own in self.names and enrolment.paused else self.paused.discard)(site)
+        if drawn is None or own in drawn:
             self.awaited = None
 
     def note_pushes(self, site: str, number: int, entry: Entry | None, refusals: Refusals | None) -> None:

@@ -181,11 +181,12 @@ class Model:
 
     @property
     def sitting_out(self) -> int:
-        """How many sites can send the round under way no upload, because they have withdrawn records."""
-        return sum(self.sits_out(site) and not self.has_upload_of(site) for site in self.roll.withdrawn)
+        """How many sites can send the round under way no upload, because of a pause or withdrawn records."""
+        sites = self.roll.paused.union(self.roll.withdrawn)
+        return sum(self.sits_out(site) and not self.has_upload_of(site) for site in sites)
 
     def sits_out(self, site: str) -> bool:
-        return self.roll.withdrawn.get(site, -2) >= self.version
+        return site in self.roll.paused or self.roll.withdrawn.get(site, -2) >= self.version
 
     @property
     def drawn(self) -> frozenset[int] | None:

@@ -74,7 +74,7 @@ STATUS = {
         ("withdrawn", "stale", "set_aside", "refused_before", "exposed_update", "over_cap", "dominant_site"), 409
     ),
     **{"unauthorized": 401, "forbidden": 403, "moved": 403, "not_found": 404, "no_method": 405, "forgotten": 410},
-    **{"sealed": 403, "erased": 404, "own_code": 409},
+    **{"sealed": 403, "erased": 404, "own_code": 409, "paused": 409},
     **{"length_required": 411, "changed": 412, "too_large": 413, "bad_range": 416, "revision_required": 428},
 }
 

@@ -158,6 +158,8 @@ def _warn_of_safeguards(saved: SavedModel, restored: SavedModel) -> None:
     both = (site for site in saved.sites if site in restored.sites)
     if sites := [site for site in both if Limits.of(saved.sites[site]) != Limits.of(restored.sites[site])]:
         kept.append(f"the cap or epsilon of {listed(sites, 100)}")
+    if sites := [site for site, each in saved.sites.items() if each.paused != restored.sites.get(site, each).paused]:
+        kept.append(f"the pause or resumption of {listed(sites, 100)}")
     if kept:
         log.warning("%s keeps what was set after the snapshot: %s", restored.name, ", ".join(kept))
 

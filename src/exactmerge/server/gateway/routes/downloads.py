@@ -109,6 +109,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
             "behind",
         )
     waiting_for, stalled = status.told_to_sites(model, model.round.opened_at + mirror.seen_open_s(model.name))
+    if call.site in model.roll.paused and not model.has_ended:
+        waiting_for, stalled = "other sites, since an admin has paused this one", True
     if placement.lack_of_quorum(services.view, placement.serving(services.view)):
         waiting_for = f"the cluster's own nodes, of which fewer than {services.view.quorum} are up and can take uploads"
         stalled = True
@@ -149,7 +151,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         score_turn=filing.turn(services.view, model),
         asked=asking.open_requests(model, call.site),
         why_private=filing.why_private(model, call.site) if call.site else "",
-        paused=model.policy.paused,
+        paused=model.policy.paused or call.site in model.roll.paused,
         sealed=model.seals(model.version + 1),
         refuse_outliers=model.policy.refuse_outliers,
         receipts_from=erasure.receipts_from(services.view, model, call.site) if call.site else 0,

@@ -10,7 +10,7 @@ from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.names import check_site_name
 from exactmerge.formats.review import SettingChanges, Settings
 from exactmerge.rounds import admin, participation, settings
-from exactmerge.rounds.identity import expiry, tokens
+from exactmerge.rounds.identity import expiry, pausing, tokens
 from exactmerge.rounds.reports import fleet
 from exactmerge.rounds.reports.sightings import News
 from exactmerge.rounds.state import books
@@ -90,6 +90,14 @@ async def fleet_summary(call: Call) -> Fleet:
 async def peer_presence(call: Call) -> News:
     """What this node has heard of the sites."""
     return call.services.presence.sightings.news(call.query(NewsQuery).since, host.now())
+
+
+@routes.add("PUT", MODEL + "/sites/{site}/pause", Access.OWNER, query=ChangeQuery)
+@routes.add("DELETE", MODEL + "/sites/{site}/pause", Access.OWNER, query=ChangeQuery)
+async def pause_site(call: Call) -> None:
+    """PUT has the rounds go on without a site, and DELETE lets it take part again. An accepted upload still counts."""
+    name, site, paused = call.model.name, check_site_name(call.path("site")), call.request.method == "PUT"
+    await change(call, about(SITES, site), lambda view: pausing.set_pause(view, name, site, paused, host.wall()))
 
 
 @routes.add("PATCH", MODEL + "/settings", Access.OWNER, query=ChangeQuery, body=SettingChanges, answer=Settings)
