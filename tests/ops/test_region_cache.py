@@ -11,7 +11,10 @@ from threading import Thread
 import numpy as np
 from safetensors.numpy import save_file
 
-from exactmerge import Admin
+from exactmerge import Admin, Site
+from tests.client.federation import contents
+from tests.drivers import folded
+from tests.drivers.programs import wait_until
 from tests.ops.proxies import nginx
 from tests.ops.tools import connect, head, request
 
@@ -116,3 +119,21 @@ def test_an_answer_with_more_slices_than_open_files_arrives_whole(start_cluster,
             answer = request(url, "GET", path, token, headers=asked, ca=cluster.ca)
             assert (answer.body == wanted, answer.headers["X-Cache"]) == (True, cached)
         assert request(url, "GET", path, ca=cluster.ca).status == 401
+
+
+def test_sites_that_catch_up_share_one_syndrome(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("EXACTMERGE_CA", str((cluster := start_cluster(nodes=1, tls=True)).ca))
+    monkeypatch.setitem(folded.SHAPES, folded.WHOLE, (512, 256))
+    monkeypatch.setattr(folded, "TILE_WEIGHTS", 512 * 256)
+    model = folded.Folded([cluster.url], cluster.admin_token, tmp_path, keep_versions=1, keep_uploads=0)
+    with nginx(cluster, cluster.url, tmp_path) as url, Site(url, model.tokens["a"], tmp_path / "away") as site:
+        model.round(8 * folded.USUAL)
+        site.pull(rank=0)
+        for _ in range(3):
+            model.round(folded.USUAL / 4)
+        assert wait_until(lambda: len(model.status().versions) == 2, 120)
+        start = site.pull(rank=0)
+        assert contents(start.base) == model.start()
+        counts = [name for name in site.workspace.pieces.names() if name.startswith("counts")]
+        path = f"/v1/models/{model.name}/versions/4/syndrome-{counts[0].split('.')[1]}?id={start.stamp.manifest}"
+        assert request(url, "GET", path, model.tokens["b"], ca=cluster.ca).headers["X-Cache"] == "HIT"

@@ -22,6 +22,7 @@ from tests.simulation.runner import simulate
 
 SHARDS = 4  # that are large enough: two tiles, a matrix and a group
 EXPIRY_S = 10
+TURNS = {"keep_versions": 8, "sample": 2, "round_every_s": 3600}
 SMALL = USUAL / 4  # moves the residual about as far as a short round of real training does
 
 
@@ -91,7 +92,7 @@ def test_one_syndrome_serves_absences_that_outlast_the_kept_versions_and_the_sit
 
 
 def by_turns(cluster):
-    model = federation(cluster, keep_versions=8, sample=2, round_every_s=3600)
+    model = federation(cluster, **TURNS)
     rounds(model, 1)
     site, made = model.site(folder="turns"), counting(derived, "encode_syndrome", "encode_history")
     pulled(site, model)
@@ -124,8 +125,8 @@ def test_a_trainer_that_keeps_the_weights_in_memory_catches_up_likewise():
     simulate(in_memory)
 
 
-def spoilt(cluster, how):
-    model = federation(cluster)
+def spoilt(cluster, how, policy):
+    model = federation(cluster, **policy)
     rounds(model, 1)
     (site := model.site(folder="away")).pull(rank=0)
     site.close()
@@ -137,17 +138,19 @@ def spoilt(cluster, how):
         derived.encode_syndrome = lambda grids, shard: encode([grid.cells.fill(0) or grid for grid in grids], shard)
     else:
         derived.encode_syndrome = lambda *arguments: encode(*arguments)[::-1]
-    pulled(site, model)
-    assert not kinds_held(site)["counts"]
+    calls = counting(syndromes, "decode_syndrome")
+    size, whole = pulled(site, model), sum(result.grid.size for result in model.manifest().shards)
+    assert not kinds_held(site)["counts"] and calls["decode_syndrome"] == SHARDS
+    assert (size < whole) == bool(policy)
 
 
-@pytest.mark.parametrize("how", ["an earlier release", "other counts", "noise"])
-def test_a_site_takes_the_whole_grid_if_the_nodes_give_no_right_syndrome(how):
-    simulate(spoilt, how)
+@pytest.mark.parametrize(("how", "policy"), [("an earlier release", {}), ("other counts", {}), ("noise", TURNS)])
+def test_a_site_takes_the_whole_grid_or_the_patches_if_the_nodes_give_no_right_syndrome(how, policy):
+    simulate(spoilt, how, policy)
 
 
 def any_absences(cluster, count):
-    """Each fault begins at some moment of the pulls, and lasts through the next round."""
+    """Each fault begins at some moment of the pulls. Sites take turns in the second half, and their disks err."""
     model, rng = federation(cluster, zones=2, keep_versions=3), cluster.world.random_for("absences")
     nemesis = Nemesis(cluster, SimpleNamespace(record=None), rng)
     kept, wrong = counting(syndromes.CatchingUp, "_keep"), []
@@ -158,6 +161,11 @@ def any_absences(cluster, count):
             time.sleep(rng.uniform(1, 20))
 
     for number in range(count):
+        if number == count // 2:
+            model.admin.set_policy(model.name, sample=2, round_every_s=3600)
+        if number % 20 == 15:
+            model.admin.rollback(model.name, earlier := len(model.exact) - 2)
+            model.exact[len(model.exact)] = model.exact[earlier]
         rounds(model, 1)
         faults = nemesis.tolerable()
         failing = cluster.after(rng.uniform(0, 0.1), lambda: fail(faults[rng.choice(sorted(faults))]))  # noqa: B023

@@ -19,16 +19,24 @@ from exactmerge.codec.integers import decode_integers, encode_integers
 from exactmerge.codec.patch import PLAIN_HEADER_BYTES, blank_grid, plain_grid
 from exactmerge.codec.shard import by_tile
 from exactmerge.formats import bundle
+from exactmerge.formats.manifest import Result
 from exactmerge.formats.pack import Buffer, cut, digest
-from exactmerge.formats.shards import Shard, Tile
+from exactmerge.formats.shards import TILE_WEIGHTS, Shard, Tile
 
 Grids = Sequence[Grid | None]  # of a shard's tiles
 
+WORK_BYTES = 12  # a weight, to make or decode either
 SHARES = (1, 1, 1, 1, 4, 16, 16, 16)  # A syndrome has one in so many sums of each bit plane, from the lowest.
 SAMPLE_ONE_IN, LEAST_SAMPLE = 1024, 1024
 CHECK_BYTES = 8
 ODDS_PER_NAT, SURE = 4, 127
 FILLING = 128  # a difference that no lower bits have, and so marks the places past the last count
+
+
+def has_syndrome(shard: Shard, result: Result) -> bool:
+    """A smaller shard is not worth the requests, and a larger one the memory. Counts of float32 starts move too far."""
+    fits = 1 << 16 <= shard.weights <= 2 * TILE_WEIGHTS
+    return fits and bool(result.counts_hash) and 8 * result.grid.size <= 14 * shard.weights
 
 
 def _low_bytes(grids: Grids, shard: Shard) -> Array:
@@ -99,7 +107,8 @@ def decode_syndrome(old: Grids, shard: Shard, most_bytes: int | None) -> Generat
     counts, some = _low_bytes(old, shard), np.frombuffer(sample, np.uint8)
     models, alone = _models(some - counts[_sampled(shard)]), sum(entropy for _, entropy in _models(some))
     most_bits = alone if most_bytes is None else 8 * most_bytes / shard.weights
-    if sum(entropy + _margin(entropy, length) for _, entropy in models) > most_bits:
+    needed = np.array([min(entropy + _margin(entropy, length), 1) for _, entropy in models])
+    if needed.sum() > most_bits or (needed * SHARES).max() > 1:
         return None
     held, found = polar.dealt(counts, FILLING), polar.dealt(counts)
     del counts

@@ -8,7 +8,6 @@ from exactmerge.client.http.versions import Version
 from exactmerge.client.site.pull.pieces import cells_name, counts_name, heads_name, name_of, trace_of
 from exactmerge.formats.manifest import Kind
 
-LEAST_WEIGHTS = 1 << 16  # of a shard, for which a syndrome is worth its requests and its margin
 # From which a site that takes turns gives up its history. It has to buy that back if its turns come one after another.
 PATCHES_FOR_A_TURN = 4
 
@@ -31,7 +30,8 @@ class CatchUp(NamedTuple):
 
     since: Version
     way: Way  # to that version's grids, from pieces that are all here
-    for_history: bool  # The source is those very grids with their history, and not the wanted counts.
+    instead: Way  # to the wanted grids, if this fails or would take more bytes
+    for_history: bool = False  # The source is the older grids with their history, and not the wanted counts.
 
 
 class Ways(NamedTuple):
@@ -102,19 +102,19 @@ def with_catch_up(
     """`held` gives the chain of each version that the workspace may have grids of, the newest first."""
     result = version.manifest.shards[shard]
     lacking = [span.kind for span in (ways.grid.spans if ways.grid else ()) if name_of(span) not in have]
-    if not (result.counts_hash and ("grid" in lacking or (takes_turns and len(lacking) >= PATCHES_FOR_A_TURN))):
+    if not (ways.grid and ("grid" in lacking or (takes_turns and len(lacking) >= PATCHES_FOR_A_TURN))):
         return ways
     for chain in held():
         since, way = chain[0], ways_of(shard, chain, have, set())[0].grid
         if not (way and have.issuperset(way.names)):
             continue
         if since.digest != version.manifest.parent:
-            return ways._replace(grid=Way(counts_name(shard, result)), catch_up=CatchUp(since, way, False))
+            return ways._replace(grid=Way(counts_name(shard, result)), catch_up=CatchUp(since, way, ways.grid))
         # The site follows the rounds again, and patches are the cheaper way for that.
         last = since.manifest.shards[shard]
         if way.source == counts_name(shard, last) and result.patch.size:
             patched = Way(cells_name(shard, last), (version.spans("patch")[shard],))
-            return ways._replace(grid=patched, catch_up=CatchUp(since, way, True))
+            return ways._replace(grid=patched, catch_up=CatchUp(since, way, ways.grid, for_history=True))
         break
     return ways
 

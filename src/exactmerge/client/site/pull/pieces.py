@@ -89,6 +89,9 @@ class Pieces:
     def __contains__(self, name: object) -> bool:
         return name in self._held or os.path.exists(f"{self.folder}/{name}")
 
+    def lacking(self, spans: Iterable[Span]) -> list[Span]:
+        return [span for span in spans if span.kind != TRACE and name_of(span) not in self]
+
     def read(self, name: str, check: bool = True, empty: Empty = np.empty) -> memoryview:
         """A copy in memory that `empty` gives. A damaged file is deleted."""
         if (held := self._held.get(name)) is not None:

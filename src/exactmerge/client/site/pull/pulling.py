@@ -16,7 +16,7 @@ from exactmerge.client.files import need_space
 from exactmerge.client.http.download import LANES, LANES_AHEAD, Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
-from exactmerge.client.site.pull.catchup import LEAST_WEIGHTS, Way, Ways, plan, with_catch_up
+from exactmerge.client.site.pull.catchup import Ways, plan, with_catch_up
 from exactmerge.client.site.pull.own_base import OwnBase
 from exactmerge.client.site.pull.pieces import (
     TRACE,
@@ -31,6 +31,7 @@ from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
 from exactmerge.client.site.pull.space import grid_bytes, pull_bytes, round_bytes
 from exactmerge.client.site.pull.syndromes import CatchingUp, shards_at_once
 from exactmerge.client.workers import Budget, shard_threads, workers
+from exactmerge.codec.syndrome import has_syndrome
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from exactmerge.formats.manifest import Origin
 from exactmerge.formats.pack import Buffer
@@ -164,7 +165,7 @@ class Pull:
         held = cache(partial(self._pieces.chains, version.manifest.origin))
         return [
             with_catch_up(shard.number, own, version, held, have, self._takes_turns)
-            if shard.weights >= LEAST_WEIGHTS
+            if has_syndrome(shard, version.manifest.shards[shard.number])
             else own
             for shard, own in zip(self._layout.shards, ways, strict=True)
         ]
@@ -224,12 +225,11 @@ class Pull:
                 arrivals[span].set()
 
         async def catch_up(shard: Shard) -> None:
-            own, whole = ways[shard.number], self._chain[0].spans("grid")[shard.number]
-            if own.catch_up and own.grid:
+            if (own := ways[shard.number]).catch_up and own.grid:
                 async with catching_up:
                     if not await self._catching_up.write(pool, shard, own.catch_up, own.grid.names[0]):
-                        await download(self._transport, [whole], receive)
-                        ways[shard.number] = own._replace(grid=Way(whole))
+                        await download(self._transport, self._pieces.lacking(own.catch_up.instead.spans), receive)
+                        ways[shard.number] = own._replace(grid=own.catch_up.instead)
 
         async def arrival(spans: Iterable[Span]) -> None:
             for span in spans:

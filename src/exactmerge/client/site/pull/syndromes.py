@@ -7,17 +7,16 @@ from concurrent.futures import Executor
 from exactmerge.client.http.download import Span, download
 from exactmerge.client.http.transport import Transport, route
 from exactmerge.client.http.versions import Version, get_document
-from exactmerge.client.site.pull.catchup import CatchUp
+from exactmerge.client.site.pull.catchup import CatchUp, Way
 from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.client.site.pull.rebuilding import Rebuilder, plain_bundle
 from exactmerge.client.workers import jobs_at_once
-from exactmerge.codec.syndrome import Grids, decode_syndrome, with_history
+from exactmerge.codec.syndrome import WORK_BYTES, Grids, decode_syndrome, with_history
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
 
-WORK_BYTES = 12  # a weight
 MOST_AT_ONCE = 12  # shards, each with a connection of its own
 
 
@@ -46,8 +45,9 @@ class CatchingUp:
         self._takes_turns, self.downloaded_bytes = takes_turns, 0
 
     async def write(self, pool: Executor, shard: Shard, catch_up: CatchUp, name: str) -> bool:
-        """Puts the piece of this name in place of the older grids. False if the whole grid is the better way."""
-        loop, held = asyncio.get_running_loop(), Rebuilder(self._pieces, self._layout, catch_up.since)
+        """Puts the piece of this name in place of the older grids. False if the other way is better."""
+        loop = asyncio.get_running_loop()
+        held = Rebuilder(self._pieces, self._layout, catch_up.since, ahead=True)  # It leaves what the other way needs.
         try:
             old = [tile.grid for tile in await loop.run_in_executor(pool, held.grids, shard, catch_up.way)]
             if catch_up.for_history:
@@ -55,7 +55,7 @@ class CatchingUp:
                 self.downloaded_bytes += len(data)
                 grids: Grids | None = await loop.run_in_executor(pool, with_history, old, data, shard)
             else:
-                grids = await self._by_syndrome(pool, shard, old)
+                grids = await self._by_syndrome(pool, shard, old, catch_up.instead)
         except Refused as refusal:  # A node of an earlier release has no such file.
             if refusal.code != "not_found":
                 raise
@@ -65,10 +65,10 @@ class CatchingUp:
         del old
         return grids is not None and await loop.run_in_executor(pool, self._keep, grids, name, catch_up)
 
-    async def _by_syndrome(self, pool: Executor, shard: Shard, old: Grids) -> Grids | None:
+    async def _by_syndrome(self, pool: Executor, shard: Shard, old: Grids, instead: Way) -> Grids | None:
         loop, path = asyncio.get_running_loop(), _path(self._version, f"syndrome-{shard.number}")
-        whole = self._version.manifest.shards[shard.number].grid
-        decoding = decode_syndrome(old, shard, whole.size if self._takes_turns else None)
+        most_bytes = sum(span.size for span in self._pieces.lacking(instead.spans)) if self._takes_turns else None
+        decoding = decode_syndrome(old, shard, most_bytes)
         data: bytes | None = None
 
         async def receive(span: Span, buffers: list[Buffer]) -> None:
@@ -77,9 +77,8 @@ class CatchingUp:
             self.downloaded_bytes += span.size
 
         while isinstance(wanted := await loop.run_in_executor(pool, _send, decoding, data), range):
-            await download(
-                self._transport, [Span("syndrome", shard.number, path, wanted.start, len(wanted), "")], receive
-            )
+            span = Span("syndrome", shard.number, path, wanted.start, len(wanted), hash="")
+            await download(self._transport, [span], receive)
         return wanted
 
     def _keep(self, grids: Grids, name: str, catch_up: CatchUp) -> bool:

@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from exactmerge import limits
 from exactmerge.codec.shard import grids_in
-from exactmerge.codec.syndrome import encode_history, encode_syndrome, plane_offsets
+from exactmerge.codec.syndrome import WORK_BYTES, encode_history, encode_syndrome, has_syndrome, plane_offsets
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds.cluster import placement
@@ -24,9 +24,8 @@ from exactmerge.server.gateway.call import Access, Call, Number, Routes
 from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.catalog import ROOM_WAIT_S, Address, PieceCache, PieceFile
 
-FILE = re.compile(r"(syndrome|history)-([0-9]{1,9})")
+FILE = re.compile(r"(syndrome|history)-(0|[1-9][0-9]{0,8})")
 CHUNK_BYTES = limits.MIB // 4  # of a syndrome, that another node reads at once. Sites want under half of them.
-WORK_BYTES = 16  # a weight, with the widest cells
 MAKER_WAIT_S = 8.0  # Then a node makes the file itself, before the site gives up on it.
 
 routes = Routes()
@@ -41,9 +40,10 @@ class MadeQuery(Struct):
 async def _chosen(services: Services, model: Model, number: int, file: str) -> tuple[Shard, str]:
     """The shard, and the hash of the grid that the version's starts use."""
     results, named = (await services.catalog.manifest(model, number)).shards, FILE.fullmatch(file)
-    if not (named and (at := int(named[2])) < len(results) and results[at].counts_hash):
+    shards = (await services.catalog.layout(model)).shards
+    if not (named and (at := int(named[2])) < len(shards) and has_syndrome(shards[at], results[at])):
         raise Refused(f"version {number} has no file {quote(file)}", "not_found")
-    return (await services.catalog.layout(model)).shards[at], results[at].grid_hash
+    return shards[at], results[at].grid_hash
 
 
 def _made_here(services: Services, model: Model, number: int, file: str, shard: Shard, grid: str) -> Address:
@@ -51,7 +51,8 @@ def _made_here(services: Services, model: Model, number: int, file: str, shard: 
     is_history = file.startswith("history")
 
     async def make() -> memoryview:
-        async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S):
+        # Large uploads claim from the same budget, and go first.
+        async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S, priority=-1, party="derived"):
             data = await services.catalog.piece(model, number, shard.number, "grid")
             if (await _chosen(services, model, number, file))[1] != grid:
                 raise Unavailable(f"version {number} has just been merged again")
