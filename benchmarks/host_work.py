@@ -2,7 +2,8 @@
 
     python -m benchmarks.host_work [--layers 62]
 
-A GPU waits for all of that, and at each copy to the host, which this counts for a push and a switch.
+The matrices are so small that their arithmetic is next to nothing, so the time is what the host takes to ask for it.
+It also counts the operations that a GPU would launch in a step, and the copies to the host in a push and a switch.
 """
 
 import argparse
@@ -16,6 +17,7 @@ from unittest import mock
 import torch
 import transformers
 from peft import LoraConfig, get_peft_model
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from benchmarks.switch import Given, StandIn, layout_of
 from exactmerge.train import round as round_module
@@ -23,7 +25,7 @@ from exactmerge.train.command.steps import new_optimizer
 
 
 def stepper(model, verifies, after=lambda: None):
-    optimizer, tokens = new_optimizer(model.train(), 1e-5), torch.arange(2, 10)[None]
+    optimizer, tokens = new_optimizer(model.train(), 1e-5), torch.arange(2, 6)[None]
 
     def step():
         """CPU ms for the passes, and for the optimizer's step and what follows it."""
@@ -41,6 +43,20 @@ def stepper(model, verifies, after=lambda: None):
     return step
 
 
+class Launches(TorchDispatchMode):
+    count = 0
+
+    def __torch_dispatch__(self, operation, types, arguments=(), options=None):
+        self.count += not (operation.is_view or operation is torch.ops.aten._unsafe_view.default)
+        return operation(*arguments, **options or {})
+
+
+def launches_in(step):
+    with Launches() as launches:
+        step()
+    return launches.count
+
+
 def copies_in(action):
     calls = []
     with mock.patch.object(torch.Tensor, "cpu", lambda tensor: calls.append(None) or tensor):
@@ -51,9 +67,10 @@ def copies_in(action):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--layers", type=int, default=62)
-    sizes = {"hidden_size": 128, "intermediate_size": 128, "num_attention_heads": 2, "vocab_size": 64}
+    sizes = {"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2, "vocab_size": 64}
     config = transformers.LlamaConfig(num_hidden_layers=parser.parse_args().layers, **sizes)
     torch.set_num_threads(1)
+    torch.backends.mkldnn.enabled = False  # It takes longer to prepare such a product than a GPU takes to launch one.
     round_module.gains_by_training_on = lambda *_: True
     body, other = (transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16) for _ in range(2))
     plain = get_peft_model(other, LoraConfig(r=16, target_modules="all-linear", task_type="CAUSAL_LM"))
@@ -67,6 +84,7 @@ def main():
             map(statistics.median, zip(*each, strict=True)) for each in zip(*took, strict=True)
         )
         print(f"plain PEFT: passes {passes:.0f} ms, then {rest:.0f}; a Learner: {own_passes:.0f}, then {own_rest:.0f}")
+        print("launches in a step:", ", ".join(f"{launches_in(step):,} for {name}" for name, step in steps.items()))
         pushing = copies_in(lambda: round.push(1))
         stepper((round := next(turns)).model, True)()
         learner.trip.brought()

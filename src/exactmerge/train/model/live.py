@@ -238,6 +238,8 @@ class LiveModel:
             # A trainer may have kept an earlier model around the same body, so all of them share these.
             vars(self.model.base_model).update({tail.LEADS: self._leads, tail.BIASES: self._biases})
             self._wrappers = {matrix: self._wrapper(matrix) for matrix in lora.matrices}
+            for wrapper in self._wrappers.values():
+                tail.join(wrapper)
             state, self._lora = self._state(), lora
             self._wholes = {number: state[name] for number, name in self._whole_names.items()}
             spare = {parameter_name(name): each for name, each in self._body.named_parameters() if UNUSED in name}

@@ -7,12 +7,16 @@ from typing import Any
 
 import torch
 from peft import LoraModel
+from peft.tuners import lora
 from peft.tuners.tuners_utils import BaseTunerLayer
+from torch.nn import Identity, Linear, Parameter
 from torch.nn.functional import linear
+from torch.nn.modules.module import _has_any_global_hook
 
 from exactmerge.errors import Refused
 from exactmerge.train.model import experts, extras
 from exactmerge.train.model.weights import Kept, as_array, as_tensor, quantized_bits
+from exactmerge.verify.trainer.libraries import foreign
 
 ADAPTER_NAME = "default"
 UNMERGED = "_unmerged"  # on a layer while its adapter is merged: its weight and tail as they were
@@ -23,6 +27,7 @@ NO_VERSION = (
     "with the adapter off, packed experts would lack a part of the version, so this is no reference model. "
     "Make a new trainer in each round, or give the Learner fresh=True"
 )
+_FORWARDS = lora.Linear.forward, Linear.forward
 
 
 def install(layer: Any, kind: str) -> None:
@@ -31,6 +36,68 @@ def install(layer: Any, kind: str) -> None:
     layer.tail_transposed = kind != "linear"
     layer.shown_lead = None  # while the adapter is off
     layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
+
+
+def join(wrapper: Any) -> None:
+    """Only PEFT's plain layer around torch's, which a quantized one is not."""
+    if type(wrapper) is lora.Linear and type(wrapper.base_layer) is Linear and not any(map(foreign, _FORWARDS)):
+        wrapper.__class__ = JoinedLinear
+
+
+class JoinedLinear(lora.Linear):
+    """Runs the adapter and the tail as one pair of products, with fewer launches than PEFT takes for the adapter.
+
+    PEFT's own code runs wherever that could give something else. See journal/host-work.md.
+    """
+
+    def forward(self, x: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
+        if arguments or options or torch.compiler.is_compiling() or not (plain := self._plain_parts(x)):
+            return super().forward(x, *arguments, **options)
+        self._check_forward_args(x)  # type: ignore[no-untyped-call]
+        (base, b, a, dtype), scale = plain, self.scaling[self._active_adapter[0]]
+        b, a = (b if scale == 1 else b * scale).to(dtype), a.to(dtype)
+        for tail_b, tail_a in _beside(base):
+            if not tail_b.dtype == tail_a.dtype == dtype:
+                tail_b, tail_a = tail_b.to(dtype), tail_a.to(dtype)
+            b, a = torch.cat((b, tail_b), 1), torch.cat((a, tail_a))
+        rows = (x if x.dtype == dtype else x.to(dtype)).flatten(0, -2)
+        output = torch.addmm(base.forward(rows), linear(rows, a), b.t())
+        return output.view(*x.shape[:-1], b.shape[0])
+
+    def _plain_parts(self, x: torch.Tensor) -> tuple[Any, torch.Tensor, torch.Tensor, torch.dtype] | None:
+        """The base, B, A and the dtype of all their products, if one plain adapter is on.
+
+        A trainer's reference adapter takes this way too, since it must give the same bits as the one that it copies.
+        """
+        active, is_off = self._active_adapter, self._disable_adapters or self.merged_adapters
+        is_on = type(active) is list and len(active) == 1 and not (is_off or self.lora_variant)
+        is_plain = (lora.Linear.forward, Linear.forward) == _FORWARDS and not _has_any_global_hook()  # type: ignore[no-untyped-call]
+        if not (is_on and is_plain):
+            return None
+        parts: Any = self._modules
+        base, dropout = parts["base_layer"], parts["lora_dropout"]._modules.get(active[0])
+        b, a = parts["lora_B"]._modules.get(active[0]), parts["lora_A"]._modules.get(active[0])
+        if not (
+            _is_bare(base, Linear, 1) and _is_bare(b, Linear) and _is_bare(a, Linear) and _is_bare(dropout, Identity)
+        ):
+            return None
+        if b._parameters.get("bias") is not None:
+            return None
+        weight, b, a = base._parameters.get("weight"), b._parameters.get("weight"), a._parameters.get("weight")
+        if not (type(weight) is type(b) is type(a) is Parameter and a.dtype == torch.float32):
+            return None
+        if type(x) is not torch.Tensor or x.is_nested or x.ndim < 2:
+            return None
+        if torch.is_autocast_enabled(device := x.device.type):
+            return base, b, a, torch.get_autocast_dtype(device)
+        return (base, b, a, a.dtype) if x.dtype == a.dtype else None  # A tail in float32 would be slow on a GPU.
+
+
+def _is_bare(module: Any, kind: type, own_hooks: int = 0) -> bool:
+    """Whether nothing is lost if it is not called."""
+    if type(module) is not kind or len((state := vars(module))["_forward_hooks"]) != own_hooks or "forward" in state:
+        return False
+    return not (state["_forward_pre_hooks"] or state["_backward_hooks"] or state["_backward_pre_hooks"])
 
 
 def put(layer: Any, b: torch.Tensor, a: torch.Tensor) -> None:

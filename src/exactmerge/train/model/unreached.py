@@ -52,6 +52,10 @@ class _Stack:
     def copies(self) -> list[torch.Tensor]:
         return [each.clone() for each in self.values()]
 
+    def is_stepped(self) -> bool:
+        """The optimizers that are held back pass over a parameter without `grad`, such as an idle vision tower's."""
+        return any(each.grad is not None for each in self._alive())
+
     def reached(self) -> list[torch.Tensor]:
         """For each parameter, a flag for each matrix."""
         gradients = [torch.zeros_like(each) if each.grad is None else each.grad.to_dense() for each in self._alive()]
@@ -157,7 +161,8 @@ def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
 
 
 def _note_values(optimizer: Optimizer) -> None:
-    reached = [(stack, flags) for stack in set(_waiting_in(optimizer)) for flags in stack.reached()]
+    stepped = filter(_Stack.is_stepped, set(_waiting_in(optimizer)))
+    reached = [(stack, flags) for stack in stepped for flags in stack.reached()]
     for (stack, _), flags in zip(reached, read_all(flags for _, flags in reached), strict=True):
         is_reached = flags.tolist()
         stack.keep_waiting([matrix for matrix in stack.unreached if not is_reached[matrix]])

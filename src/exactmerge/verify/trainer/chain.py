@@ -10,7 +10,6 @@ from collections.abc import Iterable
 
 import torch
 from torch import Tensor
-from torch._utils import _flatten_dense_tensors
 
 from exactmerge.formats.proof import Casts
 from exactmerge.verify.trainer.comparing import CPU_STEP_ENTRIES, STEP_ENTRIES, casts_between
@@ -129,9 +128,10 @@ def print_of(tensors: list[Tensor]) -> Tensor:
 
 def _row_sums(values: Tensor) -> Tensor:
     """Of its bytes, as the widest integers that they can be read as. The sums wrap around."""
-    is_plain = values.ndim == 2 and values.is_contiguous() and values.shape[1] > 1 and not values.storage_offset()
-    if is_plain and not (values.data_ptr() | values.shape[1] * values.itemsize) % 8:  # The same, in half the calls.
-        return values.view(torch.int64).sum(1)
+    shape = values.shape
+    is_plain = 0 < len(shape) < 3 and shape[-1] > 1 and values.is_contiguous() and not values.storage_offset()
+    if is_plain and not (values.data_ptr() | shape[-1] * values.itemsize) % 8:  # The same, in half the calls.
+        return values.view(torch.int64).sum(-1, keepdim=len(shape) == 1)
     rows = len(values) if values.ndim > 1 and values.shape[-1] > 1 else 1
     data = values.contiguous().as_strided((values.numel(),), (1,)).view(torch.uint8).view(rows, -1)
     words = BITS[math.gcd(8, data.shape[1], data.data_ptr(), int(data.storage_offset()))]
@@ -145,7 +145,7 @@ def _batches(tensors: Iterable[Tensor]) -> list[list[Tensor]]:
     for tensor in filter(Tensor.numel, tensors):
         kind, size = (tensor.device, tensor.dtype), CPU_STEP_ENTRIES if tensor.is_cpu else STEP_ENTRIES
         for part in tensor.chunk(-(-tensor.numel() // size)) if tensor.numel() > size else [tensor]:
-            batches[kind, filled[kind] // size].append(part)
+            batches[kind, filled[kind] // size].append(part.view(-1) if part.is_contiguous() else part)
             filled[kind] += part.numel()
     return list(batches.values())
 
@@ -159,5 +159,4 @@ def _sums(batches: list[list[Tensor]]) -> ByKind:
 
 
 def _joined(tensors: list[Tensor]) -> Tensor:
-    flat: Tensor = _flatten_dense_tensors(tensors)  # type: ignore[no-untyped-call]
-    return flat
+    return torch.cat([each if each.ndim == 1 else each.reshape(-1) for each in tensors])

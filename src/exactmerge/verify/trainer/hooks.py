@@ -92,7 +92,7 @@ def _after(kind: type, name: str, follow: Callable[[Any, Any], object]) -> None:
 def _add(model: Any) -> None:
     _models.add(model)
     passes.follow(model)
-    passes.during_backward(model, model.parameters(), _during_backward)
+    passes.during_backward(model, reversed(list(model.parameters())), _during_backward)
 
 
 def _in_a_pass(model: Any, in_graph: Collection[str]) -> None:
@@ -119,7 +119,8 @@ def _before_step(stepper: Any, arguments: Sequence[Any] = (), options: Mapping[s
     for verifier in own:
         verifier.before_step(stepper, stepped, not known, has_closure)
         if (run := verifier.run) and not run.held.is_sharded:  # Processes with shards wait for each other to save.
-            reached = (it.parameter for _, it in run.held.trained_weights() if it.parameter.grad is not None)
+            trained = (it.parameter for _, it in reversed(list(run.held.trained_weights())))
+            reached = (each for each in trained if each.grad is not None)
             passes.during_backward(run.held.model(), reached, _during_backward)
     _steppers[stepper] = stepped, own
 

@@ -88,7 +88,7 @@ class Namer:
         found.update(name for kind in kinds for name in foreign(kind) if self._built)
         for base in {base for kind in kinds for base in kind.__mro__ if not foreign(base)}:
             found.update(name for call in CALLS for name in foreign(vars(base).get(call)))
-        found.update(*map(_in_file, files := {kind.__module__ for kind in kinds}))
+        found.update(*map(_in_file, files := {base.__module__ for kind in kinds for base in kind.__mro__}))
         del modules[""]
         for path, module in modules.items():
             found.update(_on_module(module, self._built.get(_unwrapped(path))))

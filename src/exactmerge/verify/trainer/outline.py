@@ -1,5 +1,6 @@
 """Tells at a glance that nothing has been put on a model or taken off it. See journal/host-work.md."""
 
+import gc
 import operator
 import sys
 from collections.abc import Iterable
@@ -13,6 +14,7 @@ from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
 from transformers.modeling_rope_utils import ROPE_INIT_FUNCTIONS
 from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
 
+from exactmerge.verify import _tables
 from exactmerge.verify.trainer.published import FILES
 
 HOOKS = ("_forward_pre_hooks", "_forward_hooks")
@@ -38,24 +40,26 @@ class Outline:
         states = [vars(module) for module in self.modules]
         found = (state.get("config") for state in (vars(model), *states))
         configs = {id(each): each for each in found if isinstance(each, transformers.PretrainedConfig)}
-        parts = [state[table] for state in states for table in ("_modules", *HOOKS)]
-        self._empty = [part for part in parts if not part]
-        tables: Iterable[Any] = chain(
-            states,
-            filter(None, parts),
-            map(vars, (*shared_by([model, *self.modules]), *configs.values())),
+        tables: Iterable[dict[Any, Any]] = chain(
+            *((state, *(state[table] for table in ("_modules", *HOOKS))) for state in states),
+            map(_own_table, (*shared_by([model, *self.modules]), *configs.values())),
             (of_all := vars(torch.nn.modules.module), *(of_all[f"_global{table}"] for table in HOOKS)),
-            (ALL_ATTENTION_FUNCTIONS, ALL_MASK_ATTENTION_FUNCTIONS, ROPE_INIT_FUNCTIONS),
+            [ROPE_INIT_FUNCTIONS],
         )
-        self._views = [dict.values(table) if isinstance(table, dict) else table.values() for table in tables]
-        self._held = list(self._now(model))
+        self._states = tuple(chain(*((module, type(module), vars(module)) for module in self.modules)))
+        self._entries = tuple(chain(*((table, *chain(*dict.items(table)), table) for table in tables)))
+        self._others = _others(model)
 
     def fits(self, model: Module) -> bool:
-        return not any(self._empty) and all(map(operator.is_, self._now(model), self._held))
+        is_same = all(map(operator.is_, _others(model), self._others))
+        return is_same and _tables.have_states(self._states) and _tables.have_entries(self._entries)
 
-    def _now(self, model: Module) -> Iterable[object]:
-        own = type(model), vars(model).get("config"), *model._modules.values()
-        values = chain.from_iterable(self._views)
-        states = list(map(vars, self.modules))
-        last_names = map(next, map(reversed, states))  # A value that takes another name goes to the end.
-        return chain(own, map(type, self.modules), states, last_names, values, [_END])
+
+def _own_table(holder: Any) -> Any:
+    """A class shows only a view of it."""
+    return gc.get_referents(vars(holder))[0] if isinstance(holder, type) else vars(holder)
+
+
+def _others(model: Module) -> list[object]:
+    attentions = *ALL_ATTENTION_FUNCTIONS.values(), *ALL_MASK_ATTENTION_FUNCTIONS.values()
+    return [type(model), vars(model).get("config"), *model._modules.values(), *attentions, _END]

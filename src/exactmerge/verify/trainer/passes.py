@@ -125,15 +125,15 @@ def _uncompiled(function: Callable[..., Any]) -> Any:
     return disable(function)
 
 
-def during_backward(model: Any, parameters: Iterable[Any], call: Callable[[Any], None]) -> None:
-    """With the model, as the last of these gets its gradient. No other process can average that one any sooner."""
-    if not (trained := [each for each in parameters if each.requires_grad]):
+def during_backward(model: Any, from_the_end: Iterable[Any], call: Callable[[Any], None]) -> None:
+    """With the model, as its last parameter gets a gradient. No other process can average that one any sooner."""
+    if (last := next((each for each in from_the_end if each.requires_grad), None)) is None:
         return
     parameter, handle = _watched.get(model, (lambda: None, None))
-    if parameter() is trained[-1]:
+    if parameter() is last:
         return
     if handle:
         handle.remove()
     held = weakref.ref(model)
     hook = _uncompiled(lambda _: None if (alive := held()) is None else call(alive))
-    _watched[model] = weakref.ref(trained[-1]), trained[-1].register_hook(unserializable_hook(hook))  # type: ignore[no-untyped-call]
+    _watched[model] = weakref.ref(last), last.register_hook(unserializable_hook(hook))  # type: ignore[no-untyped-call]
