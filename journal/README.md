@@ -135,6 +135,8 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Starting a ledger member with no timeout](ledger-starts.md)
 - [Starting an etcd member that may have forgotten](ledger-rejoin.md) (partly superseded)
 - [A silent member keeps its vote](silent-voters.md)
+- [Moving a seat](moving-seats.md)
+- [An orderly reboot beside a dead member](orderly-reboots.md)
 - [The ledger's members and recoveries under load](ledger-under-load.md)
 
 ## Backups, restores and recovery

@@ -2,21 +2,26 @@
 
 The ledger is a list of committed entries, and each says who votes from then on. A log holds a first part of it,
 perhaps without the mark that its last entry is committed, and perhaps with one more entry that never was.
-Any member may be silent at any decision, and may be running all the same.
+Any member may be silent at any decision, and may be running all the same. So may a host that has lost its seat.
 """
 
 from functools import cache
 from itertools import combinations
+from random import Random
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from exactmerge.deploy.member import rules
 from exactmerge.deploy.member.config import Charter, Seat
 from exactmerge.deploy.member.log import Log
+from exactmerge.deploy.member.pledges import Asker, Pledge
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing, Start
 
 UNMARKED, MARKED, LONGER = range(3)  # how a log ends
-SEATS = [Seat(f"c{i}", f"p{i}", f"s{i}") for i in range(5)]
-ANEW = 10  # A seat's member ids are its number and 1, plus this for each rejoin.
+SEATS = [Seat(f"c{i}", f"p{i}", f"s{i}") for i in range(7)]
+ANEW = 10  # A host's member ids are its number and 1, plus this for each rejoin.
+PLEDGED, MOVED_ON = (0, 0), (0, 1)  # a giver's position, in a pledge
 
 
 class Member(NamedTuple):
@@ -25,17 +30,58 @@ class Member(NamedTuple):
     ending: int
     vouched: bool
     forgot: bool = False  # and has not caught up since
+    edition: int = 0  # of the charter on its disk
+
+
+EMPTY = Member(0, 0, MARKED, False)
+
+
+class Move(NamedTuple):
+    length: int  # of the ledger, once the old host had no vote
+    seats: tuple[int, ...]  # the hosts that have one from then on
+
+
+class Shutdown(NamedTuple):
+    """The tokens are on any disk of the leaver's whose log ends as it did then."""
+
+    leaver: int
+    log: tuple[int, int, int]
+    pledges: tuple[tuple[int, Pledge | None], ...]  # by giver
 
 
 class State(NamedTuple):
     ledger: tuple[frozenset[int], ...]
     members: tuple[Member, ...]
+    moves: tuple[Move, ...] = ()
+    shutdown: Shutdown | None = None
 
     def put(self, i, member):
-        return State(self.ledger, (*self.members[:i], member, *self.members[i + 1 :]))
+        return State(self.ledger, (*self.members[:i], member, *self.members[i + 1 :]), self.moves, self.shutdown)
 
     def log(self, i):
         return log_of(self.ledger, *self.members[i][:3])
+
+    def charter(self, edition=None):
+        return charter_of(self.count, self.moves[:edition])
+
+    def with_pledges(self, change):
+        """`change` is given each giver and its pledge."""
+        if not self.shutdown:
+            return self
+        pledges = tuple((giver, pledge and change(giver, pledge)) for giver, pledge in self.shutdown.pledges)
+        holds = all(pledge and pledge.shown(PLEDGED, True) for _, pledge in pledges)
+        return self._replace(shutdown=self.shutdown._replace(pledges=pledges) if holds else None)
+
+    def written_to(self, hosts):
+        return self.with_pledges(lambda i, pledge: replace(pledge, position=MOVED_ON) if i in hosts else pledge)
+
+    @property
+    def count(self):
+        return len(self.ledger[0])
+
+    @property
+    def seats(self):
+        return self.moves[-1].seats if self.moves else tuple(range(self.count))
 
     @property
     def majority(self):
@@ -63,96 +109,220 @@ def log_of(ledger, member_id, length, ending):
 
 
 @cache
-def charter_of(count):
-    return Charter("1", {f"m{i}": SEATS[i] for i in range(count)})
+def charter_of(count, moves=()):
+    seats = {f"m{i}": SEATS[i] for i in (moves[-1].seats if moves else range(count))}
+    return Charter("1", seats, edition=len(moves), moves=tuple(2 * move.length for move in moves))
 
 
 def standing(state, i):
     member = state.members[i]
-    return Standing(SEATS[i], charter_of(len(state.members)) if member.id else None, state.log(i), member.vouched)
+    own = Standing(SEATS[i], state.charter(member.edition) if member.id else None, state.log(i), member.vouched)
+    if state.shutdown and (pledge := dict(state.shutdown.pledges).get(i)):
+        return replace(own, pledge=pledge.shown(PLEDGED, member.vouched))
+    if state.shutdown and state.shutdown[:2] == (i, member[:3]):
+        return replace(own, tokens=frozenset(pledge.token for _, pledge in state.shutdown.pledges))
+    return own
 
 
-def after_deciding(state, i, heard):
-    start = rules.without_quorum(heard[SEATS[i]], heard).start
-    return state if start is Start.WAIT else state.put(i, state.members[i]._replace(vouched=start is Start.RESUME))
+@cache
+def decided(heard, i):
+    """`heard` has None for each silent member. Returns how this one starts, and the edition that it then keeps."""
+    standings = {SEATS[j]: standing(heard, j) for j, member in enumerate(heard.members) if member}
+    own = standings[SEATS[i]]
+    latest = own.charter.latest(each.charter for each in standings.values())
+    return rules.without_quorum(own, standings).start, latest.edition
 
 
-def survey(state, silent=()):
-    return {SEATS[i]: standing(state, i) for i in range(len(state.members)) if i not in silent}
+def after_deciding(state, i, silent=()):
+    member = state.members[i]
+    if state.shutdown and standing(state, i).has_seat:
+        asker = Asker(SEATS[i], "present")
+        state = state.with_pledges(lambda j, pledge: pledge if j in silent else pledge.after_survey(asker))
+    if not member.id:
+        return state
+    answers = tuple(None if j in silent else Member(*each[:4], False, each[5]) for j, each in enumerate(state.members))
+    start, edition = decided(State(state.ledger, answers, state.moves, state.shutdown), i)
+    if start is Start.STAND_BACK:
+        state = state.with_pledges(lambda j, pledge: None if j == i else pledge)
+    vouched = member.vouched if start is Start.WAIT else start is Start.RESUME
+    if (vouched, edition) == (member.vouched, member.edition):
+        return state
+    return state.put(i, member._replace(vouched=vouched, edition=edition))
 
 
 def commits(state, voters, without=None):
     for group in state.quorums(without):
-        after = State((*state.ledger, voters), state.members)
+        after = state._replace(ledger=(*state.ledger, voters)).written_to(group)
         for i in group:
-            after = after.put(i, Member(state.members[i].id, len(after.ledger), UNMARKED, True))
+            after = after.put(i, state.members[i]._replace(length=len(after.ledger), ending=UNMARKED, forgot=False))
         yield after
 
 
-def changes(state, movers):
-    """A write; the removal of a member, because it is silent or rejoins; or a learner's promotion."""
-    voters, seats = state.ledger[-1], len(state.members)
+def is_learner(state, i):
+    """That has caught up."""
+    member = state.members[i]
+    is_new = member.id and not any(member.id in each for each in state.ledger)
+    return is_new and member.vouched and member.length == len(state.ledger)
+
+
+def changes(state, movers, most_moves):
+    """A write; the removal of a member, because it is silent or rejoins; a seat's move; or a learner's promotion."""
+    voters = state.ledger[-1]
     yield from commits(state, voters)
     for i in movers:
-        for leaver in (voter for voter in voters if voter % ANEW == i + 1):
-            if rules.may_leave([Enrolled(voter, []) for voter in voters], {leaver}, seats):
-                yield from commits(state, voters - {leaver}, without=i)
-        member = state.members[i]
-        is_learner = member.id and not any(member.id in each for each in state.ledger)
-        if is_learner and member.vouched and member.length == len(state.ledger):
+        leavers = [voter for voter in voters if voter % ANEW == i + 1]
+        for leaver in leavers:
+            if rules.may_leave([Enrolled(voter, []) for voter in voters], {leaver}, state.count):
+                yield from commits(state, voters - {leaver}, without=None if most_moves else i)
+        if i in state.seats and not leavers and len(state.moves) < most_moves:
+            for new in (j for j in range(len(state.members)) if j not in state.seats and is_learner(state, j)):
+                move = Move(len(state.ledger), tuple(sorted({*state.seats, new} - {i})))
+                yield from (after._replace(moves=(*state.moves, move)) for after in commits(state, voters))
+    held = {SEATS[i]: state.charter(member.edition) for i, member in enumerate(state.members) if member.id}
+    for i, member in enumerate(state.members):
+        if is_learner(state, i) and len(voters) < state.count and rules.may_promote(state.charter(), SEATS[i], held):
             yield from commits(state, voters | {member.id})
 
 
+def rebooted(state, i):
+    def change(giver, pledge):
+        is_its_own = pledge.heir and pledge.heir.seat == SEATS[i]
+        return None if giver == i else replace(pledge, heir=Asker(SEATS[i], "past")) if is_its_own else pledge
+
+    return state.with_pledges(change).put(i, state.members[i]._replace(vouched=False))
+
+
 def faults(state, i):
+    """The old disk of a host without a seat is a failure until it has heard of every move. An empty one is none."""
     member = state.members[i]
-    yield state.put(i, member._replace(vouched=False))
-    if member.forgot or sum(each.forgot for each in state.members) < len(state.members) // 2:
-        yield state.put(i, Member(0, 0, MARKED, False, True))
+    yield (state := rebooted(state, i))
+    unaware = {j for j, each in enumerate(state.members) if each.id and each.edition < len(state.moves)}
+    failed = {j for j in {*state.seats, *unaware} if state.members[j].forgot}
+    may_fail = len(failed | {i}) <= state.count // 2
+    if may_fail or i not in state.seats:
+        yield state.put(i, EMPTY._replace(forgot=True))
+    if may_fail:
         for length in range(1, member.length):
             for earlier in {member.id, i + 1}:
-                yield state.put(i, Member(earlier, length, MARKED, False, True))
+                for edition in range(member.edition + 1):
+                    if not edition or state.moves[edition - 1].length <= length:
+                        yield state.put(i, Member(earlier, length, MARKED, False, True, edition))
+
+
+def shutdowns(state, i):
+    voting = [j for j, member in enumerate(state.members) if member.vouched and state.log(j).votes]
+    if i in voting:
+        seats = state.charter(state.members[i].edition).seats.values()
+        for givers in combinations([j for j in voting if j != i and SEATS[j] in seats], state.count // 2):
+            named = frozenset(SEATS[j] for j in givers)
+            pledges = tuple((j, Pledge(f"t{j}", Asker(SEATS[i], "leaving"), named, PLEDGED)) for j in givers)
+            yield rebooted(state, i)._replace(shutdown=Shutdown(i, state.members[i][:3], pledges))
 
 
 def progress(state, i):
     member, voters, whole = state.members[i], state.ledger[-1], len(state.ledger)
     is_removed = member.id not in voters and any(member.id in each for each in state.ledger)
     if member.vouched and not is_removed and state.quorums():
-        yield state.put(i, Member(member.id, whole, MARKED, True, member.forgot and member.id not in voters))
+        caught_up = member._replace(length=whole, ending=MARKED, forgot=member.forgot and member.id not in voters)
+        after = state.written_to({i}) if member.length < whole else state
+        yield after.put(i, caught_up)
         if not any(each.ending == LONGER for each in state.members):
-            yield state.put(i, Member(member.id, whole, LONGER, True, member.forgot and member.id not in voters))
+            yield state.written_to({i}).put(i, caught_up._replace(ending=LONGER))
     for group in state.quorums(without=i):
-        after = state
+        after, edition = state.written_to(group), len(state.moves)
         for j in group:
-            after = after.put(j, Member(state.members[j].id, whole, MARKED, True))
+            after = after.put(j, state.members[j]._replace(length=whole, ending=MARKED, forgot=False))
         quorum = Quorum("", [Enrolled(voter, [SEATS[voter % ANEW - 1].peer_url]) for voter in voters], (3, 99))
-        if rules.beside_quorum(standing(state, i), quorum).start is Start.RESUME:
-            yield after.put(i, member._replace(vouched=True))
-        elif len(voters) < len(state.members):  # Otherwise its old id is removed first.
-            latest = max(voter for each in state.ledger for voter in each if voter % ANEW == i + 1)
-            yield after.put(i, Member(latest + ANEW, 1, MARKED, True, member.forgot))
+        if rules.beside_quorum(standing(state, i), quorum, state.charter()).start is Start.RESUME:
+            yield after.put(i, member._replace(vouched=True, edition=edition))
+        elif not any(voter % ANEW == i + 1 for voter in voters):  # Otherwise its old id is removed first.
+            earlier = (voter for each in state.ledger for voter in each if voter % ANEW == i + 1)
+            new_id = max(earlier, default=i + 1 - ANEW) + ANEW
+            yield after.put(i, Member(new_id, 1, MARKED, True, member.forgot, edition))
 
 
 def decisions(state):
-    count = len(state.members)
-    for silent in (silent for size in range(count // 2 + 1) for silent in combinations(range(count), size)):
-        heard = survey(state, silent)
-        yield from (after_deciding(state, i, heard) for i in range(count) if i not in silent)
+    hosts = range(len(state.members))
+    for silent in (each for size in range(len(hosts) - state.count // 2) for each in combinations(hosts, size)):
+        yield from (after_deciding(state, i, silent) for i in hosts if i not in silent)
 
 
-def reachable(count, entries, movers):
-    """Only the first `movers` seats change their member. The others are alike, so one order of them will do."""
-    first = State((frozenset(range(1, count + 1)),), tuple(Member(i + 1, 1, MARKED, True) for i in range(count)))
-    seen, waiting = {first}, [first]
+def in_order(state, movers):
+    """The seats that keep their member are alike, so one order of them will do. None if one has changed it."""
+    before, rest, after = state.members[:movers], state.members[movers : state.count], state.members[state.count :]
+    if any(each.id > ANEW for each in rest):
+        return None
+    if state.shutdown:
+        return state
+    alike = sorted((bool(each.id), *each[1:]) for each in rest)
+    rest = (Member(has_log * i, *fields) for i, (has_log, *fields) in enumerate(alike, movers + 1))
+    return state._replace(members=(*before, *rest, *after))
+
+
+class Scope(NamedTuple):
+    count: int  # of seats
+    entries: int  # that are committed
+    movers: int  # how many of the first seats change their member or their host
+    moves: int = 0
+    standbys: int = 0
+    leavers: int = 0  # how many of the first hosts also shut down in order
+
+    @property
+    def first(self):
+        members = (*(Member(i + 1, 1, MARKED, True) for i in range(self.count)), *[EMPTY] * self.standbys)
+        return State((frozenset(range(1, self.count + 1)),), members)
+
+    def steps(self, state):
+        """Each kind of step, as a lazy series."""
+        hosts = range(len(state.members))
+        changing = [*range(self.movers), *hosts[self.count :]]
+        return (
+            changes(state, changing, self.moves) if len(state.ledger) <= self.entries else (),
+            (after for i in hosts for after in progress(state, i)),
+            decisions(state),
+            (after for i in hosts for after in faults(state, i)),
+            (after for i in range(self.leavers) for after in shutdowns(state, i)),
+        )
+
+
+def reachable(scope, first=None):
+    seen = set(waiting := [first or scope.first])
     while waiting:
         yield (state := waiting.pop())
-        steps = {*decisions(state), *(changes(state, range(movers)) if len(state.ledger) <= entries else ())}
-        steps.update(*(step(state, i) for i in range(count) for step in (faults, progress)))
-        for ledger, members in steps:
-            alike = sorted((bool(each.id), *each[1:]) for each in members[movers:] if each.id < ANEW)
-            rest = (Member(has_log * i, *fields) for i, (has_log, *fields) in enumerate(alike, movers + 1))
-            if len(alike) == count - movers and (after := State(ledger, (*members[:movers], *rest))) not in seen:
+        for step in set().union(*scope.steps(state)):
+            if (after := in_order(step, scope.movers)) and after not in seen:
                 seen.add(after)
                 waiting.append(after)
+
+
+def calm_path(scope, rng):
+    """The states on a random way, with no fault, to the end of the last move."""
+    path = [scope.first]
+
+    def go_until(is_next):
+        while True:
+            changed, caught_up, decided, *_ = scope._replace(entries=len(path)).steps(path[-1])
+            ahead = [each for each in changed if is_next(path[-1], each)]
+            path.append(rng.choice(ahead or [*caught_up, *decided]))
+            if ahead:
+                return
+
+    for _ in range(scope.moves):
+        go_until(lambda before, after: after.ledger[-1] < before.ledger[-1])
+        go_until(lambda before, after: after.moves != before.moves)
+        go_until(lambda before, after: after.ledger[-1] > before.ledger[-1])
+    return path
+
+
+def walked(scope, walks, length=40):
+    """The states on some random paths, for a scope that is too large to visit whole. Each leaves a calm one."""
+    for rng in map(Random, range(walks)):
+        path = calm_path(scope, rng)
+        for state in (*rng.choices(path, k=5), *[path[-1]] * 5):
+            for _ in range(length):
+                found = [each for each in rng.choices(scope.steps(state), (2, 2, 3, 3, 1))[0] if each != state]
+                if found:
+                    yield (state := rng.choice(found))
 
 
 def electors(state, i, voters):
@@ -179,5 +349,5 @@ def comes_back(state, silent=()):
     for i in answering * 3:
         if any(electors(state, j, state.log(j).voters) and electors(state, j, state.ledger[-1]) for j in answering):
             return True
-        state = after_deciding(state, i, survey(state, silent))
+        state = after_deciding(state, i, silent)
     return False

@@ -172,12 +172,43 @@ def test_a_zone_that_would_hold_the_ledgers_majority_is_named(tmp_path, capsys, 
     assert ("The zone x holds 2 of the ledger's 3 members" in capsys.readouterr().out) == warned
 
 
-def test_only_a_change_of_seats_asks_for_a_new_ledger(tmp_path, capsys):
-    bundle.init(tmp_path, ["a", "b", "c"])
+@pytest.mark.parametrize("nodes", ["b", "abc"])
+def test_only_a_change_of_an_only_members_seat_asks_for_a_new_ledger(tmp_path, capsys, nodes):
+    bundle.init(tmp_path, list(nodes))
     for successor in "bd":
         assert run(["cluster", "add", "--dir", str(tmp_path), successor, "--replaces", "b"]) == 0
-        reseated = load_member_config(tmp_path / "hosts/a/ledger.toml").reseated
-        assert ("exactmerge recover" in capsys.readouterr().out) == reseated == (successor == "d")
+        said, reseated = capsys.readouterr().out, load_member_config(bundle.member_file(tmp_path)).reseated
+        assert reseated == (successor == "d")
+        assert ("exactmerge recover" in said) == (reseated and nodes == "b")
+        assert ("No other host must restart" in said) == (reseated and nodes != "b")
+
+
+def test_a_standby_gets_a_folder_is_rotated_with_the_rest_and_succeeds_a_member_that_is_removed(tmp_path):
+    def hosts_of(name):
+        config = load_member_config(tmp_path / "hosts" / name / "ledger.toml")
+        return list(config.members), list(config.standbys), len(config.retired)
+
+    bundle.init(tmp_path, list("abcde"))
+    for host in ("d", "far.example,name=f"):
+        assert run(["cluster", "add-standby", "--dir", str(tmp_path), host]) == 0
+    assert hosts_of("d") == hosts_of("a") == (["a", "b", "c"], ["d", "f"], 0)
+    assert [folder.name for folder in bundle.read_record(tmp_path).folders(tmp_path)] == list("abcdef")
+    before = contents(tmp_path)
+    for host in "ad":
+        with pytest.raises(Refused, match="used twice"):
+            bundle.add_standby(tmp_path, host)
+    assert contents(tmp_path) == before
+    assert bundle.add(tmp_path, "g", replaces="f").successor == "g"
+    assert bundle.remove(tmp_path, "b").successor == "d"
+    assert hosts_of("d") == (["a", "c", "d"], ["g"], 2)
+    assert bundle.remove(tmp_path, "g").successor is None
+    assert hosts_of("a") == (["a", "c", "d"], [], 3)
+
+
+def test_an_only_member_gets_no_standby(tmp_path):
+    bundle.init(tmp_path, ["a", "b"])
+    with pytest.raises(Refused, match="grow-ledger"):
+        bundle.add_standby(tmp_path, "b")
 
 
 @pytest.mark.parametrize("option", [["--recover"], ["--without", "b"]])

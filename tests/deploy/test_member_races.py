@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from contextlib import aclosing
+from unittest import mock
 
 import pytest
 
@@ -26,7 +27,7 @@ async def test_a_look_at_a_folder_that_is_retired_meanwhile_invents_no_ledger(co
     """A log without a charter would pass for data from before 0.7.0, which goes by etcd's own id."""
     (data := Data(config)).begin(Charter("1", config.members), Log())
     LogFile(data.live).write()
-    supervisor, usual = _Supervisor(config, None), memory.Memory.look
+    supervisor, usual = _Supervisor(config, mock.Mock()), memory.Memory.look
     has_looked, is_retired = threading.Event(), threading.Event()
 
     def look_slowly(self):
@@ -45,7 +46,7 @@ async def test_a_look_at_a_folder_that_is_retired_meanwhile_invents_no_ledger(co
 
 
 async def test_a_retirement_that_is_repeated_does_not_cut_short_the_next_ledgers_first_start(config):
-    supervisor = _Supervisor(config, None)
+    supervisor = _Supervisor(config, mock.Mock())
     for is_first in (True, False):
         supervisor._going = asyncio.Future()
         await supervisor._retire({"1"})

@@ -8,14 +8,20 @@ from msgspec.structs import replace
 from exactmerge.deploy.member import rules
 from exactmerge.deploy.member.copies import Copy, Verdict, judge
 from exactmerge.deploy.member.log import Log
+from exactmerge.deploy.member.pledges import Pledge
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing, Start
-from tests.deploy.member_model import SEATS, can_lose_a_write, charter_of, comes_back, reachable
+from tests.deploy.member_model import SEATS, Scope, can_lose_a_write, charter_of, comes_back, decided, reachable, walked
+
+
+@pytest.fixture(autouse=True)
+def _rules_that_may_be_patched():
+    decided.cache_clear()
 
 
 @pytest.mark.parametrize("count, entries, movers", [(3, 2, 2), (3, 4, 1), (5, 1, 1)])
 def test_no_write_is_lost_and_a_minority_of_failed_members_needs_no_operator(count, entries, movers):
     without_the_removed = 0
-    for state in reachable(count, entries, movers):
+    for state in reachable(Scope(count, entries, movers)):
         assert not can_lose_a_write(state), state
         voters, removed = state.ledger[-1], frozenset().union(*state.ledger) - state.ledger[-1]
         assert len(voters) >= count - 1, state
@@ -33,7 +39,68 @@ def test_no_write_is_lost_and_a_minority_of_failed_members_needs_no_operator(cou
 @pytest.mark.parametrize("rule, answer", [("admits", True), ("_counts_the_silent", False)])
 def test_the_model_finds_the_loss_that_each_rule_prevents(monkeypatch, rule, answer):
     monkeypatch.setattr(rules._Ledger, rule, lambda *_: answer)
-    assert any(map(can_lose_a_write, reachable(3, 1, 0)))
+    assert any(map(can_lose_a_write, reachable(Scope(3, 1, 0))))
+
+
+SHUTDOWNS = Scope(3, 1, 0, leavers=3)
+MOVE = Scope(3, 6, 1, moves=1, standbys=1)
+AFTER_SURVEY = Pledge.after_survey
+
+
+def is_a_third(pledge, asker):
+    return asker.seat not in {pledge.leaver.seat, *pledge.givers}
+
+
+def test_no_write_is_lost_through_a_pledge_and_with_one_the_dead_member_is_not_awaited():
+    pledged = 0
+    for state in reachable(SHUTDOWNS):
+        assert not can_lose_a_write(state), state
+        if state.shutdown and not any(each.forgot for each in state.members):
+            leaver, log, [(giver, pledge)] = state.shutdown
+            if state.members[leaver][:3] == log and not pledge.heir and len(state.ledger[-1]) == 3:
+                assert comes_back(state, silent={0, 1, 2} - {leaver, giver}), state
+                pledged += 1
+    assert pledged
+
+
+@pytest.mark.parametrize(
+    "rule, broken",
+    [
+        ("after_survey", lambda pledge, asker: None if is_a_third(pledge, asker) else pledge),
+        ("after_survey", lambda pledge, asker: pledge if is_a_third(pledge, asker) else AFTER_SURVEY(pledge, asker)),
+        ("shown", lambda pledge, position, vouched: pledge.token * vouched),
+    ],
+    ids=["for any later start", "once the third is back", "once the giver's log has moved on"],
+)
+def test_the_model_finds_a_loss_if_a_pledge_holds(monkeypatch, rule, broken):
+    monkeypatch.setattr(Pledge, rule, broken)
+    assert any(map(can_lose_a_write, reachable(SHUTDOWNS)))
+
+
+@pytest.mark.parametrize(
+    "scope, walks", [(MOVE, 40), (Scope(3, 9, 3, moves=2, standbys=1, leavers=4), 15), (Scope(5, 7, 2, 1, 1, 2), 3)]
+)
+def test_no_write_is_lost_through_a_move_and_then_the_old_host_is_not_awaited(scope, walks):
+    moved = 0
+    for state in walked(scope, walks):
+        assert not can_lose_a_write(state), state
+        voters, unseated = state.ledger[-1], set(range(len(state.members))) - set(state.seats)
+        assert len(voters) >= scope.count - 1, state
+        current = [i for i in state.seats if state.members[i].id in voters and not state.members[i].forgot]
+        sound = [i for i in current if state.log(i).votes and not rules.missed_moves(state.log(i), state.charter())]
+        if state.moves and len(voters) == scope.count and len(sound) > scope.count // 2:
+            assert comes_back(state, silent=unseated), state
+            moved += 1
+    assert moved
+
+
+@pytest.mark.parametrize(
+    "rule, broken",
+    [("missed_moves", lambda *_: 0), ("may_promote", lambda charter, seat, _: seat in charter.seats.values())],
+)
+def test_the_model_finds_the_loss_that_each_rule_for_a_move_prevents(monkeypatch, rule, broken):
+    monkeypatch.setattr(rules, rule, broken)
+    assert any(map(can_lose_a_write, walked(MOVE, 200)))
 
 
 def member(i, index, term=2, committed=0, **state):
@@ -131,9 +198,9 @@ def test_a_member_with_a_full_disk_leaves_its_place_to_another_unless_its_log_al
 
 def test_only_a_sound_current_voter_resumes_beside_a_quorum():
     quorum = Quorum("", [Enrolled(1, ["p0"]), Enrolled(2, ["s1"]), Enrolled(3, ["p2"], is_learner=True)], (2, 10))
-    assert rules.beside_quorum(member(0, 9), quorum).start is Start.RESUME
+    assert rules.beside_quorum(member(0, 9), quorum, charter_of(3)).start is Start.RESUME
     for own in (member(0, 9, damaged=True), member(0, 10), member(1, 9), member(2, 9)):
-        assert rules.beside_quorum(own, quorum).start is Start.REJOIN
+        assert rules.beside_quorum(own, quorum, charter_of(3)).start is Start.REJOIN
 
 
 def test_a_copy_is_sound_only_on_the_word_of_more_than_its_source():

@@ -223,5 +223,5 @@ def test_a_removed_host_gets_no_new_secret_and_one_that_comes_or_goes_meanwhile_
 
 def test_a_removed_hosts_seat_moves_beside_a_node_that_has_none(tmp_path):
     bundle.init(tmp_path, list("abcd"))
-    assert bundle.remove(tmp_path, "b").new_seats
+    assert bundle.remove(tmp_path, "b").successor == "d"
     assert list(load_member_config(tmp_path / "hosts/d/ledger.toml").members) == ["a", "c", "d"]

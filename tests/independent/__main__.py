@@ -17,7 +17,7 @@ from tests.independent.crowded import Crowded, Overlapping
 from tests.independent.folded import Folded, FoldedWhole, GovernedFolds
 from tests.independent.governed import Governed
 from tests.independent.large import Large, Tiled
-from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd
+from tests.independent.ledgers.on_etcd import OnEtcd, OnGrownEtcd, OnMovingEtcd
 from tests.independent.ledgers.on_sqlite import OnSqlite
 from tests.independent.load import Load
 from tests.independent.outbox import outbox
@@ -36,6 +36,7 @@ LEDGERS = {
     "etcd-3": partial(OnEtcd, "abc"),
     "etcd-5": partial(OnEtcd, "abcde"),
     "etcd-grown": OnGrownEtcd,
+    "etcd-moving": OnMovingEtcd,
 }
 
 

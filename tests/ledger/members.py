@@ -257,9 +257,12 @@ class Scene(Members):
         """As a disk snapshot does: at one instant, while etcd runs."""
         etcd, supervisor = eventually(lambda: self.etcd(i)), self.supervisor(i)
         pause(supervisor, etcd)
-        subprocess.run(["cp", "-a", "--sparse=always", self.data(i), self.folder / f"copy{i}"], check=True)
+        self.copy_stopped_disk(i)
         etcd.resume()
         supervisor.resume()
+
+    def copy_stopped_disk(self, i):
+        subprocess.run(["cp", "-a", "--sparse=always", self.data(i), self.folder / f"copy{i}"], check=True)
 
     def wipe(self, *which):
         self.kill(*which)

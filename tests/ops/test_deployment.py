@@ -240,7 +240,7 @@ def test_a_revocation_ends_a_download_from_the_cache_of_nginx(start_cluster, tmp
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_the_units_are_valid(tmp_path):
-    units = [tmp_path / f"exactmerge-{name}.service" for name in ("node", "ledger")]
+    units = [tmp_path / f"exactmerge-{name}.service" for name in ("node", "ledger", "shutdown")]
     for unit in units:
         unit.write_text(example(unit.name, {"/opt/exactmerge/bin/exactmerge": f"{sys.executable} -m exactmerge"}))
     done = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)

@@ -12,6 +12,8 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import bundle
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
+from exactmerge.deploy.member.memory import note_path
+from exactmerge.server.node.seats import LEARNT
 from tests.client.roles import auditor
 from tests.drivers import programs
 from tests.ops.tools import request, until
@@ -154,18 +156,61 @@ def test_every_upload_that_is_confirmed_around_a_recovery_counts_once(hosts):
     assert audit(auditor(hosts.admin), hosts.model).verdict == "passed"
 
 
-@pytest.mark.parametrize("dead", ["mc", "mb"])
-def test_a_host_is_replaced_under_a_new_name_with_no_loss_while_it_or_another_is_dead(hosts, dead):
+def seats_of(hosts):
+    status = hosts.admin.status()
+    voting = [member.name for member in status.ledger_members if member.state == "voting"]
+    return len(voting) == len(status.ledger_members) and voting, [each.name for each in status.ledger_standbys]
+
+
+def test_hosts_are_replaced_and_a_standby_steps_in_while_no_other_host_gets_new_settings(hosts):
     before = busy(hosts)
-    hosts.kill(*{"ma", "mb", dead})
+    hosts.kill("mc")
+    assert bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc").successor == "md"
+    hosts.start("md")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], []), "the successor's vote")
+
+    assert bundle.add_standby(hosts.cluster.dir, *hosts.seats("ms")).successor == "ms"
+    settings = hosts.cluster.dir / "hosts/ms/ledger.toml"
+    settings.write_text("replace_after_s = 1\n" + settings.read_text())
+    hosts.start("ms")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], ["ms"]), "the standby")
+    hosts.kill("mb")
+    until(lambda: seats_of(hosts) == (["ma", "md", "ms"], ["mb"]), "the standby's vote")
+    hosts.start("mb")
+    hosts.wait_until_reachable()
+    assert hosts.recover()["founded_from"] is None
+
+    # No member that the nodes' settings name has a vote after this.
+    learnt = [hosts.home(name) / "data/node" / LEARNT for name in "abc"]
+    until(lambda: all(each.exists() and len(each.read_text().split()) == 2 for each in learnt), "the nodes' notes")
+    hosts.kill("ma", "mb")
+    hosts.programs["a"].kill()
+    hosts.programs["a"].start()
+    hosts.wait_for('"ready"')
+    assert hosts.state() == before
+    hosts.push("b")
+
+    before = hosts.state()
+    hosts.lose("md")
+    hosts.start("ma", "mb", "md")
+    hosts.wait_until_reachable()
+    hosts.recover("--from", hosts.furthest())
+    hosts.unlock()
+    assert_whole(hosts, before)
+    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], ["ms"]), "the seats of the settings")
+
+
+def test_a_host_is_replaced_by_a_recovery_with_no_loss_while_another_is_dead(hosts):
+    before = busy(hosts)
+    hosts.kill("ma", "mb")
     bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc")
     hosts.install(*"abc")
-    hosts.start(*{"ma", "mb", "md"} - {dead})
+    hosts.start("ma", "md")
     hosts.wait_until_reachable(but=1)
-    assert f"member {dead}" in hosts.recover(code=3)["message"]
+    assert "member mb" in hosts.recover(code=3)["message"]
     assert hosts.recover("--from", hosts.candidate(1, uploads=1))["is_lossless"]
     hosts.wait_for('"ready"')
-    hosts.start(*{"mb"} & {dead})
+    hosts.start("mb")
     assert_whole(hosts, before)
 
 
@@ -176,6 +221,8 @@ def test_a_second_dead_host_is_replaced_though_the_first_ledger_is_kept_and_most
         ("mc", "me", ("ma", "md"), ["after_retiring_members"]),
     ):
         hosts.kill(old, *others)
+        for name in others:  # They reboot, and so wait for the dead host, or its successor would need no recovery.
+            note_path(load_member_config(hosts.home(name) / "ledger.toml")).unlink()
         bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
         hosts.install(*"abc")
         hosts.start(new, *others)

@@ -5,6 +5,7 @@ from functools import cache
 
 import msgspec
 
+from exactmerge.deploy.member import config
 from exactmerge.rounds.archive import backup, safeguards
 from exactmerge.rounds.identity import expiry
 from exactmerge.rounds.reports import history
@@ -24,7 +25,7 @@ def _forms(name):
     if not isinstance(table.kind, str):
         return pattern, [table.kind]
     modules = {"backup": backup, "expiry": expiry, "history": history, "lineage": lineage, "safeguards": safeguards}
-    return pattern, [eval(kind, vars(tables) | modules) for kind in table.kind.split(" | ")]
+    return pattern, [eval(kind, vars(tables) | modules | {"config": config}) for kind in table.kind.split(" | ")]
 
 
 def _is_of(value, kind):

@@ -67,6 +67,12 @@ def register(commands: Commands) -> None:
     add.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
     add.add_argument("--replaces", metavar="NAME", help="a lost host, whose node and ledger member this one takes over")
 
+    standby = add_command(group, "add-standby", "write the folder of a host that replaces a lost member", _add_standby)
+    standby.add_argument("host", metavar="HOST", help=f"a node's name, or {HOST_FORM}")
+
+    down = add_command(group, "shut-down", "stop this host's ledger member, just before its machine stops", _shut_down)
+    down.add_argument("--config", type=Path, required=True, help="its ledger.toml")
+
     grow = add_command(group, "grow-ledger", "write the settings for two more ledger members", _grow_ledger)
     grow.add_argument(
         "hosts", nargs="*", metavar="HOST", help="two nodes' names or other hosts (default: beside two of the nodes)"
@@ -90,7 +96,7 @@ def register(commands: Commands) -> None:
         metavar="NAME",
         help="do not wait for these hosts; one that falls two passes behind is cut off until it has its folder",
     )
-    for command in (remove, shown, renew, rotate):
+    for command in (standby, remove, shown, renew, rotate):
         command.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
 
 
@@ -130,13 +136,39 @@ def _ledger_advice(dir: Path, written: "Written") -> Iterator[str]:
         yield f"Warning: {written.warning}"
 
 
+def _set_up(written: "Written") -> Iterator[str]:
+    """The other hosts learn of a successor from the ledger."""
+    urgent = [folder for folder in written.folders if written.successor in (None, folder.name)]
+    yield "Copy each folder to its host, and start or restart these in it:"
+    yield from _steps(urgent)
+    if written.successor:
+        yield "The ledger then takes that host in by itself, as `exactmerge status` shows. No other host must restart."
+    if others := [folder.name for folder in written.folders if folder not in urgent]:
+        yield f"These folders have changed too, so copy each before its host's next restart: {' '.join(others)}"
+
+
+def _add_standby(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.bundle import add_standby
+
+    written = add_standby(args.dir, args.host)
+    show(args, written, "\n".join(_set_up(written)))
+
+
+def _shut_down(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.member.supervisor import shut_down
+
+    givers = shut_down(args.config)
+    vouching = f" {', '.join(givers)} will vouch for its disk when it starts again." if givers else ""
+    show(args, {"vouched_for_by": givers}, f"The member has stopped.{vouching}")
+
+
 def _add(args: argparse.Namespace) -> None:
     from exactmerge.deploy.bundle import add
     from exactmerge.deploy.hosts import NODE_PORT, parse_host
 
     written = add(args.dir, args.host, args.replaces)
-    lines = ["Copy each folder to its host, and run these in it:", *_steps(written.folders)]
-    if len(written.folders) > 1:
+    lines = list(_set_up(written))
+    if len(written.folders) > 1 and not written.successor:
         lines.append("Start the new host first. Then restart the others with their new files, one at a time.")
     lines += _ledger_advice(args.dir, written) if written.new_seats else []
     if args.replaces:
@@ -191,7 +223,9 @@ def _remove(args: argparse.Namespace) -> None:
 
     written, name = remove(args.dir, args.name), shlex.quote(args.name)
     lines = [f"{args.name} gets no more settings or secrets."]
-    if written.folders:
+    if written.successor:
+        lines += _set_up(written)
+    elif written.folders:
         lines += ["One host at a time, copy its folder to it, and start or restart these:", *_steps(written.folders)]
         lines += _ledger_advice(args.dir, written)
     lines += [

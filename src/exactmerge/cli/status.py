@@ -119,14 +119,20 @@ def model_text(model: "ModelStatus") -> str:
     return "\n".join(lines)
 
 
+def _standby_state(state: str) -> str:
+    return "standby" if state == "waiting" else f"standby, {state}"
+
+
 def ledger_lines(status: "ClusterStatus") -> list[str]:
     if not (members := status.ledger_members):
         return []
     rows = [
         ("ledger member", "state", "zone", "url"),
         *((each.name, each.state, each.zone, each.url) for each in members),
+        *((each.name, _standby_state(each.state), each.zone, each.url) for each in status.ledger_standbys),
     ]
-    problems = [f"Ledger member {each.name} waits: {each.problem}." for each in members if each.problem]
+    waiting = (each for each in (*members, *status.ledger_standbys) if each.problem)
+    problems = [f"Ledger member {each.name} waits: {each.problem}." for each in waiting]
     return ["", table(rows), *problems, *filter(None, [status.ledger_warning])]
 
 

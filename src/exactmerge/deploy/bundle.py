@@ -15,6 +15,7 @@ from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
 from exactmerge.deploy.member.config import Seat, url_of
+from exactmerge.deploy.member.standby import FEWEST_SEATS
 from exactmerge.durable import exists, write_private
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.names import new_secret, token_hash
@@ -53,6 +54,7 @@ class Record(Struct, frozen=True, kw_only=True):
     nodes: list[Host]
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
+    standbys: list[Host] = []
     reseated: int = 0  # as in ledger.toml
     removed: list[str] = []  # the names of hosts that were removed or replaced
     site_tls: dict[str, str] | None = None  # as in node.toml
@@ -60,14 +62,18 @@ class Record(Struct, frozen=True, kw_only=True):
 
     @property
     def addresses(self) -> dict[str, str]:
-        return {host.name: host.address for host in (*self.nodes, *self.members)}
+        return {host.name: host.address for host in (*self.nodes, *self.ledger_hosts)}
+
+    @property
+    def ledger_hosts(self) -> list[Host]:
+        return [*self.members, *self.standbys]
 
     def certified(self, name: str) -> list[str]:
         """The names and addresses in a host's certificate."""
         return [self.addresses[name], *self.public_names, "localhost", "127.0.0.1"]
 
     def folders(self, dir: Path) -> Iterator["Folder"]:
-        kinds = {"node.toml": self.nodes, "ledger.toml": self.members}
+        kinds = {"node.toml": self.nodes, "ledger.toml": self.ledger_hosts}
         for name, address in self.addresses.items():
             files = [file for file, listed in kinds.items() if any(host.name == name for host in listed)]
             yield Folder(name, address, str(dir / "hosts" / name), files)
@@ -90,6 +96,7 @@ class Written(Struct, frozen=True):
     admin_token_file: str
     folders: list[Folder]
     new_seats: bool  # whether `exactmerge recover` must move the ledger to them
+    successor: str | None  # the host that takes a seat, or stands by for one, as soon as it runs
     warning: str | None
 
 
@@ -131,8 +138,8 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     before, authority = _read(dir)
     new = hosts.parse_host(host, hosts.NODE_PORT, before.data)
     nodes = [node for node in before.nodes if node.name != replaces]
-    members = [member for member in before.members if member.name != replaces]
-    lost = [member for member in before.members if member.name == replaces]
+    members = [member for member in before.ledger_hosts if member.name != replaces]
+    lost = [member for member in before.ledger_hosts if member.name == replaces]
     was_node = len(nodes) < len(before.nodes)
     if replaces is not None and not was_node and not lost:
         raise Refused(f"no host is named {quote(replaces)}; the names are those of the folders in {dir / 'hosts'}")
@@ -141,12 +148,34 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
         members += [hosts.member_beside(new, members) for _ in lost]
     else:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
-    hosts.check_apart(nodes, members)
-    left = [old for old in lost if _seat(old) not in map(_seat, members)]
-    record = replace(
-        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated + len(left)
-    )
-    return _write(dir, authority, before, record, replaced=replaces)
+    standbys = [each for each in before.standbys if each not in lost]
+    standbys += members[-1:] if len(standbys) < len(before.standbys) else []
+    return _write(dir, authority, before, _reseated(before, nodes, members, standbys), replaced=replaces)
+
+
+def _reseated(before: Record, nodes: list[Host], ledger_hosts: list[Host], standbys: list[Host]) -> Record:
+    hosts.check_apart(nodes, ledger_hosts)
+    left = [old for old in before.ledger_hosts if _seat(old) not in map(_seat, ledger_hosts)]
+    members = [each for each in ledger_hosts if each not in standbys]
+    retired, reseated = before.retired + left, before.reseated + len(left)
+    return replace(before, nodes=nodes, members=members, standbys=standbys, retired=retired, reseated=reseated)
+
+
+def add_standby(dir: Path, host: str) -> Written:
+    """A host that takes the seat of a lost member: beside the node of that name, or on its own."""
+    before, authority = _read(dir)
+    if len(before.members) < FEWEST_SEATS:
+        raise Refused("a standby needs a ledger of 3 or 5 members; run `exactmerge cluster grow-ledger` first")
+    new = _ledger_host(before, host, before.ledger_hosts)
+    record = _reseated(before, before.nodes, [*before.ledger_hosts, new], [*before.standbys, new])
+    # An address that is used again must first be struck from the ledger's retired hosts.
+    is_reused = _seat(new) in map(_seat, before.retired)
+    return _write(dir, authority, before, replace(record, reseated=record.reseated + is_reused))
+
+
+def _ledger_host(record: Record, text: str, others: Sequence[Host]) -> Host:
+    beside = next((node for node in record.nodes if node.name == text), None)
+    return hosts.member_beside(beside, others) if beside else hosts.parse_host(text, hosts.MEMBER_PORT, record.data)
 
 
 def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
@@ -156,39 +185,33 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
         raise Refused("the ledger has 5 members, which is the most")
     if len(members) not in (0, 2):
         raise Refused(f"a ledger grows by two members at a time, so name two hosts or none, not {len(members)}")
-    grown = list(before.members) if members else hosts.more_members(before.members, before.nodes, 2)
-    nodes = {node.name: node for node in before.nodes}
+    free = [node for node in before.nodes if all(node.name != each.name for each in before.standbys)]
+    grown = list(before.members) if members else hosts.more_members(before.members, free, 2)
     for text in members:
-        beside = nodes.get(text)
-        grown.append(
-            hosts.member_beside(beside, grown) if beside else hosts.parse_host(text, hosts.MEMBER_PORT, before.data)
-        )
+        grown.append(_ledger_host(before, text, [*grown, *before.standbys]))
     if len(grown) < len(before.members) + 2:
         raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
-    hosts.check_apart(before.nodes, grown)
+    hosts.check_apart(before.nodes, [*grown, *before.standbys])
     return _write(dir, authority, before, replace(before, members=grown, reseated=before.reseated + 1))
 
 
 def remove(dir: Path, name: str) -> Written:
-    """The host gets nothing from now on. Its seat in the ledger, if it has one, moves beside a node that has none."""
+    """The host gets nothing from now on. Its seat in the ledger, if it has one, goes to a standby or beside a node."""
     before, authority = _read(dir)
     if name not in before.addresses:
         raise Refused(f"no host is named {quote(name)}; the names are those of the folders in {dir / 'hosts'}")
     nodes = [node for node in before.nodes if node.name != name]
-    left = [member for member in before.members if member.name == name]
-    members = hosts.more_members([member for member in before.members if member not in left], nodes, len(left))
+    members, standbys = ([each for each in kind if each.name != name] for kind in (before.members, before.standbys))
+    if left := [member for member in before.members if member.name == name]:
+        standbys.sort(key=lambda each: each.zone != left[0].zone)
+        members = [*members, standbys.pop(0)] if standbys else hosts.more_members(members, nodes, 1)
     if len(nodes) < before.copies or len(members) < len(before.members):
         raise Refused(
             f"the cluster needs at least {before.copies} of its nodes and {len(before.members)} of its ledger's hosts, "
             f"so {name} needs a successor: run `exactmerge cluster add HOST --replaces {name}`",
             "conflict",
         )
-    hosts.check_apart(nodes, members)
-    left = [old for old in left if _seat(old) not in map(_seat, members)]
-    record = replace(
-        before, nodes=nodes, members=members, retired=before.retired + left, reseated=before.reseated + len(left)
-    )
-    return _write(dir, authority, before, record, replaced=name)
+    return _write(dir, authority, before, _reseated(before, nodes, [*members, *standbys], standbys), replaced=name)
 
 
 def set_site_certificate(dir: Path, certificate: str, key: str) -> Written:
@@ -303,10 +326,14 @@ def _write(
     save_record(dir, record)
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
-    new_seats = bool(before and set(map(_seat, before.members)) != set(map(_seat, record.members)))
+    last = before or record
+    kinds = ((record.members, last.members), (record.standbys, last.standbys))
+    newcomers = [each.name for now, then in kinds for each in now if _seat(each) not in map(_seat, then)]
+    can_move = len(last.members) == members >= FEWEST_SEATS
+    new_seats, successor = bool(newcomers) and not can_move, newcomers[0] if newcomers and can_move else None
     warning = majority_warning([member.zone or member.address for member in record.members])
     return Written(
-        urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders, new_seats, warning
+        urls, copies, members, str(dir / TLS_FILES["ca"]), str(dir / TOKEN_FILE), folders, new_seats, successor, warning
     )
 
 
@@ -330,6 +357,8 @@ def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
 def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:
     """By folder and by file."""
     seats = {member.name: _seat(member) for member in record.members}
+    standbys = {standby.name: _seat(standby) for standby in record.standbys}
+    in_use = [*seats.values(), *standbys.values()]
     folders: dict[str, dict[str, dict[str, object]]] = {}
     for node in record.nodes:
         folders.setdefault(node.name, {})["node.toml"] = {
@@ -347,18 +376,19 @@ def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, 
             "tls": TLS_FILES,
             "site_tls": record.site_tls,
         }
-    for member in record.members:
+    for member in record.ledger_hosts:
         folders.setdefault(member.name, {})["ledger.toml"] = {
             "name": member.name,
             "cluster": record.id,
             "host": member.listen,
             "dir": f"{member.data or 'data'}/ledger",
             "pid_file": f"{member.data or 'data'}/etcd.pid",
-            "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in seats.values()] or None,
+            "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in in_use] or None,
             "reseated": record.reseated or None,
-            "zones": {each.name: each.zone for each in record.members if each.zone},
+            "zones": {each.name: each.zone for each in record.ledger_hosts if each.zone},
             "tls": TLS_FILES,
             "members": msgspec.to_builtins(seats),
+            "standbys": msgspec.to_builtins(standbys) or None,
         }
     return folders
 

@@ -375,6 +375,7 @@ class LedgerMember(Struct, frozen=True):
     state: MemberState
     problem: str | None = None  # what it waits for, and what ends the wait
     fingerprint: str = ""  # of the certificates that it was started with
+    is_standby: bool = False  # It has no seat, and waits to take that of a member that is lost.
 
 
 class Running(Struct, frozen=True):
@@ -399,6 +400,7 @@ class ClusterStatus(Struct, frozen=True):
     ledger_keys: int
     ledger_bytes: int  # of keys and values
     ledger_members: list[LedgerMember] = []  # none with SQLite
+    ledger_standbys: list[LedgerMember] = []
     ledger_warning: str | None = None
     models_to_restore: list[str] = []  # after a recovery from a snapshot
 

@@ -17,6 +17,15 @@ from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.etcd import EtcdLedger
 
 
+def _sits(copy: Copy, furthest: Copy) -> bool:
+    """Whether it votes by its own log, and its seat has not moved to another host since."""
+    voters, places = furthest.log.voters | furthest.log.next_voters, furthest.log.places
+    is_replaced = copy.log.member_id in furthest.log.removed and all(
+        (voter, copy.seat.peer_url) not in places for voter in voters
+    )
+    return copy.log.votes and not is_replaced
+
+
 class EtcdHome:
     needs_stopped_nodes = False
 
@@ -44,7 +53,7 @@ class EtcdHome:
             # Without a quorum, as when its members start, the one that is missing may have the only copy of a write.
             voters = len(copies[0].log.voters)
             needed = voters // 2 + 1 if copies[0].ledger_id in self._worked else max(voters, 1)
-            is_quorate = len({copy.name for copy, _ in readable if copy.log.votes}) >= needed
+            is_quorate = len({copy.name for copy, _ in readable if _sits(copy, copies[0])}) >= needed
             own = [
                 Candidate(name_of("ledger", copy.name, view.founding.id), view, is_quorate) for copy, view in readable
             ]
@@ -52,8 +61,13 @@ class EtcdHome:
                 # One that only lags stands for its ledger, as it does while that works.
                 candidate = replace(next(filter(mine.is_behind, own), mine), name=mine.name)
                 survey.add(candidate)
-                if is_working and copy.seats == self._config.members and candidate in survey.candidates:
+                if is_working and self._is_seated(copy) and candidate in survey.candidates:
                     survey.in_use = candidate
+
+    def _is_seated(self, copy: Copy) -> bool:
+        """Whether its ledger has the seats in the settings, or standbys in their place."""
+        config = self._config
+        return len(copy.seats) == len(config.members) and copy.seats.items() <= config.hosts.items()
 
     async def _commits(self, copies: list[Copy]) -> bool:
         """Through any member, since one may be slow or cut off."""

@@ -37,6 +37,7 @@ from exactmerge.rounds.state.ledger import (
 from exactmerge.rounds.state.lineage import INHERITED, SAVED, STRETCH
 from exactmerge.rounds.state.view import View
 from exactmerge.rounds.state.write_batches import cut, write_bytes
+from exactmerge.server.ledger.supervisors import CHARTER
 
 ATTEMPTS = 20
 BLOB = "blob/"
@@ -154,7 +155,7 @@ def _inherited(view: View) -> Iterator[Change]:
         table, _, stretch = key.partition("/")
         if table == STRETCH:
             yield Change(f"{INHERITED}/{stretch}", encode(fact.revision), fact.revision)
-        elif lineage.is_fact(key) and key != LEAVING and table != SAVED:
+        elif lineage.is_fact(key) and key not in (LEAVING, CHARTER) and table != SAVED:
             yield fact
 
 

@@ -3,16 +3,18 @@
 import shutil
 import signal
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 
+from exactmerge import ExactMergeError
 from tests.drivers.firewall import drop
 from tests.drivers.programs import paused, run
 from tests.independent import storm
 from tests.independent.hosts import EXACTMERGE, build, cut_power, programs_of
-from tests.independent.ledgers.trial import Stuck, Trial
+from tests.independent.ledgers.trial import REPAIR_S, Stuck, Trial
 
 PEER_PORT = 7480
+CATCHING_UP = "it catches up to replace"
 RETIREMENT = "is retired\n"
 
 
@@ -26,10 +28,12 @@ class OnEtcd(Trial):
         *("needless_recovery", "recovery_of_a_working_ledger", "recovery_behind_a_partition", "recovery_cut_short"),
         *("old_disks_after_a_recovery", "two_recoveries_at_once", "reboots_during_rejoins"),
         *("members_restarted_in_turn", "all_members_restarted", "members_rolled_back_in_turn"),
+        *("orderly_reboots_beside_the_dead", "old_disk_after_an_orderly_reboot"),
     )
 
-    def __init__(self, letters, args, seats=None):
-        self.hosts, cluster = build(args.dir, letters, seats=seats or letters)
+    def __init__(self, letters, args, seats=None, spare=""):
+        hosts, cluster = build(args.dir, letters, spare, seats or letters)
+        self.hosts, self.spare = hosts[: len(letters)], hosts[len(letters) :]
         self.minority, self.away_s = len(letters) // 2, args.away
         for host in self.hosts:
             host.boot()
@@ -194,6 +198,44 @@ class OnEtcd(Trial):
 
     def dead_then_empty(self):
         self.dead("empty")
+
+    def switch_off(self, host):
+        """As the service files do."""
+        self.counts["orderly shutdown"] += 1
+        with host.lock:  # Nothing is restarted during a shutdown.
+            run(*host.enter, *EXACTMERGE, "cluster", "shut-down", "--config", host.settings / "ledger.toml")
+            run("sync", "--file-system", host.disk.mount)
+            cut_power([host])
+
+    def orderly_reboots_beside_the_dead(self):
+        """Rounds must go on with no operator."""
+        dead, rest = self.draw(self.minority)
+        self.snapshot(dead)
+        self.at(partial(cut_power, dead))
+        for host in (*rest, rest[0]):
+            self.rounds("the bare majority is left")
+            self.at(partial(self.switch_off, host))
+            self.boot([host])
+        self.rounds("each has rebooted")
+        self.boot(dead, self.rng.choice(["old", "empty"]))
+
+    def old_disk_after_an_orderly_reboot(self):
+        """It comes back twice on the disk of one shutdown, and in between confirms writes that no giver has."""
+        dead, (leaver, *givers) = self.draw(self.minority)
+        self.at(partial(cut_power, dead))
+        self.rounds("the bare majority is left")
+        self.switch_off(leaver)
+        leaver.disk.snapshot()
+        self.boot([leaver])
+        self.rounds("it has rebooted")
+        self.boot(dead)
+        self.await_repair()
+        with paused([host.programs["ledger"] for host in givers]):
+            self.rounds("the givers are paused")
+            self.at(partial(cut_power, [leaver, *dead]), "uploading")
+        self.boot([leaver], "old")
+        self.outage(20)
+        self.boot(dead)
 
     def for_long(self, kind, make):
         one, rest = self.draw(1)
@@ -378,6 +420,110 @@ class OnGrownEtcd(OnEtcd):
         self.rounds("all have the new settings")
         self.recover()
         self.expect(lambda: count_members(self.hosts[0]) == len(self.hosts), "the ledger has not grown")
+
+
+class OnMovingEtcd(OnEtcd):
+    """Three seats on four hosts, of which one stands by, and a further host for each replacement."""
+
+    faults = (
+        *("standby_then_old", "standby_then_empty", "old_disk_from_before_a_move", "reboots_during_a_move"),
+        *("dead_host_replaced", "live_host_replaced", "needless_recovery"),
+    )
+
+    def __init__(self, args):
+        super().__init__("abcd", args, seats="abc", spare="ef")
+        self.minority = 1
+        run(*EXACTMERGE, "cluster", "add-standby", "--dir", self.cluster, self.hosts[-1].name)
+        for host in self.hosts:
+            self.install(host)
+            if host is not self.hosts[-1]:
+                host.kill_program("ledger")
+            host.start("ledger")
+
+    def install(self, host):
+        shutil.copytree(self.cluster / "hosts" / host.name, host.settings, dirs_exist_ok=True)
+        (path := host.settings / "ledger.toml").write_text(f"replace_after_s = {self.away_s}\n{path.read_text()}")
+
+    def seated(self):
+        """The hosts that vote, in a random order."""
+        with suppress(ExactMergeError):
+            names = [each.name for each in self.load.admin.status().ledger_members if each.state == "voting"]
+            return [host for host in self.rng.sample(self.hosts, len(self.hosts)) if host.name in names]
+        return []
+
+    def await_repair(self):
+        super().await_repair()
+        self.expect(lambda: self.load.admin.status().ledger_standbys, "no host stands by")
+
+    def await_move(self, old):
+        self.expect(lambda: len(now := self.seated()) == 3 and old not in now, "its seat has not moved", REPAIR_S)
+        self.counts["move"] += 1
+        self.rounds("the seat has moved")
+
+    def standby(self, how):
+        lost, *_ = self.seated()
+        self.snapshot([lost])
+        self.at(partial(cut_power, [lost]))
+        self.await_move(lost)
+        self.boot([lost], how)
+
+    def standby_then_old(self):
+        self.standby("old")
+
+    def standby_then_empty(self):
+        self.standby("empty")
+
+    def old_disk_from_before_a_move(self):
+        """With the old host, which has run on behind a cut, it would be a majority of the old seats."""
+        old, victim, _ = self.seated()
+        others = [host for host in self.hosts if host not in (old, victim)]
+        self.copy_members([victim])
+        with old.firewall.rules(drop(f"tcp {end} {PEER_PORT + i}" for end in ("sport", "dport") for i in (-1, 0, 1))):
+            self.await_move(old)
+            killed = storm.kill_programs([victim, *others], "ledger")
+            self.at(partial(next, killed), "uploading")
+            self.spoil_member(victim, "old")
+        victim.start("ledger")
+        self.outage(20)
+        victim.kill_program("ledger")
+        next(killed, None)
+
+    def reboots_during_a_move(self):
+        """Of the standby, as it catches up."""
+        lost, *rest = self.seated()
+        (standby,) = set(self.hosts) - {lost, *rest}
+        before = self.logged(CATCHING_UP)
+        self.at(partial(cut_power, [lost]))
+        self.expect(lambda: self.logged(CATCHING_UP) > before, "the standby does not begin")
+        for how in (None, "empty", None):
+            time.sleep(self.rng.uniform(1, 8))
+            standby.kill_program("ledger")
+            if how:
+                self.spoil_member(standby, how)
+            standby.start("ledger")
+        self.await_move(lost)
+        self.boot([lost])
+
+    def replace(self, is_dead):
+        """With the one command. No other host restarts or gets new settings."""
+        old, new = self.seated()[0], self.spare.pop()
+        if is_dead:
+            self.at(partial(cut_power, [old]))
+        place = f"{new.name},data={new.disk.mount}"
+        run(*EXACTMERGE, "cluster", "add", "--dir", self.cluster, place, "--replaces", old.name)
+        self.install(new)
+        self.hosts.append(new)
+        self.at(new.boot)
+        self.await_move(old)
+        if is_dead:
+            self.boot([old], "empty")  # Its node goes on, since the sites know its address.
+        self.hosts.remove(old)
+
+    def dead_host_replaced(self):
+        self.replace(is_dead=True)
+
+    def live_host_replaced(self):
+        self.replace(is_dead=False)
 
 
 def count_members(host):

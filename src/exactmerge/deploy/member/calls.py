@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -13,6 +14,7 @@ from aiohttp import web
 from msgspec import Struct, field
 
 from exactmerge.deploy.member.config import Charter, LedgerId, MemberConfig, Seat
+from exactmerge.deploy.member.pledges import Asker
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing
 from exactmerge.errors import ExactMergeError, clock_advice
 from exactmerge.rounds.state.ledger import Transaction
@@ -41,11 +43,15 @@ class Question(Struct, frozen=True):
     charter: Charter | None = None  # the caller's, or that of a ledger to found
     ledger_id: LedgerId | None = None  # to retire or prune
     folder: str = ""  # to read
+    asker: Asker | None = None  # in a survey, or for a pledge
+    givers: frozenset[Seat] = frozenset()  # of that pledge
+    may_start: bool = True  # on the answers to that survey
 
 
 class Calls:
     def __init__(self, config: MemberConfig) -> None:
         self._cluster = config.cluster
+        self.asker = Asker(config.seat, secrets.token_hex(8))
         self._gateway = Gateway(config.tls.client_context() if config.tls else None)
         self._has_named_clock = False
 
@@ -68,9 +74,10 @@ class Calls:
         question = msgspec.to_builtins(Question(self._cluster, **about))
         return await self.call(seat.supervisor_url, path, question, reply, timeout_s)
 
-    async def survey(self, seats: Iterable[Seat]) -> dict[Seat, Standing]:
+    async def survey(self, seats: Iterable[Seat], may_start: bool = False) -> dict[Seat, Standing]:
         """A replaced machine's address may lead to another member, which must not count twice."""
-        heard = await answers_of(seats, lambda seat: self.ask(seat, "survey", Standing))
+        about = {"asker": self.asker, "may_start": may_start}
+        heard = await answers_of(seats, lambda seat: self.ask(seat, "survey", Standing, CALL_S, **about))
         return {seat: standing for seat, standing in heard.items() if standing.seat == seat}
 
     async def status(self, url: str) -> Status:

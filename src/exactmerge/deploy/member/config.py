@@ -1,6 +1,7 @@
 """The settings of one ledger member, as in ledger.toml."""
 
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import urlsplit
@@ -17,7 +18,7 @@ LedgerId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{1,32}\Z")]  # It names files
 
 
 class Seat(Struct, frozen=True, forbid_unknown_fields=True):
-    """A place in the ledger. The member that fills it changes at each rejoin, and its addresses do not."""
+    """The addresses of a place in the ledger. The member that fills it changes at each rejoin."""
 
     client_url: str
     peer_url: str
@@ -25,17 +26,35 @@ class Seat(Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Charter(Struct, frozen=True):
-    """What is fixed when a ledger is founded. Each member keeps it with its data."""
+    """A ledger's id and seats. Each member keeps it with its data, and later editions are in the ledger too."""
 
     id: LedgerId
     seats: dict[str, Seat]
     replaces: frozenset[LedgerId] = frozenset()  # A member that hears of this retires those ledgers.
     reseated: int = 0  # as in the settings that it was founded from
     is_recovered: bool = False  # A recovery gives it its facts, so no node may take it for a new cluster's.
+    edition: int = 0  # how often the fields below, or the seats, have changed since the founding
+    moves: tuple[int, ...] = ()  # for each move of a seat, an index in the log at which its last voter had left
+    standbys: dict[str, Seat] = {}
+    zones: dict[str, str] = {}  # by name
+    retired: frozenset[Seat] = frozenset()  # hosts that the operator has replaced or removed
+    ordered: int = 0  # `reseated` of the settings that said so
+
+    @property
+    def hosts(self) -> dict[str, Seat]:
+        return self.standbys | self.seats
 
     def succeeds(self, other: "Charter") -> bool:
         """Its founders may never have learned the other's id, if all who had it were unreachable or emptied."""
         return other.id in self.replaces or (self.reseated > other.reseated and self.id not in other.replaces)
+
+    def precedes(self, other: "Charter") -> bool:
+        return self.id == other.id and self.edition < other.edition
+
+    def latest(self, others: Iterable["Charter | None"]) -> "Charter":
+        """Its last edition among these."""
+        editions = (each for each in others if each and self.precedes(each))
+        return max(editions, key=lambda each: each.edition, default=self)
 
     def outgrows(self, other: "Charter") -> bool:
         """Before 0.7.0 a ledger grew under one id, so a member can be rolled back to when it had fewer seats."""
@@ -46,6 +65,8 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     name: str
     cluster: str  # tells this cluster's members from those of any other
     members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
+    standbys: dict[str, Seat] = {}  # hosts that take the seat of a member that is lost
+    replace_after_s: Annotated[float, Meta(ge=0)] = 300.0  # of silence, before this host as a standby does so
     zones: dict[str, str] = {}  # by name
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
     reseated: int = 0  # how often 0.7.0 or later has changed the seats in `members`
@@ -60,7 +81,11 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
     @property
     def seat(self) -> Seat:
-        return self.members[self.name]
+        return self.hosts[self.name]
+
+    @property
+    def hosts(self) -> dict[str, Seat]:
+        return self.standbys | self.members
 
     @property
     def retired_seats(self) -> dict[str, Seat]:
@@ -77,13 +102,13 @@ def load_member_config(path: Path) -> MemberConfig:
     try:
         settings = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         config = msgspec.convert(settings, MemberConfig, dec_hook=lambda _, value: path.resolve().parent / value)
-        for name in config.members:
+        for name in config.hosts:
             check_name(name, "ledger member")
     except (OSError, ValueError, msgspec.ValidationError, Refused) as error:
         raise Refused(f"cannot use {path}: {error}") from error
-    if config.name not in config.members:
+    if config.name not in config.hosts:
         raise Refused(f"{path} has no [members] entry for its own name, {config.name}")
-    urls = [url for seat in config.members.values() for url in msgspec.structs.astuple(seat)]
+    urls = [url for seat in config.hosts.values() for url in msgspec.structs.astuple(seat)]
     if not is_loopback(config.host) and (config.tls is None or not all(url.startswith("https://") for url in urls)):
         raise Refused(
             f"{path} listens beyond loopback, so it needs a [tls] section and https URLs; "

@@ -1,6 +1,7 @@
 """A member's data folder. What is replaced may be the last copy of a write, so it is moved and not deleted.
 
 etcd/            the data that it runs from, with its ledger's charter, so that no rollback separates the two
+etcd/tokens.json of the pledges that it was given at its last orderly shutdown (pledges.py)
 etcd/unused      is there until etcd has logged its first entry, so that no lost log passes for one that never was
 set-aside/N/     the last few of this ledger's folders that a rejoin has replaced
 kept/ID.N/       the data of other ledgers, until an operator prunes it
@@ -88,7 +89,8 @@ class Data:
         return is_older and found.votes and seats - 1 <= len(found.next_voters) <= seats < 2 * len(found.voters)
 
     def label(self, charter: Charter) -> None:
-        if not exists(self._label):
+        """Never with an earlier edition than it has."""
+        if not exists(self._label) or ((label := _read_label(self._label)) and label.charter.precedes(charter)):
             text = msgspec.json.encode(_Label(charter, self._config.seat))
             write_private(self._label, text + b"\n" + _checksum(text))
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge import failpoints
 from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
@@ -94,7 +95,7 @@ class Seats:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self._calls = Calls(config)
-        self._names = {seat: name for name, seat in config.members.items()}  # of all that should answer
+        self._names = {seat: name for name, seat in config.hosts.items()}  # of all that should answer
         self.client_urls = [seat.client_url for seat in config.members.values()]
         self.tls = config.tls.client_context() if config.tls else None
 
@@ -125,6 +126,7 @@ class Seats:
             asked |= new
             answers = await answers_of(new, lambda seat: self._calls.ask(seat, "holding", Holding, ANSWER_S))
             holdings |= {seat: holding for seat, holding in answers.items() if holding.seat == seat}
+            holdings = _with_latest_charters(holdings)
             for copy in (copy for holding in holdings.values() for copy in holding.copies):
                 for name, seat in copy.seats.items():  # A replaced machine's name may be its successor's now.
                     self._names.setdefault(
@@ -161,8 +163,10 @@ class Seats:
         holdings = await self._holdings()
         done = {seat: each.retired[ledger_id] for seat, each in holdings.items() if ledger_id in each.retired}
         seats = max(done.values(), key=len, default={}) or self._config.members
-        copies = [copy for holding in holdings.values() for copy in holding.copies]
-        return Holdings([], [], copies).is_stopped_by(done, ledger_id, seats)
+        found = Holdings([], [], [copy for holding in holdings.values() for copy in holding.copies])
+        # One that has missed a move has retired it with other seats.
+        editions = [seats, *(each for each in done.values() if len(each) == len(seats))]
+        return all(found.is_stopped_by(done, ledger_id, each) for each in editions)
 
     async def found(self, is_recovered: bool = True) -> str:
         """Found an empty ledger on the seats in the settings, and return its id once it commits writes.
@@ -177,7 +181,8 @@ class Seats:
         for copy in (copy for holding in holdings.values() for copy in holding.copies if copy.charter):
             raise Refused(f"{copy.name} has the ledger {copy.ledger_id}, which is not retired", "conflict")
         replaces = frozenset(old for holding in holdings.values() for old in holding.retired)
-        charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated, is_recovered)
+        retired = frozenset(self._config.retired_seats.values())
+        charter = Charter(secrets.token_hex(8), seats, replaces, self._config.reseated, is_recovered, retired=retired)
         for seat in sorted(founders, key=lambda seat: seat.peer_url):  # Of two commands, the first seat refuses one.
             try:
                 await self._calls.ask(seat, "found", bool, SLOW_CALL_S, charter=charter)
@@ -224,6 +229,16 @@ async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
         # One supervisor does it for all, or a second command would take the first one's work for a cut, and retire it.
         first = min(config.members.values(), key=lambda seat: seat.peer_url)
         return _is_new(found) and await calls.ask(first, "begin", bool, 2 * SLOW_CALL_S)
+
+
+def _with_latest_charters(holdings: dict[Seat, Holding]) -> dict[Seat, Holding]:
+    """A host may have missed a move, and must not make an earlier seat pass for a present one."""
+    charters = [copy.charter for holding in holdings.values() for copy in holding.copies if copy.charter]
+
+    def updated(copy: Copy) -> Copy:
+        return replace(copy, charter=copy.charter and copy.charter.latest(charters))
+
+    return {seat: replace(holding, copies=list(map(updated, holding.copies))) for seat, holding in holdings.items()}
 
 
 def _is_founded(found: Holdings) -> bool:

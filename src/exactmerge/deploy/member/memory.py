@@ -16,8 +16,10 @@ from msgspec import Struct
 
 from exactmerge.deploy.member.config import MemberConfig
 from exactmerge.deploy.member.log import End, Log, LogReader
+from exactmerge.durable import write_private
 
 IN_MEMORY = Path("/dev/shm")
+TOKENS = "tokens.json"
 
 log = logging.getLogger(__name__)
 
@@ -25,6 +27,13 @@ log = logging.getLogger(__name__)
 class Note(Struct, frozen=True):
     folder: tuple[int, ...] = ()  # what tells the data folder from any copy of it
     end: End | None = None
+
+
+class Tokens(Struct, frozen=True):
+    """On the disk, which needs no trust for it: only their givers can say that they still hold."""
+
+    tokens: frozenset[str]
+    end: tuple[str, int]  # of the log, when they were given
 
 
 def note_path(config: MemberConfig) -> Path:
@@ -64,6 +73,20 @@ class Memory:
     def forget(self) -> None:
         with self._lock:
             self._keep(Note())
+
+    def keep_tokens(self, tokens: frozenset[str]) -> None:
+        with self._lock:
+            self._reader.read()
+            if end := self._reader.end:
+                write_private(self._data / TOKENS, msgspec.json.encode(Tokens(tokens, end[:2])))
+
+    def tokens(self) -> frozenset[str]:
+        """Those that were given when the log ended as it did at the last look."""
+        with self._lock, suppress(OSError, msgspec.DecodeError):
+            kept = msgspec.json.decode((self._data / TOKENS).read_bytes(), type=Tokens)
+            if self._reader.end and kept.end == self._reader.end[:2]:
+                return kept.tokens
+        return frozenset()
 
     def follow(self) -> Log:
         """While etcd runs, and once it has stopped."""

@@ -8,6 +8,9 @@ one thing true: for each committed write, the members that may run and lack it a
 3. Any other may have been rolled back. It waits until every voter has answered, since the newest log then has every
    write. It starts if those that are behind that log stay short of a majority.
 4. Otherwise it waits for an operator, who founds a new ledger.
+
+A member that was shut down in order counts under rule 2 while the pledges of the others hold (pledges.py). A host that
+has lost its seat may still run, unheard, so it counts as behind beside each log that is from before the move.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -15,12 +18,14 @@ from enum import Enum
 from typing import NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from exactmerge.deploy.member.config import Charter, Seat
 from exactmerge.deploy.member.log import Log
 
 RECOVER = "run `exactmerge recover`"
 RETIRED = f"its ledger is retired; if no other is being founded, {RECOVER}"
+NO_SEAT = "the ledger has no seat for it; unless this host was replaced or removed, give it its current ledger.toml"
 
 
 class Standing(Struct, frozen=True):
@@ -37,6 +42,13 @@ class Standing(Struct, frozen=True):
     supervisor: str = ""  # drawn by each process, to tell two machines that claim one seat apart
     listed: dict[str, Seat] = {}  # by its settings
     retired: frozenset[str] = frozenset()  # the ids of the ledgers that it has retired
+    silent_s: dict[str, float] | None = None  # how long it has not heard from each seat; None before 0.10.0
+    tokens: frozenset[str] = frozenset()  # of the pledges that it was given when its log ended as it does
+    pledge: str = ""  # the token of the one that it has given, while that holds
+
+    @property
+    def has_seat(self) -> bool:
+        return bool(self.charter and self.seat in self.charter.seats.values())
 
 
 class Enrolled(Struct, frozen=True):
@@ -91,7 +103,22 @@ def is_expected(seat: Seat, heard: Mapping[Seat, Standing], quorum: Quorum) -> b
     return any(each.charter and seat in each.charter.seats.values() for each in others)
 
 
-def beside_quorum(own: Standing, quorum: Quorum) -> Decision:
+def missed_moves(log: Log, charter: Charter) -> int:
+    return sum(log.committed < index for index in charter.moves)
+
+
+def may_promote(charter: Charter, seat: Seat, held: Mapping[Seat, Charter]) -> bool:
+    """Whether the learner at this seat may vote, given the charters on the others' disks.
+
+    Most seats must know of each move first, so that no survey of the earlier seats can miss it.
+    """
+    others = (held[each] for each in charter.seats.values() if each != seat and each in held)
+    aware = sum(each.id == charter.id and len(each.moves) >= len(charter.moves) for each in others)
+    return seat in charter.seats.values() and (not charter.moves or aware > len(charter.seats) // 2)
+
+
+def beside_quorum(own: Standing, quorum: Quorum, charter: Charter) -> Decision:
+    """`charter` is the quorum's."""
     log = own.log
     if not log.member_id:
         return Decision(Start.REJOIN, "it has no log")
@@ -100,6 +127,8 @@ def beside_quorum(own: Standing, quorum: Quorum) -> Decision:
         return Decision(Start.REJOIN, "its log is not that of a current voter")
     if log.position >= quorum.position or log.committed >= quorum.position[1]:
         return Decision(Start.REJOIN, "its log has writes that the ledger has lost")
+    if missed_moves(log, charter):
+        return Decision(Start.REJOIN, "its log is from before a seat was moved")
     if own.damaged:
         return Decision(Start.REJOIN, "its data is damaged or was rolled back")
     return Decision(Start.RESUME, "the others hold every write without it")
@@ -108,18 +137,23 @@ def beside_quorum(own: Standing, quorum: Quorum) -> Decision:
 def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     if not own.charter:
         return Decision(Start.WAIT, _without_charter(own, heard))
+    charter = own.charter.latest(each.charter for each in heard.values())
+    if not own.has_seat or own.seat not in charter.seats.values():
+        return Decision(Start.WAIT, NO_SEAT)
+    if own.tokens and own.tokens <= {each.pledge for each in heard.values()}:
+        own = replace(own, vouched=True)
     heard = {**heard, own.seat: own}
     # It may have used this ledger's terms for entries of its own. No etcd, and no rule below, could tell those apart.
-    for name, seat in own.charter.seats.items():
-        if seat in heard and (theirs := heard[seat].charter) and own.charter.outgrows(theirs):
+    for name, seat in charter.seats.items():
+        if seat in heard and (theirs := heard[seat].charter) and charter.outgrows(theirs):
             return Decision(Start.WAIT, f"{name} has yet to hear that the ledger grew")
-    silent = ", ".join(name for name, seat in own.charter.seats.items() if seat not in heard)
-    ledger = _Ledger(own.charter, heard)
+    silent = ", ".join(name for name, seat in charter.seats.items() if seat not in heard)
+    ledger = _Ledger(charter, heard)
     if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):
         return Decision(Start.STAND_BACK, "another member must start in its place")
     if own.vouched and own.log.member_id in own.log.voters | own.log.next_voters and not own.damaged:
-        return Decision(Start.RESUME, "this machine has not restarted, and its log is as it was left")
-    if any(own.charter.id in each.retired for each in heard.values()):
+        return Decision(Start.RESUME, "its log is as it was left")
+    if any(charter.id in each.retired for each in heard.values()):
         return Decision(Start.WAIT, RETIRED)
     if awaited := ", ".join(name for name, seat in ledger.next_seats.items() if seat not in heard):
         advice = "start those members, and copy the current ledger.toml to every host"
@@ -132,7 +166,7 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         return Decision(Start.WAIT, f"no word from {silent}, {why}; {advice}")
     if not ledger.is_complete:
         return Decision(Start.WAIT, f"most members have lost their data; {RECOVER}")
-    ahead = next(name for name, seat in own.charter.seats.items() if seat == ledger.newest.seat)
+    ahead = next(name for name, seat in charter.seats.items() if seat == ledger.newest.seat)
     advice = f"if that lasts, mend what keeps {ahead} from running, or {RECOVER}"
     return Decision(Start.WAIT, f"it may lack what {ahead} holds, so the others elect a leader first; {advice}")
 
@@ -141,6 +175,8 @@ def _without_charter(own: Standing, heard: Mapping[Seat, Standing]) -> str:
     charters = [each.charter for each in heard.values() if each.charter]
     if any(own.seat in charter.seats.values() for charter in charters):
         return f"it has no data of the ledger, and joins once the others have a quorum; if they cannot, {RECOVER}"
+    if any(own.seat in charter.retired for charter in charters):
+        return NO_SEAT
     if charters or own.log.member_id:
         return f"there is no ledger on the seats that its ledger.toml lists; to move the ledger there, {RECOVER}"
     first = "for a new cluster, run `exactmerge cluster found --config ledger.toml` once"
@@ -153,6 +189,7 @@ class _Ledger:
     def __init__(self, charter: Charter, heard: Mapping[Seat, Standing]) -> None:
         answers = [heard[seat] for _, seat in sorted(charter.seats.items()) if seat in heard]
         members = [each for each in answers if each.charter and each.charter.id == charter.id]
+        self._charter = charter
         self._minority, self._silent = len(charter.seats) // 2, len(charter.seats) - len(answers)
         # A seat that has lost its log no longer knows its own id, but the others' logs say where that id sat.
         urls = {url for each in answers for url in (each.seat.peer_url, each.seat.supervisor_url)}
@@ -189,10 +226,13 @@ class _Ledger:
         short = [each for each in group if each.log.position < self.newest.log.position]
         late = [each for each in group if each.log.term < term]
         return all(
-            len(behind) + self._silent * any(map(self._counts_the_silent, behind)) <= self._minority
-            for behind in (short, late)
-            if member in behind
+            len(behind) + self._unheard(behind) <= self._minority for behind in (short, late) if member in behind
         )
+
+    def _unheard(self, group: Sequence[Standing]) -> int:
+        """How many hosts could vote with these that have not answered from a seat."""
+        unseated = max(missed_moves(each.log, self._charter) for each in group)
+        return unseated + self._silent * any(map(self._counts_the_silent, group))
 
     def wanted(self) -> list[Standing]:
         """Those that should start. Few that are behind may, so their places go to those that can help to elect."""

@@ -8,21 +8,25 @@ import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
+from msgspec.structs import replace
+
 from exactmerge import failpoints
 from exactmerge.deploy import processes
-from exactmerge.deploy.member import rules
-from exactmerge.deploy.member.calls import CALL_S, Calls
+from exactmerge.deploy.member import rules, standby
+from exactmerge.deploy.member.calls import CALL_S, Calls, answers_of
 from exactmerge.deploy.member.config import Charter, MemberConfig, Seat
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.etcd import member_environment
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.memory import Memory
+from exactmerge.deploy.member.pledges import Asker, Pledge
 from exactmerge.deploy.member.rules import Decision, Quorum, Standing, Start
 from exactmerge.deploy.member.upkeep import Upkeep
-from exactmerge.deploy.member.voters import Voters
-from exactmerge.deploy.ports import require_free
-from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.deploy.member.voters import Voters, stored_charter
+from exactmerge.deploy.ports import accepts_connections, require_free
+from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.server.ledger.etcd_gateway import CallFailed
+from exactmerge.server.ledger.supervisors import STANDS_BY
 
 POLL_S = 0.05
 SLOWEST_POLL_S = 1.0
@@ -30,6 +34,7 @@ NOTE_S = 0.1
 GREET_S = 1.0
 LISTEN_S = 2 * GREET_S + CALL_S + 1.0  # in which any member that runs, and can reach this one, greets it
 STOP_S = 3.0
+STEP_DOWN_S = 5.0  # in which a leader notices that it has lost its quorum
 STEADY_S = 60.0  # After running this long, earlier failures are forgotten.
 STOPS_OF_DAMAGE = 2  # etcd stops at once on a log that is corrupt, or shorter than the leader knows it was.
 MOST_FAILURES = 8
@@ -41,10 +46,11 @@ class Member:
     def __init__(self, config: MemberConfig, calls: Calls, data: Data) -> None:
         self._config, self._calls, self._data = config, calls, data
         self._memory = Memory(config, data.live)
-        self._id = secrets.token_hex(8)
         self.charter: Charter | None = None  # as of the last look at its data
         self.retired = set(data.retired())
-        self._invited: Charter | None = None  # another member's, with a seat for this one
+        self.invited: Charter | None = None  # another member's, in which this host has a seat or stands by
+        self.heard_s: dict[Seat, float] = {}  # when each of the others last answered a greeting, or was first greeted
+        self._pledge: Pledge | None = None
         self._listens_until_s = time.monotonic() + LISTEN_S
         self._founding: Charter | None = None  # Never on disk, where it could be rolled back to.
         self._etcd: asyncio.subprocess.Process | None = None
@@ -59,12 +65,69 @@ class Member:
 
     @property
     def others(self) -> set[Seat]:
-        seats = [self._config.members, *(charter.seats for charter in (self.charter, self._invited) if charter)]
-        return {seat for each in seats for seat in each.values()} - {self._config.seat}
+        charters = [charter for charter in (self.charter, self.invited) if charter]
+        unseated = {seat for charter in charters for seat in (*charter.standbys.values(), *charter.retired)}
+        listed = set(self._config.members.values()) - unseated
+        return listed.union(*(charter.seats.values() for charter in charters)) - {self._config.seat}
 
     def hear_of(self, charter: Charter) -> None:
-        if self._config.seat in charter.seats.values() and charter.id not in self.retired:
-            self._invited = charter
+        is_for_it = self._config.seat in charter.hosts.values() and charter.id not in self.retired
+        if is_for_it and not (self.invited and charter.precedes(self.invited)):
+            self.invited = charter
+        self.follow(charter)
+
+    def follow(self, charter: Charter) -> None:
+        """Take up a later edition of its ledger's charter. A thread could outlast the caller, and the folder."""
+        if self.invited and self.invited.precedes(charter):
+            self.invited = charter
+        if self.charter and self.charter.precedes(charter):
+            self._data.label(charter)
+            self._data.changes += 1
+            self.charter = charter
+
+    async def answer_survey(self, asker: Asker | None, may_start: bool) -> Standing:
+        own = await self.standing()
+        if self._pledge and may_start:
+            self._pledge = self._pledge.after_survey(asker)
+        return replace(own, pledge=self._pledge.shown(own.log.position, own.vouched)) if self._pledge else own
+
+    async def give_pledge(self, leaver: Asker, givers: frozenset[Seat]) -> str:
+        if not (own := await self.standing()).running:
+            raise Refused("its etcd does not run")
+        self._pledge = Pledge(secrets.token_hex(16), leaver, givers, own.log.position)
+        return self._pledge.token
+
+    async def gather_pledges(self) -> list[str]:
+        """Once its etcd has stopped for good. Returns the names of the givers, if it needs any and has enough."""
+        own, calls = await self.standing(), self._calls
+        if not own.charter or not own.vouched or not own.log.votes or own.damaged:
+            return []
+        seats = {name: seat for name, seat in own.charter.seats.items() if seat != own.seat}
+        heard, needed = await calls.survey(seats.values()), len(own.charter.seats) // 2
+        givers = {seat for seat, each in heard.items() if each.running and each.log.votes}
+        if not 0 < needed == len(givers):  # More have a quorum without it.
+            return []
+        # A leader's log moves on with each request, which would end its pledge.
+        deadline_s = time.monotonic() + STEP_DOWN_S
+        while time.monotonic() < deadline_s:
+            statuses = await answers_of(givers, lambda seat: calls.status(seat.client_url))
+            if not any(status.leader for status in statuses.values()):
+                break
+            await asyncio.sleep(POLL_S)
+        self._claims = True  # So no member that is behind starts in its place meanwhile.
+        await asyncio.to_thread(self._forget)
+        if await asyncio.to_thread(lambda: Memory(self._config, self._data.live).look()[1]):
+            raise ExactMergeError("its note in memory cannot be removed, so it takes no pledges")
+        about = {"asker": calls.asker, "givers": givers}
+        tokens = await answers_of(givers, lambda seat: calls.ask(seat, "pledge", str, CALL_S, **about))
+        if len(tokens) < needed:
+            return []
+        await asyncio.to_thread(self._memory.keep_tokens, frozenset(tokens.values()))
+        return [name for name, seat in seats.items() if seat in givers]
+
+    def _forget(self) -> None:
+        self._pledge = None
+        self._memory.forget()
 
     async def standing(self) -> Standing:
         """Raises OSError if its log cannot be read. It must not pass for one that has lost its log."""
@@ -72,13 +135,16 @@ class Member:
         while changes != self._data.changes:  # The log and the charter must be those of one folder.
             changes = self._data.changes
             found, vouched = await asyncio.to_thread(self._memory.look)
+            tokens = frozenset() if vouched else await asyncio.to_thread(self._memory.tokens)
             charter, runs = await asyncio.to_thread(self._data.charter, found), bool(self._etcd)
         if not runs:
             is_current = charter and charter.id not in self.retired and not self._is_outgrown(charter)
             self.charter = charter if is_current else None
         state = (vouched or runs, self._claims, runs, self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
-        known = (self._config.members, frozenset(self.retired))
-        return Standing(self._config.seat, self.charter, found, *state, self._id, *known)
+        known = (self._calls.asker.supervisor, self._config.members, frozenset(self.retired))
+        now_s, seats = time.monotonic(), self.charter.seats if self.charter else {}
+        silent_s = {name: now_s - self.heard_s[seat] for name, seat in seats.items() if seat in self.heard_s}
+        return Standing(self._config.seat, self.charter, found, *state, *known, silent_s, tokens)
 
     def found(self, charter: Charter, found: Log) -> None:
         self._data.begin(charter, found)
@@ -113,12 +179,13 @@ class Member:
     async def _await_turn(self) -> tuple[Charter, dict[str, str]]:
         """Its ledger, and the peer URL of each member that etcd is to expect."""
         began_s, config = time.monotonic(), self._config
-        unjudged: Quorum | None = None  # found while its log could not be read
+        unjudged: tuple[Quorum, Charter | None] | None = None  # found while its log could not be read
         while True:
             try:
                 own, decision, charter, quorum = await self._decide()
-                if unjudged and not quorum and (earlier := rules.beside_quorum(own, unjudged)).start is Start.RESUME:
-                    decision = earlier
+                if unjudged and charter and not quorum:
+                    earlier = rules.beside_quorum(own, unjudged[0], unjudged[1] or charter)
+                    decision = earlier if earlier.start is Start.RESUME else decision
                 unjudged = None
                 may_start = decision.start in (Start.RESUME, Start.REJOIN)
                 if decision.start is Start.RESUME and not own.vouched and not own.claims:
@@ -130,12 +197,14 @@ class Member:
                 if charter and may_start:
                     return charter, {config.name: config.seat.peer_url}
                 if decision.start is Start.STAND_BACK:
-                    await asyncio.to_thread(self._memory.forget)
+                    await asyncio.to_thread(self._forget)
             except CallFailed as failure:
                 self._wait = f"it cannot join yet: {failure}"
             except OSError as error:
                 self._claims = True
-                unjudged = await self._calls.quorum(self.others) or unjudged
+                with suppress(CallFailed):
+                    if found := await self._calls.quorum(self.others):
+                        unjudged = found, (await stored_charter(self._calls, found.url))[0]
                 advice = (
                     "if that lasts, move its data folder away" if unjudged else "it may have writes that no other has"
                 )
@@ -145,15 +214,16 @@ class Member:
 
     async def _decide(self) -> tuple[Standing, Decision, Charter | None, Quorum | None]:
         own, seat = await self.standing(), self._config.seat
-        others = set(own.charter.seats.values()) - {seat} if own.charter else self.others
-        heard = await self._calls.survey([seat, *self.others])
-        if seat in heard and heard[seat].supervisor != self._id:
+        heard = await self._calls.survey([seat, *self.others], may_start=own.has_seat)
+        if seat in heard and heard[seat].supervisor != self._calls.asker.supervisor:
             return own, _wait(f"another machine answers at {seat.supervisor_url}, so this was replaced"), None, None
-        charters = {
-            each.log.cluster_id: each.charter
-            for each in (*heard.values(), own)
-            if each.charter and seat in each.charter.seats.values()
-        }
+        everyone = (*heard.values(), own)
+        told = [each.charter for each in everyone]
+        editions = {each.log.cluster_id: each.charter.latest(told) for each in everyone if each.charter}
+        for charter in editions.values():
+            self.follow(charter)
+        others = set(self.charter.seats.values()) - {seat} if self.charter else self.others
+        charters = {key: each for key, each in editions.items() if self._has_a_part_in(each)}
         rivals = [each.charter for each in heard.values() if each.charter]
         replaced = self.retired | {old.id for old in charters.values() if any(new.succeeds(old) for new in rivals)}
         known, charters = charters, {key: charter for key, charter in charters.items() if charter.id not in replaced}
@@ -164,6 +234,12 @@ class Member:
         if own.charter and not self.others and not own.vouched and time.monotonic() < self._listens_until_s:
             return own, _wait("it knows of no other member, and listens whether one knows of it"), None, None
 
+        for charter in (each for each in charters.values() if seat in each.standbys.values()):
+            self.hear_of(charter)
+            decision = _as_standby(charter, self._config, heard)
+            if decision.start is Start.WAIT and standby.amended(charter, self._config) is charter:
+                return own, decision, None, None  # It need not write to the ledger each second.
+
         def counts(quorum: Quorum) -> bool:
             charter = charters.get(quorum.cluster_id)
             return bool(charter and rules.may_leave(quorum.members, (), len(charter.seats)))
@@ -172,18 +248,31 @@ class Member:
         asked = [each for each in others if each not in heard or heard[each].running]
         could_commit = any(len(asked) > len(charter.seats) // 2 for charter in charters.values())
         quorum = await self._calls.quorum(asked, counts) if could_commit else None
+        if not quorum and charters and all(seat not in each.seats.values() for each in charters.values()):
+            return own, _wait("it has no seat, and can take one only while the members have a quorum"), None, None
         if not quorum:
-            return own, rules.without_quorum(own, heard), own.charter, None
-        decision, charter = rules.beside_quorum(own, quorum), charters[quorum.cluster_id]
-        if decision.start is Start.REJOIN and not rules.is_expected(seat, heard, quorum):
+            return own, rules.without_quorum(own, heard), self.charter, None
+        voters = Voters(self._calls, charters[quorum.cluster_id], quorum.url)
+        charter = await voters.read_charter()
+        if seat not in charter.seats.values() and seat in heard:
+            charter = await voters.amend(self._config)
+        self.hear_of(charter)
+        decision = rules.beside_quorum(own, quorum, charter)
+        if seat not in charter.seats.values():
+            decision = _as_standby(charter, self._config, heard)
+        elif decision.start is Start.REJOIN and not charter.moves and not rules.is_expected(seat, heard, quorum):
             advice = "unless this machine was replaced, give the others this release and the current ledger.toml"
             decision = _wait(f"no voter that answers has a seat for it; {advice}")
         if decision.start is Start.REJOIN and seat not in heard:
             decision = _wait(f"it cannot reach itself at {seat.supervisor_url}; was it replaced?")
         return own, decision, charter, quorum
 
+    def _has_a_part_in(self, charter: Charter) -> bool:
+        seat, amended = self._config.seat, standby.amended(charter, self._config)
+        return seat in amended.seats.values() or seat in amended.standbys.values()
+
     def _is_outgrown(self, own: Charter) -> bool:
-        return bool(self._invited and self._invited.outgrows(own))
+        return bool(self.invited and self.invited.outgrows(own))
 
     async def _enrol(self, own: Standing, charter: Charter, quorum: Quorum) -> dict[str, str]:
         """Each step leaves a state from which the next start decides on a rejoin again."""
@@ -204,8 +293,8 @@ class Member:
         environment = member_environment(config, self._data.live, peers, founding)
         async with self._changing:
             etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment)
-        self.charter, upkeep = charter, Upkeep(config, self._calls, charter, self._data)
-        watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(charter), self._keep_note())
+        self.charter, upkeep = charter, Upkeep(config, self._calls, charter, self._data, self.follow)
+        watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(), self._keep_note())
         _, damaged, useless, _ = tasks = [asyncio.ensure_future(watch) for watch in watches]
         try:
             processes.record(etcd.pid, config.pid_file)
@@ -264,16 +353,20 @@ class Member:
             await asyncio.to_thread(self._follow)
             await asyncio.sleep(NOTE_S)
 
-    async def _until_useless(self, charter: Charter) -> str:
+    async def _until_useless(self) -> str:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
-        while not self._is_outgrown(charter):
+        while (charter := self.charter) and not self._is_outgrown(charter):
             await asyncio.sleep(SLOWEST_POLL_S)
             with suppress(CallFailed):
                 if (await self._calls.status(self._config.seat.client_url)).leader:
                     self._wait = self._hindrance = ""
                     continue
-            with suppress(OSError):
+            is_joining = False
+            with suppress(OSError, CallFailed):
                 own, decision, _, quorum = await self._decide()
+                is_joining = not own.log.member_id
+                if own.log.votes and not own.has_seat:
+                    return "another host has taken its seat"
                 if decision.start is Start.STAND_BACK:
                     return decision.reason
                 if quorum and own.log.member_id and all(each.id != own.log.member_id for each in quorum.members):
@@ -283,6 +376,9 @@ class Member:
             advice = f"bring back what is down or cut off, or if most members are lost, {rules.RECOVER}"
             is_outnumbered = len(silent) > len(charter.seats) // 2
             self._wait = f"there is no quorum without {', '.join(silent)}; {advice}" if is_outnumbered else ""
+            for name in silent if is_joining else ():  # A new etcd asks each peer for its version, with no timeout.
+                if await asyncio.to_thread(accepts_connections, charter.seats[name].peer_url):
+                    self._say(_wait(f"it cannot catch up while {name} hangs; wake that host or switch it off"))
         return "its data is from before the ledger grew"
 
     def _say(self, decision: Decision) -> None:
@@ -290,6 +386,13 @@ class Member:
         if decision.reason != self._last_said:
             log.info("%s: %s", decision.start.value, decision.reason)
             self._last_said = decision.reason
+
+
+def _as_standby(charter: Charter, config: MemberConfig, heard: Mapping[Seat, Standing]) -> Decision:
+    if config.seat not in charter.standbys.values():
+        return _wait(rules.NO_SEAT)
+    name, hindrance = standby.seat_to_take(charter, config, heard)
+    return Decision(Start.REJOIN, f"it catches up to replace {name}") if name else _wait(hindrance or STANDS_BY)
 
 
 def _wait(reason: str) -> Decision:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import shutil
 import signal
+import time
 from collections.abc import Set
 from contextlib import aclosing, nullcontext, suppress
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 from exactmerge import failpoints
 from exactmerge.deploy import processes
 from exactmerge.deploy.member import reading
-from exactmerge.deploy.member.calls import Calls, Question, answering, answers_of
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Answer, Calls, Question, answering, answers_of
 from exactmerge.deploy.member.config import Charter, MemberConfig, load_member_config
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.etcd import require_etcd
@@ -39,6 +40,16 @@ def run(config_path: Path) -> None:
         asyncio.run(_serve(config))
 
 
+def shut_down(config_path: Path) -> list[str]:
+    """End the member that runs from these settings, as its machine goes down. Returns those that vouch for its disk."""
+
+    async def ask(config: MemberConfig) -> list[str]:
+        async with aclosing(Calls(config)) as calls:
+            return await calls.ask(config.seat, "leave", list[str], SLOW_CALL_S)
+
+    return asyncio.run(ask(load_member_config(config_path)))
+
+
 async def _serve(config: MemberConfig) -> None:
     main = asyncio.current_task()
     assert main
@@ -63,14 +74,19 @@ class _Supervisor:
         self._unmarked: set[str] = set()  # retired ledgers, of which the disk does not say so yet
         self._latest: Charter | None = None  # of those that it has heard of, the one with the latest seats
         self._going: asyncio.Task[None] | None = None
+        self._is_leaving = False
 
     async def serve(self) -> None:
-        answers = (self.survey, self.hello, self.holding, self.read, self.retire, self.found, self.begin, self.prune)
-        async with answering(self._config, {answer.__name__: answer for answer in answers}, self._health):
+        of_members = (self.survey, self.hello, self.pledge)
+        of_commands = (self.holding, self.read, self.retire, self.found, self.begin, self.prune, self.leave)
+        answers: dict[str, Answer] = {answer.__name__: answer for answer in (*of_members, *of_commands)}
+        async with answering(self._config, answers, self._health):
             greeting = asyncio.create_task(self._keep_greeting())
             try:
                 while not self._going or self._going.cancelled():
                     async with self._busy:
+                        if self._is_leaving:
+                            return
                         self._going = asyncio.create_task(self._member.keep_going())
                     await asyncio.wait([self._going])
                 self._going.result()
@@ -85,24 +101,31 @@ class _Supervisor:
 
     def _health(self) -> Health:
         own, latest = self._member.charter, self._latest
+        known = own or self._member.invited
         later = latest.seats if latest and not own and latest.reseated > self._config.reseated else {}
         return Health(
-            {seat.client_url: name for name, seat in (own.seats if own else self._config.members).items()},
-            self._config.zones,
+            {seat.client_url: name for name, seat in (known or self._config).hosts.items()},
+            (known.zones if known else {}) | self._config.zones,
             self._member.trouble,
             is_recovered=bool(own and own.is_recovered),
             moved_to=[seat.client_url for seat in later.values()],
+            edition=own.edition if own else 0,
+            standbys=[seat.client_url for seat in own.standbys.values()] if own else [],
+            retired=[seat.client_url for seat in own.retired - {*own.seats.values()}] if own else [],
         )
 
     async def _keep_greeting(self) -> None:
         """So a member that missed a recovery hears of it, even if its settings were rolled back too."""
         while True:
-            seats = {*self._member.others, *self._config.retired_seats.values()}
-            own = self._member.charter
+            own, config = self._member.charter, self._config
+            seats = {*self._member.others, *config.members.values(), *config.retired_seats.values()} - {config.seat}
             answers = await answers_of(seats, lambda seat: self._calls.ask(seat, "hello", list[Charter], charter=own))  # noqa: B023
+            now_s, before = time.monotonic(), self._member.heard_s
+            self._member.heard_s = {seat: now_s if seat in answers else before.get(seat, now_s) for seat in seats}
             for charter in (charter for charters in answers.values() for charter in charters):
                 with suppress(OSError):
                     await self._give_way_to(charter)
+                    self._member.follow(charter)
             await asyncio.sleep(GREET_S)
 
     async def _give_way_to(self, charter: Charter) -> None:
@@ -118,8 +141,21 @@ class _Supervisor:
             self._member.hear_of(question.charter)
         return [self._member.charter] if self._member.charter else []
 
-    async def survey(self, _: Question) -> object:
-        return await self._member.standing()
+    async def survey(self, question: Question) -> object:
+        return await self._member.answer_survey(question.asker, question.may_start)
+
+    async def pledge(self, question: Question) -> str:
+        if not question.asker:
+            raise Refused("a pledge is given to a member")
+        return await self._member.give_pledge(question.asker, question.givers)
+
+    async def leave(self, _: Question) -> list[str]:
+        async with self._busy:
+            self._is_leaving = True
+            await self._stop()
+            givers = await self._member.gather_pledges()
+        log.info("it stops for a shutdown%s", f", and {', '.join(givers)} will vouch for its disk" if givers else "")
+        return givers
 
     async def holding(self, _: Question) -> Holding:
         config, own, retired = self._config, await self._member.standing(), self._data.retired()
@@ -131,7 +167,8 @@ class _Supervisor:
             copies.append(
                 Copy(config.name, own.seat, f"kept/{path.name}", path.stem, None, found, path.stem in retired)
             )
-        reseated = max(each.reseated for each in (config, own.charter, self._latest) if each)
+        charters = [each for each in (own.charter, self._latest) if each]
+        reseated = max(config.reseated, 0, *(max(each.reseated, each.ordered) for each in charters))
         return Holding(own.seat, copies, retired, reseated, self._data.replaced())
 
     async def read(self, question: Question) -> Snapshot:

@@ -22,4 +22,6 @@ def with_members(status: ClusterStatus, members: Sequence[LedgerMember]) -> Clus
     """A member whose settings name no zone is in that of the node beside it, or else in that of its host."""
     zones = {node.name: node.zone for node in status.nodes}
     found = [replace(each, zone=each.zone or zones.get(each.name) or urlsplit(each.url).hostname) for each in members]
-    return replace(status, ledger_members=found, ledger_warning=majority_warning([member.zone for member in found]))
+    seated, standbys = ([each for each in found if each.is_standby == kind] for kind in (False, True))
+    warning = majority_warning([member.zone for member in seated])
+    return replace(status, ledger_members=seated, ledger_standbys=standbys, ledger_warning=warning)

@@ -63,6 +63,7 @@ _DECLARED = (
     Table("founding", facts.Founding, CLUSTER, KEEP, "stated_founding"),
     Table("filling/ID", Marker, CLUSTER, KEEP),  # only while a recovery copies the facts in
     Table("leaving-members", set[int], CLUSTER, KEEP),  # of etcd; see deploy/member/voters.py
+    Table("charter", "config.Charter", CLUSTER, KEEP),  # likewise, once its seats or its standbys have changed
     Table("stretch/ID", Marker, CLUSTER, KEEP),  # Its revision is how far the stretch has come; see lineage.py.
     Table("inherited/ID", int, CLUSTER, KEEP),  # how far one came in the ledger that this one was founded from
     Table("sealing", "expiry.SigningKey", CLUSTER, KEEP),  # the cluster's own, for renewals; no backup has it

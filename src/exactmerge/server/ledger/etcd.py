@@ -52,8 +52,8 @@ class _Stuck(Exception):
 
 class EtcdLedger:
     def __init__(self, urls: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        # The order is random so that nodes spread over the members, also after one fails.
-        self._members = [_Member(url) for url in random.sample(list(urls), len(urls))]
+        self._members: list[_Member] = []
+        self.use(urls, urls)
         self._gateway = Gateway(tls)
         self._slots = asyncio.Semaphore(MOST_CALLS)
         self._term = 0
@@ -62,6 +62,13 @@ class EtcdLedger:
         self._source: _Member | None = None  # of the last snapshot or excerpt, and of the watch that follows it
         self._read_at = 0  # its revision
         self._last_failure = "no member answered"
+
+    def use(self, members: Sequence[str], hosts: Sequence[str]) -> None:
+        """The client URLs to call, and those at which `members` asks. Any thread may say so."""
+        known = {member.url: member for member in self._members if member.url in members}
+        # The order is random so that nodes spread over the members, also after one fails.
+        new = [_Member(url) for url in random.sample(list(members), len(members)) if url not in known]
+        self._members, self._hosts = [*known.values(), *new], hosts
 
     async def commit(self, transaction: Transaction) -> int | None:
         check_transaction(transaction)
@@ -175,7 +182,7 @@ class EtcdLedger:
     async def members(self) -> list[LedgerMember]:
         """Anyone may ask for the metrics, so callers share one round of questions."""
         if self._asking is None or self._asking.done():
-            self._asking = asyncio.create_task(supervisors.members(self._gateway, [each.url for each in self._members]))
+            self._asking = asyncio.create_task(supervisors.members(self._gateway, self._hosts))
         return await asyncio.shield(self._asking)
 
     def suspect(self) -> None:

@@ -14,8 +14,10 @@ from exactmerge.server.ledger.etcd_gateway import Gateway
 from exactmerge.server.ledger.etcd_wire import Status
 
 HEALTH = "health"  # the call
+CHARTER = "charter"  # the key that has the seats, from their first change on
 PORTS_ON = 2  # from a member's client port to its supervisor's
 ASK_S = 1.0
+STANDS_BY = "it takes the seat of a member that is lost"  # which is no trouble
 
 T = TypeVar("T")
 
@@ -27,6 +29,9 @@ class Health(Struct, frozen=True):
     fingerprint: str = ""  # of the certificates that it was started with
     is_recovered: bool = False  # as in its ledger's charter
     moved_to: list[str] = []  # If it has no ledger, the client URLs of one whose seats are later than its settings.
+    edition: int = 0  # of its charter, as are the following client URLs
+    standbys: list[str] = []
+    retired: list[str] = []
 
 
 async def _ask(gateway: Gateway, url: str, path: str, reply: type[T]) -> T | None:
@@ -51,17 +56,26 @@ async def moved_to(gateway: Gateway, client_urls: Sequence[str]) -> list[str]:
 
 
 async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMember]:
-    statuses, healths = await asyncio.gather(
-        asyncio.gather(*(_ask(gateway, url, "maintenance/status", Status) for url in client_urls)),
-        _healths(gateway, client_urls),
-    )
+    """Those at these URLs, less the retired hosts and with the new ones that a voting member tells of."""
+
+    async def ask(urls: Sequence[str]) -> dict[str, tuple[Status | None, Health | None]]:
+        statuses = asyncio.gather(*(_ask(gateway, url, "maintenance/status", Status) for url in urls))
+        return dict(zip(urls, zip(*await asyncio.gather(statuses, _healths(gateway, urls)), strict=True), strict=True))
+
+    answers = await ask(client_urls)
+    voting = [health for status, health in answers.values() if health and _state(status, health) == "voting"]
+    told = max(voting, key=lambda health: health.edition, default=Health({}, {}, ""))
+    telling = [told] if voting else [health for _, health in answers.values() if health]
+    answers |= await ask([*{url for health in telling if health.edition for url in health.names} - answers.keys()])
+    healths = [*(health for _, health in answers.values()), told]
     names = {url: name for health in healths if health for url, name in health.names.items()}
     zones = {name: zone for health in healths if health for name, zone in health.zones.items()}
     found = []
-    for url, status, health in zip(client_urls, statuses, healths, strict=True):
+    for url, (status, health) in answers.items():
         name, state = names.get(url, urlsplit(url).netloc), _state(status, health)
-        problem = health.trouble if health and health.trouble and state != "voting" else None
-        found.append(LedgerMember(name, url, zones.get(name, ""), state, problem, health.fingerprint if health else ""))
+        problem = health.trouble if health and health.trouble not in ("", STANDS_BY) and state != "voting" else None
+        details = (problem, health.fingerprint if health else "", url in told.standbys)
+        found += [LedgerMember(name, url, zones.get(name, ""), state, *details)] * (url not in told.retired)
     return sorted(found, key=lambda member: member.name)
 
 

@@ -24,7 +24,6 @@ from exactmerge.rounds.state.ledger import Ledger
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.files import Files
 from exactmerge.server.host import Host
-from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from exactmerge.server.node.aside import AsideLoops
 from exactmerge.server.node.config import NodeConfig, load_config
@@ -87,8 +86,8 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     tls = config.tls.client_context() if config.tls else None
     credentials = loaded(config)
     for_sites = SiteCertificate(config.site_tls, pumps, credentials) if config.site_tls else None
-    seats = Seats(config.etcd, tls)
-    ledger = SqliteLedger(config.sqlite) if config.sqlite else EtcdLedger(seats.urls, tls)
+    seats = Seats(config.etcd, tls, config.dir)
+    ledger = SqliteLedger(config.sqlite) if config.sqlite else seats.ledger()
 
     @asynccontextmanager
     async def ledger_aside() -> AsyncIterator[Ledger]:
@@ -96,7 +95,7 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
             yield ledger
             return
         try:
-            yield (own := EtcdLedger(seats.urls, tls))
+            yield (own := seats.ledger())
         finally:
             await own.close()
 
