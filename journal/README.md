@@ -92,6 +92,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Keeping a merger's cores busy](cores-of-a-merge.md)
 - [Letting a node use its cores](runs-of-records.md)
 - [What a record costs a node](cost-of-a-record.md)
+- [Checks in the workers](checks-in-workers.md)
 - [Hashes and reads of small records, in the workers](short-calls.md)
 - [All of a node's memory and files in one plan](memory-plan.md)
 - [Whole matrices on the nodes that they had](memory-of-whole-matrices.md)

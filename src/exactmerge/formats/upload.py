@@ -193,7 +193,11 @@ def upload_buffers(
 
 def records_in(data: Buffer, layout: Layout, part: int) -> dict[int, memoryview]:
     """The records in one part of an upload, by matrix."""
-    matrices = layout.parts[part - 1]
+    return records_of(data, layout.parts[part - 1], part)
+
+
+def records_of(data: Buffer, matrices: range, part: int) -> dict[int, memoryview]:
+    """The same, from the matrices that the part has."""
     try:
         return dict(zip(matrices, bundle.split(data, len(matrices)), strict=True))
     except Damaged as error:  # Its hash was right, so it was made so.

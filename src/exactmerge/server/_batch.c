@@ -1,10 +1,13 @@
-/* Writes many small files in one call. From Python, each of their system calls would hand the interpreter's lock on. */
+/* Moves many buffers in one call, without the interpreter's lock. Python would hold that, or hand it on for each. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <string.h>
 #include <unistd.h>
+
+#define HELD_BYTES (256 << 10) /* are copied sooner than a thread gets the lock back */
 
 typedef struct {
     const char *path, *data;
@@ -69,8 +72,35 @@ static PyObject *create_synced(PyObject *self, PyObject *pairs) {
     return PyErr_SetFromErrno(PyExc_OSError);
 }
 
+static PyObject *joined(const Py_buffer *pieces, Py_ssize_t count) {
+    Py_ssize_t size = 0;
+    for (Py_ssize_t at = 0; at < count; at++) size += pieces[at].len;
+    PyObject *whole = PyBytes_FromStringAndSize(NULL, size);
+    if (!whole) return NULL;
+    char *end = PyBytes_AsString(whole);
+    PyThreadState *state = size > HELD_BYTES ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t at = 0; at < count; end += pieces[at++].len) memcpy(end, pieces[at].buf, pieces[at].len);
+    if (state) PyEval_RestoreThread(state);
+    return whole;
+}
+
+static PyObject *join(PyObject *self, PyObject *sequence) {
+    PyObject *items = PySequence_Tuple(sequence);
+    if (!items) return NULL;
+    Py_ssize_t count = PyTuple_Size(items), taken = 0;
+    Py_buffer *pieces = PyMem_Calloc(count, sizeof(Py_buffer));
+    if (!pieces) return Py_DECREF(items), PyErr_NoMemory();
+    while (taken < count && PyObject_GetBuffer(PyTuple_GetItem(items, taken), &pieces[taken], PyBUF_SIMPLE) == 0) taken++;
+    PyObject *whole = taken == count ? joined(pieces, count) : NULL;
+    while (taken--) PyBuffer_Release(&pieces[taken]);
+    PyMem_Free(pieces);
+    Py_DECREF(items);
+    return whole;
+}
+
 static PyMethodDef methods[] = {
     {"create_synced", create_synced, METH_O, NULL},
+    {"join", join, METH_O, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -95,7 +95,7 @@ class Services:
 
     @cached_property
     def upload_batches(self) -> UploadBatches:
-        return UploadBatches(self.mirror, self.store.writer, self.admission)
+        return UploadBatches(self.store, self.admission)
 
     @cached_property
     def desk(self) -> Desk:

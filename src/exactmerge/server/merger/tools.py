@@ -21,6 +21,7 @@ from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.catalog import Catalog
 from exactmerge.server.store.heads import Heads
+from exactmerge.server.store.shared_heads import SharedHeads
 from exactmerge.server.workers import Workers
 
 FOLD_WRITE_BYTES = 128 * MIB  # at once, since the syncs of uploads and of the ledger queue behind them
@@ -53,7 +54,8 @@ class Tools:
         self.workers = workers or Workers()
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
-        self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS))
+        shared = SharedHeads(2 * memory.total, store.disk.run) if self.workers.count else None
+        self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS), shared)
         self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.KEPT_SUMS)  # of deferred shards
         self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.BASELINES)
         self.finishing = Budget(memory.finishing, "results", spare=memory.spare)

@@ -55,7 +55,7 @@ STOP_S = 3.0  # for requests under way to finish; a cut upload resumes elsewhere
 WAITING_THREADS = 48  # Many, because most of them are waiting for a sync.
 # For reading, writing and hashing. Each one more that wants the interpreter makes the loop wait longer for its turns.
 FEWEST_MOVERS, MOST_MOVERS = 4, 8
-MOST_CHECKERS = 6  # Checks of small records hold the interpreter, and more of them would keep the loop from it.
+MOST_CHECKERS = 8  # More would only queue for the interpreter's lock. See journal/checks-in-workers.md.
 CHECK_NICENESS = 2  # Below the loop and the sockets, and above the products, which no site waits for yet.
 CONVERT_NICENESS = 5  # Like the products: bases, forms and archives are in no round's way.
 FEW_HEAD_BYTES = 32 * limits.MIB  # A model's heads up to this take too little time to get in any download's way.

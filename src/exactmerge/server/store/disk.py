@@ -17,7 +17,7 @@ from exactmerge.formats.pack import Buffer, Header
 from exactmerge.limits import MIB
 from exactmerge.rounds.cluster.disk_room import Request, Reserve
 from exactmerge.rounds.state.facts import BlobId
-from exactmerge.server import host
+from exactmerge.server import _batch, host
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.files import File, Files
 from exactmerge.server.host import Threads
@@ -106,7 +106,7 @@ def _read_runs(reads: Reads, stored: _Stored, parts: Sequence[int]) -> tuple[Hea
 
 def _read_slices(reads: Reads, blobs: Sequence[_Stored], parts: Sequence[int]) -> memoryview:
     found = (_read_runs(reads, stored, parts) for stored in blobs)
-    return memoryview(b"".join(data for header, runs in found for data in (header.raw, *runs)))
+    return memoryview(_batch.join([data for header, runs in found for data in (header.raw, *runs)]))
 
 
 class Disk:
@@ -264,7 +264,7 @@ class Disk:
 
     def read_packs(self, sizes: Mapping[BlobId, int]) -> bytes:
         """Whole blobs, end to end and unchecked."""
-        return b"".join(read_exactly(self.open(blob), 0, size) for blob, size in sizes.items())
+        return _batch.join([read_exactly(self.open(blob), 0, size) for blob, size in sizes.items()])
 
     def digests(self, data: Buffer, sizes: Sequence[int]) -> list[str]:
         work = functools.partial(pack.digests, memoryview(data)[: sum(sizes)], sizes)
@@ -304,7 +304,7 @@ class Disk:
             for are_fresh, group in groupby(blobs, fresh.__contains__):
                 run = list(group)
                 pieces += map(fresh.__getitem__, run) if are_fresh else [self.read_slices(run, parts)]
-            return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+            return pieces[0] if len(pieces) == 1 else _batch.join(pieces)
 
         paths = [self.path(blob) for blob in blobs if blob not in fresh]
         return await self.read(paths, join) if paths else join()

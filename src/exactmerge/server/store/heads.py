@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import accumulate
@@ -14,6 +14,7 @@ from exactmerge.formats.shards import Shard
 from exactmerge.rounds.state.view import Model
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.store.catalog import Catalog
+from exactmerge.server.store.shared_heads import Lent, SharedHeads
 
 READ_AHEAD = 8  # shards that have heads
 
@@ -51,8 +52,8 @@ class Heads:
     Room is made by forgetting other models, and then by borrowing. What still does not fit is read for each upload.
     """
 
-    def __init__(self, limit_bytes: int, borrow: Borrow = lambda *_: None) -> None:
-        self._limit_bytes, self._borrow = limit_bytes, borrow
+    def __init__(self, limit_bytes: int, borrow: Borrow = lambda *_: None, shared: SharedHeads | None = None) -> None:
+        self._limit_bytes, self._borrow, self._shared = limit_bytes, borrow, shared
         self._models: OrderedDict[str, _Held] = OrderedDict()
 
     def unkept_bytes(self, layout: Layout) -> list[int]:
@@ -75,6 +76,17 @@ class Heads:
         if (task := held.heads.get((version, shard.number))) is None:
             return await catalog.head(model, version, matrix)
         return (task.result() if task.done() else await asyncio.shield(task))[shard.heads.index(matrix)]
+
+    async def lend(self, catalog: Catalog, model: Model, version: int, matrices: Iterable[int]) -> Lent:
+        """Like `get` for each."""
+        layout, kept, heads = await catalog.layout(model), self._held(model).heads, []
+        for matrix in matrices:
+            shard = layout.head_shard(matrix)
+            if (task := kept.get((version, shard.number))) and task.done():
+                heads.append(task.result()[matrix - shard.heads.start])
+            else:
+                heads.append(await self.get(catalog, model, version, matrix))
+        return self._shared.lend(heads) if self._shared else Lent(heads)
 
     async def of_shard(self, catalog: Catalog, model: Model, version: int, shard: int) -> list[Head]:
         layout = await catalog.layout(model)
@@ -118,7 +130,8 @@ class Heads:
 
     async def _read(self, catalog: Catalog, model: Model, key: tuple[int, int], held: _Held, size: int) -> list[Head]:
         try:
-            return await catalog.heads(model, *key)
+            heads = await catalog.heads(model, *key)
+            return await self._shared.copy(heads) if self._shared else heads
         except BaseException:
             held.drop(key, size)
             raise

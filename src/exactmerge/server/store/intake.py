@@ -13,6 +13,7 @@ from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Checker, Digests, Header
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server import host
+from exactmerge.server._batch import join
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.gathering import Body
 from exactmerge.server.store.meter import Meter
@@ -50,9 +51,10 @@ class Source:
 
     def __init__(self, chunks: AsyncIterator[bytes]) -> None:
         self._chunks, self.stream = chunks, Stream()
-        self.held: list[bytes] = []  # arrived and not yet taken
+        self.held: list[Buffer] = []  # arrived and not yet taken
 
-    async def take(self, size: int) -> list[bytes]:
+    async def take(self, size: int) -> list[Buffer]:
+        """Nothing is copied. Use `join` for many bytes."""
         have = sum(map(len, self.held))
         while have < size:
             asked_at, chunk = host.now(), await anext(self._chunks, None)
@@ -63,7 +65,7 @@ class Source:
             have += len(chunk)
         taken, self.held = self.held, []
         if have > size:
-            last = taken.pop()
+            last = memoryview(taken.pop())
             keep = len(last) - (have - size)
             taken.append(last[:keep])
             self.held = [last[keep:]]
@@ -119,8 +121,8 @@ async def copy_in(partial: Partial, header: Header, source: Source, hashing: Dig
     for offset in range(len(header.raw), header.total_size + 1, STEP_BYTES):
         chunks = await source.take(min(STEP_BYTES, header.total_size - offset))
 
-        def prepare(lead: list[bytes] = lead, chunks: list[bytes] = chunks) -> list[bytes]:
-            data = b"".join(chunks)
+        def prepare(lead: list[bytes] = lead, chunks: list[Buffer] = chunks) -> list[bytes]:
+            data = join(chunks)
             checker.feed(data)
             return [*lead, data]
 

@@ -12,6 +12,7 @@ from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server._batch import join
 from exactmerge.server.asyncio_tools import Blocked, spawn
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import intake
@@ -48,7 +49,7 @@ class Reader:
             async with self.get(transfer, f"blobs/{blob}?parts={','.join(map(str, parts))}") as source:
                 header = await source.header(blob.hash)
                 chunks = await source.take(sum(header.sizes[part] for part in parts))
-            return header, await self._disk.run(lambda: header.split(b"".join(chunks), parts))
+            return header, await self._disk.run(lambda: header.split(join(chunks), parts))
 
         return await self.from_a_holder(blob, fetch)
 

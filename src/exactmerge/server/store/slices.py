@@ -11,6 +11,7 @@ from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.flow.constants import STEP_BYTES
 from exactmerge.formats.pack import SMALL_BYTES, Buffer, Header
 from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server._batch import join
 from exactmerge.server.asyncio_tools import all_of, persist
 from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.disk import Disk
@@ -58,7 +59,7 @@ def _unpack(disk: Disk, data: Buffer, blobs: Sequence[BlobId], parts: Sequence[i
 
 async def _unpacked(disk: Disk, chunks: Sequence[Buffer], blobs: Sequence[BlobId], parts: Sequence[int]) -> Slices:
     if sum(map(len, chunks)) > AT_ONCE_BYTES:
-        return await disk.run(lambda: _unpack(disk, b"".join(chunks) if chunks[1:] else chunks[0], blobs, parts))
+        return await disk.run(lambda: _unpack(disk, join(chunks) if chunks[1:] else chunks[0], blobs, parts))
     view = memoryview(b"".join(chunks))
     return _cut(view, _checked_spans(view, blobs, parts))
 

@@ -27,6 +27,7 @@ from exactmerge.rounds.state.facts import Placed, Recorded
 from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
+from exactmerge.server._batch import join
 from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.gateway.admin_changes import NAMES, ChangeQuery, about, change, made_token
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Routes
@@ -151,8 +152,8 @@ async def put_chunk(call: Call) -> None:
         raise Refused(f"the body must have {offsets[-1]} bytes")
     inputs, node = model.inputs, services.store.node
 
-    def prepare(received: list[bytes]) -> list[Prepared]:
-        data = memoryview(b"".join(received))
+    def prepare(received: list[Buffer]) -> list[Prepared]:
+        data = memoryview(join(received))
         received.clear()
         if asked.hash and digest(data) != asked.hash:
             raise Damaged(f"chunk {first} does not match its hash")

@@ -1,5 +1,6 @@
 """The way of an upload: check it while it is written and copied, and only then ask the ledger."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import cast
 
@@ -21,6 +22,7 @@ from exactmerge.server.gateway.routes.receipts import lines_of
 from exactmerge.server.gateway.upload.receiving import Arrival
 from exactmerge.server.gateway.upload.validation import Inspection
 from exactmerge.server.store.intake import Source
+from exactmerge.server.store.shared_heads import Lent
 
 ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
 
@@ -165,7 +167,7 @@ class Incoming:
         inspection = None
         if not resent:
             start = await services.catalog.manifest(self.model, self.round - 1)
-            inspection = Inspection(self.call, origin, start, offer)
+            inspection = Inspection(origin, start, offer, lambda: self.model.policy, self._heads)
         blob = self.model.blob(self.name, self.round)
         arrival = Arrival(services, blob, header, origin.layout, inspection, self._check_wanted)
         placed = await arrival.place(cover_part, source)
@@ -180,6 +182,10 @@ class Incoming:
         store.meters.note_end("upload")
         error, unverified = offer.measures.rounding_error, offer.measures.unverified
         return Receipt(offer.model, self.site, self.round, self.name, offer.cover.examples, error, unverified)
+
+    async def _heads(self, matrices: Sequence[int]) -> Lent:
+        services = self.call.services
+        return await services.heads.lend(services.catalog, self.model, self.round - 1, matrices)
 
     def _check_wanted(self) -> None:
         """Stop early if the upload can no longer count."""

@@ -6,15 +6,14 @@ from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 
 from exactmerge import limits
-from exactmerge.arithmetic.types import Head
 from exactmerge.flow.constants import SMALL_UPLOAD_BYTES
-from exactmerge.formats import upload
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer, Header
 from exactmerge.rounds.state.facts import BlobId, Placed
+from exactmerge.server._batch import join
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.gateway.services import Services
-from exactmerge.server.gateway.upload.validation import Inspection
+from exactmerge.server.gateway.upload.validation import Inspection, Judge, Run, check_runs
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Partial
 from exactmerge.server.store.intake import Cut, Source
@@ -57,33 +56,18 @@ class Arrival:
                     return await self._in_a_batch(cover, records)
             return await self._streamed(cover, source, unkept)
 
-    async def _heads(self, parts: range) -> dict[int, Head]:
-        sent = (matrix for part in parts if self.header.sizes[part] for matrix in self.layout.parts[part - 1])
-        return {matrix: await self.inspection.head(matrix) for matrix in sent} if self.inspection else {}
+    async def _judge(self, parts: range) -> Judge | None:
+        return await self.inspection.judge(self.header, parts) if self.inspection else None
 
-    def _inspect(self, parts: range, checked: Sequence[memoryview], heads: dict[int, Head]) -> None:
-        if self.inspection:
-            self.inspection.check(
-                (matrix, record, heads[matrix])
-                for part, records in zip(parts, checked, strict=True)
-                for matrix, record in upload.records_in(records, self.layout, part).items()
-                if record
-            )
-
-    async def _in_a_batch(self, cover: bytes, chunks: list[bytes]) -> Placed:
-        pack = b"".join((self.header.raw, cover, *chunks))
-        records = memoryview(pack)[self.header.offsets[1] :]
+    async def _in_a_batch(self, cover: bytes, chunks: list[Buffer]) -> Placed:
+        header = self.header
+        pack = b"".join((header.raw, cover, *chunks))
         chunks.clear()
         self.services.store.meters.note_end("byte")
-        heads = await self._heads(parts := range(1, len(self.header.sizes)))
+        judge = await self._judge(parts := range(1, len(header.sizes)))
         self.check_wanted()
-
-        def check() -> None:
-            self._inspect(parts, self.header.split(records, parts), heads)
-            if self.inspection:
-                self.inspection.finish()
-
-        return await self.services.upload_batches.place(self.blob, pack, check)
+        run = Run(header, parts, memoryview(pack)[header.offsets[1] :], judge)
+        return await self.services.upload_batches.place(self.blob, pack, run, self.inspection)
 
     async def _streamed(self, cover: bytes, source: Source, unkept: Sequence[int]) -> Placed:
         store, blob, size = self.services.store, self.blob, self.header.total_size
@@ -103,20 +87,24 @@ class Arrival:
         header, services = self.header, self.services
         await partial.append(lambda: [header.raw, cover])
 
-        def prepare(parts: range, chunks: list[bytes], heads: dict[int, Head]) -> Sequence[Buffer]:
-            data = b"".join(chunks)
-            self._inspect(parts, header.split(data, parts, services.store.disk.digests), heads)
+        def prepare(parts: range, chunks: list[Buffer], judge: Judge | None) -> Sequence[Buffer]:
+            data = join(chunks)
+            (found,) = check_runs([Run(header, parts, memoryview(data), judge)], services.store.disk)
+            if isinstance(found, Exception):
+                raise found
+            if self.inspection:
+                self.inspection.note(found)
             return [data]
 
         beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in self.layout.parts] if unkept else ()
         for parts in intake.runs_of_parts(header, 1, beside, source.stream):
-            heads = await self._heads(parts)
+            judge = await self._judge(parts)
             chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
             services.store.meters.note_end("byte")
             on = functools.partial(
                 services.admission.compute, source.stream.seconds_for(partial.size - partial.written)
             )
-            await partial.append(functools.partial(prepare, parts, chunks, heads), on)
+            await partial.append(functools.partial(prepare, parts, chunks, judge), on)
             self.check_wanted()
         if self.inspection:
             self.inspection.finish()

@@ -6,7 +6,7 @@ same turn of the loop, so they share their write to the ledger too.
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -25,24 +25,30 @@ from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Signal, spawn
 from exactmerge.server.batching import fail, resolve
 from exactmerge.server.gateway.overload.admission import Admission
-from exactmerge.server.replica.mirror import Mirror
-from exactmerge.server.store.writing import Writer
+from exactmerge.server.gateway.upload.validation import Inspection, Run, check_runs
+from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.disk import Disk
 
 
 class _Upload(NamedTuple):
     blob: BlobId
     pack: bytes
-    check: Callable[[], None]
+    run: Run
+    inspection: Inspection | None
     placed: "asyncio.Future[Placed]"
 
 
-def _faults(uploads: Sequence[_Upload]) -> dict[int, Exception]:
-    faults = {}
-    for number, upload in enumerate(uploads):
-        try:
-            upload.check()
-        except Exception as error:  # It is raised in that upload's own request.
-            faults[number] = error
+def _faults(uploads: Sequence[_Upload], disk: Disk) -> dict[int, Exception]:
+    faults, outcomes = {}, check_runs([upload.run for upload in uploads], disk)
+    for number, (upload, found) in enumerate(zip(uploads, outcomes, strict=True)):
+        if isinstance(found, Exception):
+            faults[number] = found
+        elif upload.inspection:
+            try:
+                upload.inspection.note(found)
+                upload.inspection.finish()
+            except Exception as error:  # It is raised in that upload's own request.
+                faults[number] = error
     return faults
 
 
@@ -51,8 +57,8 @@ def _is_full(batch: Sequence[_Upload]) -> bool:
 
 
 class UploadBatches:
-    def __init__(self, mirror: Mirror, writer: Writer, admission: Admission) -> None:
-        self._mirror, self._writer, self._admission = mirror, writer, admission
+    def __init__(self, store: Store, admission: Admission) -> None:
+        self._mirror, self._writer, self._disk, self._admission = store.mirror, store.writer, store.disk, admission
         self._arrivals = deque[float](maxlen=CROWD_PER_S)
         self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
         self._filled = Signal()
@@ -75,9 +81,9 @@ class UploadBatches:
         self._arrivals.append(host.now())
         return self.has_a_crowd
 
-    async def place(self, blob: BlobId, pack: bytes, check: Callable[[], None]) -> Placed:
-        """Makes the upload durable, unless `check` raises. That runs on a thread."""
-        key, upload = blob[:2], _Upload(blob, pack, check, asyncio.get_running_loop().create_future())
+    async def place(self, blob: BlobId, pack: bytes, run: Run, inspection: Inspection | None) -> Placed:
+        """Makes the upload durable, if its one run of parts passes the checks."""
+        key, upload = blob[:2], _Upload(blob, pack, run, inspection, asyncio.get_running_loop().create_future())
         if key not in self._gathering:
             spawn(self._run(key, self._gathering.setdefault(key, [])))
         self._gathering[key].append(upload)
@@ -103,7 +109,7 @@ class UploadBatches:
 
     async def _place_all(self, batch: list[_Upload]) -> None:
         size = sum(len(upload.pack) for upload in batch)
-        for number, fault in (await self._admission.compute(size, partial(_faults, batch))).items():
+        for number, fault in (await self._admission.compute(size, partial(_faults, batch, self._disk))).items():
             resolve(batch[number].placed, fault)
         if sound := [upload for upload in batch if not upload.placed.done()]:
             holders = await self._writer.put_uploads({upload.blob: upload.pack for upload in sound})
