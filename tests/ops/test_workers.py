@@ -38,7 +38,7 @@ def test_rounds_go_on_when_the_workers_are_killed(start_cluster, tmp_path):
         worker.kill()
     federation.advance()
     assert federation.admin.latest(federation.model).version == 2
-    assert "so a thread takes its place" in logs_of(cluster)
+    assert "and will be replaced" in logs_of(cluster)
 
 
 def test_workers_end_with_a_node_that_is_killed(start_cluster):
