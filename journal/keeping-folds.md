@@ -53,6 +53,7 @@ A rollback needs nothing of the lost version but its heads, so it can go on. Two
 
 *When may it skip the fold?* Never by itself, and not while the holders are merely down, since the version would be lost for nothing. The admin's command records the decision in the round, and only if no node holds some input.
 If the fold ends all the same before the rollback is published, the version stays.
+That test was wrong both ways, and [the admin now decides](bugs/rollback-gives-up-a-fold-that-would-end.md).
 
 *What becomes of the version?* If it were kept, it would have a start and no exact weights, and every reader of versions would have to know that. So the rollback's publish deletes it, with its uploads.
 Only the fingerprint of its sites stays, since the next round starts from the same weights, and could give a site's update away beside it.

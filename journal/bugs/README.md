@@ -89,6 +89,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A refused enrolment left sites enrolled](refused-enrolment-takes-effect.md)
 - [A repeated exclusion was called too late](repeated-exclusion-called-too-late.md)
 - [A rollback went on needing a revision that it had](revision-required-for-good.md)
+- [A rollback gave up a version whose fold would have ended](rollback-gives-up-a-fold-that-would-end.md)
 - [After a short round, every update is an outlier](short-round-makes-every-site-an-outlier.md) (superseded)
 - [A site's text forged lines in the admin's list of refusals](site-text-forges-refusal-lines.md)
 - [After a round of small claims, every site is refused](small-claims-block-every-site.md) (superseded)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.manifest import Piece, Result
 from exactmerge.rounds import admin, folding, rules
 from exactmerge.rounds.cluster import disk_room, retention
@@ -136,8 +136,8 @@ def test_nodes_whose_results_are_the_same_blob_do_not_fail_each_other():
     assert toy.view().live_holders(toy.model().blob("empty")) == ["c", "d", "b"]
 
 
-def rolling_back(toy, version=1):
-    return admin.rollback(toy.view(), "m", 3, version, False, 0)
+def rolling_back(toy, version=1, give_up=None):
+    return admin.rollback(toy.view(), "m", 3, version, False, 0, give_up)
 
 
 def with_its_upload_lost():
@@ -148,7 +148,7 @@ def with_its_upload_lost():
     return toy
 
 
-def test_a_rollback_waits_for_a_fold_whose_holders_are_only_down_and_a_repeat_goes_on_once_they_are_forgotten():
+def test_a_rollback_waits_for_a_fold_whatever_seems_lost_until_it_is_told_to_give_that_version_up():
     toy = published()
     toy.start("d")
     toy.stop("a")
@@ -158,14 +158,32 @@ def test_a_rollback_waits_for_a_fold_whose_holders_are_only_down_and_a_repeat_go
         toy.recording(0, "early", nodes="cd")
     for node in "ab":
         assert toy.commit(admin.forget_node(toy.view(), node, 0, disk_lost=True))
-    assert toy.commit(rolling_back(toy)) and rolling_back(toy) is None
+    assert rolling_back(toy) is None and toy.model().awaits_fold
+    assert toy.commit(rolling_back(toy, give_up=2)) and rolling_back(toy, give_up=2) is None
     assert toy.commit(toy.recording(0, "in time", nodes="cd"))
+
+
+@pytest.mark.parametrize(("version", "give_up"), [(1, 1), (0, 1), (1, 3), (2, 2)])
+def test_only_the_newest_version_can_be_given_up_and_only_for_an_earlier_one(version, give_up):
+    with pytest.raises(Refused, match="only version 2"):
+        rolling_back(published(keep_versions=8), version, give_up)
+
+
+@pytest.mark.parametrize("is_pinned_first", [True, False])
+def test_a_version_is_pinned_or_given_up_and_never_both(is_pinned_first):
+    toy = with_its_upload_lost()
+    calls = [lambda: admin.set_pin(toy.view(), "m", 2, True, 0), lambda: rolling_back(toy, give_up=2)]
+    first, second = calls if is_pinned_first else calls[::-1]
+    late = second()
+    assert toy.commit(first()) and not toy.commit(late)
+    with pytest.raises(Refused, match="pinned"):
+        second()
 
 
 @pytest.mark.parametrize("ends_first", [True, False])
 def test_the_version_stays_if_its_fold_ends_before_the_rollback_is_published_and_else_cannot_come_back(ends_first):
     toy = with_its_upload_lost()
-    assert toy.commit(rolling_back(toy))
+    assert toy.commit(rolling_back(toy, give_up=2))
     for shard in range(2):
         assert toy.commit(toy.recording(shard, f"again{shard}")) and toy.commit(recording(toy, shard, f"fold{shard}"))
     first, second = [ending(toy), toy.publishing()][:: 1 if ends_first else -1]

@@ -2,8 +2,11 @@
 
 import asyncio
 import dataclasses
+import io
 import time
+from contextlib import redirect_stdout
 from functools import partial
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +15,8 @@ from safetensors.numpy import load_file
 
 from exactmerge import Refused, Unavailable
 from exactmerge.arithmetic.types import BFLOAT16
+from exactmerge.cli import rounds
+from exactmerge.cli.main import run
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, snapshots
 from exactmerge.client.admin.backup.taking import facts_of
@@ -295,7 +300,10 @@ def rolled_back_out_of_a_lost_fold(cluster, kind):
     assert found.verdict == ("failed" if kind == "upload" else "incomplete") and "cannot go on" in found.not_recomputed
     with pytest.raises(Refused, match="roll back to version 1 or an earlier one"):
         model.admin.discard_round(model.name)
-    model.admin.rollback(model.name, target := int(kind == "upload"))
+    with pytest.raises(Refused, match="version 2 is pinned"):
+        model.admin.rollback(model.name, target := int(kind == "upload"), give_up=2)
+    model.admin.unpin(model.name, 2)
+    model.admin.rollback(model.name, target, give_up=2)
     assert "gives up version 2" in next(line for line in model.admin.log() if line.action == "rollback").detail
     assert [one.version for one in model.status().versions] == [0, 1, 3] and not uploads(cluster)
     model.exact[3] = model.exact[target]
@@ -319,6 +327,47 @@ def test_a_rollback_gives_up_a_version_whose_fold_has_lost_an_input(kind):
     assert simulate(rolled_back_out_of_a_lost_fold, kind) == []
 
 
+def rolled_back_while_the_sums_are_kept(cluster):
+    model, free = folding(cluster, keep_versions=8)
+    upload = next(iter(uploads(cluster)))
+    for node in cluster.nodes:
+        node.disk.folders[BLOBS].pop(str(upload), None)
+    audit(auditor(model.admin), model.name)  # It has each holder find that out.
+    assert wait_until(lambda: not cluster.ledger.view().blobs[upload].holders, DEADLINE_S)
+    cluster.after(LONG_S, lambda: free.update(names(cluster)))
+    model.admin.rollback(model.name, 1)
+    assert [one.version for one in model.status().versions] == [0, 1, 2, 3]
+    model.admin.rollback(model.name, 2)
+    model.exact[4] = model.exact[2]
+    model.check_export()
+
+
+def test_a_rollback_keeps_a_version_whose_upload_is_lost_and_whose_fold_ends_from_its_sums():
+    simulate(rolled_back_while_the_sums_are_kept)
+
+
+def rolled_back_out_of_a_fold_that_fails(cluster):
+    def fail(*_):
+        raise ArithmeticError("a fault of ours")
+
+    model, free = folding(cluster, keep_versions=8)
+    fold, results.fold = results.fold, fail
+    free.update(names(cluster))
+    assert wait_until(lambda: "--to VERSION --give-up 2" in model.status().waiting_for, DEADLINE_S)
+    with mock.patch.object(rounds, "open_admin", lambda _: model.admin), redirect_stdout(io.StringIO()) as said:
+        run(["round", "rollback", model.name, "--to", "1", "--give-up", "2"])
+    assert "Version 2 is given up and deleted" in said.getvalue()
+    assert [one.version for one in model.status().versions] == [0, 1, 3]
+    results.fold, model.exact[3] = fold, model.exact[1]
+    model.round()
+    model.start()
+    model.check_export()
+
+
+def test_a_fold_that_keeps_failing_with_all_its_inputs_can_be_given_up():
+    simulate(rolled_back_out_of_a_fold_that_fails)
+
+
 def erased_beside_a_lost_fold(cluster, begins_first):
     model, free = folding(cluster, keep_versions=8)
     lose(cluster, next(iter(uploads(cluster))))
@@ -327,7 +376,7 @@ def erased_beside_a_lost_fold(cluster, begins_first):
     if begins_first:
         with pytest.raises(Unavailable, match="which is stuck"):
             cluster.admin(patience_s=PATIENCE_S).erase_site(model.name, "c")
-    model.admin.rollback(model.name, 1)
+    model.admin.rollback(model.name, 1, give_up=2)
     model.admin.erase_site(model.name, "c")
     model.push("ab")
     exposed = model.admin.round_report(model.name).exposed
@@ -374,7 +423,7 @@ def rolled_back_past_a_lost_manifest(cluster):
     model, free = folding(cluster, keep_versions=8)  # The sites last saw version 1.
     lose(cluster, cluster.ledger.view().model(model.name).version_blob(1))
     free.update(names(cluster))
-    model.admin.rollback(model.name, 0)
+    model.admin.rollback(model.name, 0, give_up=2)
     model.exact[3] = model.exact[0]
     model.round()
     model.start()

@@ -42,6 +42,9 @@ def register(commands: Commands) -> None:
     rollback = add_model_command(rounds, "rollback", "publish an earlier version's weights as the next", _rollback)
     rollback.add_argument("--to", type=int, required=True, metavar="VERSION", help="whose weights to restore")
     rollback.add_argument("--discard-uploads", action="store_true", help="even though the open round has uploads")
+    rollback.add_argument(
+        "--give-up", type=int, metavar="NEWEST", help="do not wait for this version's fold, and delete it if unfolded"
+    )
     clear = add_model_command(
         rounds, "clear-precedent", "stop refusing claims and updates for being larger than the last round's", _clear
     )
@@ -134,8 +137,17 @@ def _discard(args: argparse.Namespace) -> None:
 
 
 def _rollback(args: argparse.Namespace) -> None:
-    closed = open_admin(args).rollback(args.model, args.to, round=args.round, discard_uploads=args.discard_uploads)
-    _show_closed(args, closed, f"Round {closed.round} of {args.model} restores the weights of version {args.to}.")
+    admin, newest = open_admin(args), args.give_up
+    closed = admin.rollback(args.model, args.to, round=args.round, discard_uploads=args.discard_uploads, give_up=newest)
+    done = f"Round {closed.round} of {args.model} restores the weights of version {args.to}."
+    if newest is not None and not closed.published:
+        done += f" Its publish deletes version {newest}, unless that version's fold ends first."
+    elif newest is not None:
+        is_kept = any(each.version == newest for each in admin.model_status(args.model).versions)
+        done += f" Version {newest} " + (
+            "is kept, since its fold has ended." if is_kept else "is given up and deleted."
+        )
+    _show_closed(args, closed, done)
 
 
 def _clear(args: argparse.Namespace) -> None:

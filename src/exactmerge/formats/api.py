@@ -276,9 +276,10 @@ class Approval(Request, frozen=True):
     accept_exposure: bool = False  # of an update, to sites that have another version of a round that has come back
 
 
-class Rollback(Request, frozen=True):
+class Rollback(Request, frozen=True, omit_defaults=True):
     version: Annotated[int, Meta(ge=0)]
     discard_uploads: bool = False
+    give_up: Annotated[int, Meta(ge=1)] | None = None  # the newest version, to delete it if its fold has not ended
 
 
 class VersionStatus(Struct, frozen=True):

@@ -276,7 +276,12 @@ def set_pin(view: View, name: str, number: int, pinned: bool, now: float) -> Tra
     model = view.model(name)
     if pinned or number > model.version:  # An unpinned version may have expired by the time of a repeat.
         model.kept(number)
-    transaction = _set(view, key_of.pin(name, number), b"1" if pinned else None, key_of.version(name, number))
+    relied_on = [key_of.version(name, number)]
+    if pinned and number == model.version and model.is_folding:
+        if model.round.gives_up_fold:
+            raise Refused(f"the rollback under way gives version {number} up, so it cannot be pinned", "conflict")
+        relied_on.append(key_of.model(name))
+    transaction = _set(view, key_of.pin(name, number), b"1" if pinned else None, *relied_on)
     return logged(transaction, now, "pin" if pinned else "unpin", f"{name}: version {number}")
 
 
@@ -452,16 +457,28 @@ def restored_by(model: Model, number: int) -> int | None:
     return outcome.restores if outcome else None
 
 
-def rollback(view: View, name: str, number: int, version: int, discard: bool, now: float) -> Transaction | None:
-    """Make round `number` publish an earlier version's weights. It waits for a fold, unless that has lost an input."""
+def rollback(
+    view: View, name: str, number: int, version: int, discard: bool, now: float, give_up: int | None = None
+) -> Transaction | None:
+    """Make round `number` publish an earlier version's weights.
+
+    It waits for a fold, unless told to `give_up` that version. No ledger shows whether a fold can still end.
+    """
     model = view.model(name)
-    gives_up = number == model.round.number and folding.is_lost(view, model)
-    if gives_up and version == model.version:
+    if give_up not in (None, number - 1) or give_up == version:
+        raise Refused(
+            f"round {number} can give up only version {number - 1}, for the weights of an earlier one", "conflict"
+        )
+    is_current = number == model.round.number
+    gives_up = is_current and model.is_folding and give_up is not None
+    if is_current and version == model.version and folding.is_lost(view, model):
         raise Refused(
             f"the fold of version {version} has lost an input, so no round can repeat its weights; "
             f"roll back to version {version - 1} or an earlier one",
             "conflict",
         )
+    if gives_up and give_up in model.pins:
+        raise Refused(f"version {give_up} is pinned; unpin it if you mean to give it up", "conflict")
     if restored_by(model, number) == version and (model.round.gives_up_fold or not gives_up):
         return None
     if 0 < number <= model.version and number not in model.versions and version == number - 1:
@@ -480,10 +497,11 @@ def rollback(view: View, name: str, number: int, version: int, discard: bool, no
         model.round, open=False, closed_at=now, dropped=frozenset(), restores=version, gives_up_fold=gives_up
     )
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
-    detail += f", and gives up version {model.version}, whose fold has lost an input" if gives_up else ""
+    detail += f", and gives up version {model.version}, unless its fold ends first" if gives_up else ""
     relied_on = (view.unchanged(key_of.version(name, version)), NotWritten(key_of.entry(name, ""), view.revision))
+    pin = (view.unchanged(key_of.pin(name, model.version)),) if gives_up else ()
     action = "discard" if version == model.version else "rollback"
-    return logged(redirect(view, model, changed, *relied_on), now, action, detail)
+    return logged(redirect(view, model, changed, *relied_on, *pin), now, action, detail)
 
 
 def set_drain(view: View, node: str, draining: bool, now: float) -> Transaction | None:

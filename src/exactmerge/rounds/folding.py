@@ -2,7 +2,7 @@
 
 A version may be published with shards that are deferred. Its uploads and its parent then fix its exact weights, and
 any node can make those. The next round records nothing until the fold has ended, so only the newest version has one
-under way. If an input of it is lost, a rollback may go on without it, and its publish then deletes that version.
+under way. An admin may have a rollback go on without it, and its publish then deletes that version.
 """
 
 from collections.abc import Mapping

@@ -376,10 +376,20 @@ class Admin(Erasing, Scores):
             return self._follow(model, self._change("POST", path, api.Closed, hold_s=wait_s), wait, deadline).merging()
 
     def rollback(
-        self, model: str, version: int, *, round: int | None = None, discard_uploads: bool = False, wait: bool = True
+        self,
+        model: str,
+        version: int,
+        *,
+        round: int | None = None,
+        discard_uploads: bool = False,
+        give_up: int | None = None,
+        wait: bool = True,
     ) -> api.Closed:
-        """End the open round by publishing the weights of `version` as the next version."""
-        request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads})
+        """End the open round by publishing the weights of `version` as the next version.
+
+        That waits for the newest version's fold. Name that version as `give_up` to go on without, which deletes it.
+        """
+        request = _request(api.Rollback, {"version": version, "discard_uploads": discard_uploads, "give_up": give_up})
         with self._round(request, model, round, lambda last: self._restores(model, last) == version) as number:
             path = _model(model, "rounds", number, "rollback")
             closed = self._change("POST", path, api.Closed, request)

@@ -34,14 +34,13 @@ def hindrances(view: View, model: Model) -> list[str]:
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
     if model.awaits_fold and (inputs := folding.unreachable_inputs(view, model)):
-        lacks, is_lost = _missing(view, inputs), folding.is_lost(view, model)
-        first = "To" if is_lost else "If their disks are lost, use `exactmerge nodes forget --disk-lost`. Then, to"
         causes.append(
-            f"The fold of version {model.version} is stuck. {lacks}. {first} give that version up, run "
-            f"`exactmerge round rollback {model.name} --to VERSION` with an earlier one that is whole"
+            f"The fold of version {model.version} is stuck, unless the nodes still have its sums. "
+            f"{_missing(view, inputs)}. {_how_to_give_up(model)}"
         )
     elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
-        causes.append(f"The fold of version {model.version} {troubles}")
+        way_out = f". {_how_to_give_up(model)}" if model.awaits_fold and not unreachable else ""
+        causes.append(f"The fold of version {model.version} {troubles}{way_out}")
     if full := sorted(node for node in view.live if view.presence[node].full):
         causes.append(
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
@@ -243,6 +242,13 @@ def trouble_keys(view: View) -> set[str]:
     """Of all rounds and folds under way."""
     folds = (round_key(model.id, model.version) for model in view.models.values() if model.is_folding)
     return {*map(trouble_key, view.models.values()), *folds}
+
+
+def _how_to_give_up(model: Model) -> str:
+    return (
+        f"If it cannot end, `exactmerge round rollback {model.name} --to VERSION --give-up {model.version}` deletes "
+        "that version, and goes on from an earlier one that is whole"
+    )
 
 
 def _troubles(view: View, key: str) -> str:

@@ -158,7 +158,7 @@ class Round(Struct, frozen=True):
     returned: int | None = None  # the last round that is held since the model was put back, or 0; see lineage.forked
     released: int = 0  # the last round whose hold an admin has ended ahead of its merge
     open_ended: bool = False  # A lost history may have gone past `returned`, so every later round is held.
-    gives_up_fold: bool = False  # It is a rollback that does not wait for the fold, since an input of that is lost.
+    gives_up_fold: bool = False  # It is a rollback that does not wait for the fold, by the word of an admin.
 
     @property
     def has_returned(self) -> bool:

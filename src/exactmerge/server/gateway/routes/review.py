@@ -199,7 +199,7 @@ async def rollback(call: Call) -> api.Closed:
     def decide(view: View) -> Transaction | None:
         if query.revision is None and view.model(name).round.restores not in (None, asked.version):
             raise fencing.revision_required()
-        return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall())
+        return admin.rollback(view, name, number, asked.version, asked.discard_uploads, host.wall(), asked.give_up)
 
     await change(call, ROUND, as_expected(name, number, query.expected, decide), asked)
     return (await _closed(call, number, query.wait)).restoring(asked.version)
