@@ -31,13 +31,19 @@ def _or_none(parse: Callable[[str], object]) -> Callable[[str], object]:
     return value
 
 
+def _close_at(text: str) -> int | str:
+    if not (text.isdecimal() or text.lower() == "all"):
+        raise argparse.ArgumentTypeError("give a number of sites, all or none")
+    return int(text) if text.isdecimal() else "all"
+
+
 def _patterns(text: str) -> list[str]:
     return [] if text.lower() == "none" else names(text)
 
 
 POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
     "round_every": (_or_none(duration), "TIME", "close each round this long after it opens, such as 20m, or none"),
-    "close_at": (_or_none(int), "N", "close a round once this many sites have uploaded, or none"),
+    "close_at": (_or_none(_close_at), "N", "close a round once this many sites have uploaded; or all, or none"),
     "sample": (_or_none(int), "N", "ask only so many sites to train each round, in fair turns; or none"),
     "min_sites": (_or_none(int), "N", "the fewest sites behind each change; none (at first) for 3, or all if fewer"),
     "upload_tolerance": (float, "X", "how far a site may round its update, relative to its norm (at first 0)"),

@@ -2,13 +2,13 @@
 
 import argparse
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING
 
 from exactmerge.cli.common import Commands, add_command, add_group, open_admin, show, table
 
 if TYPE_CHECKING:
-    from exactmerge.formats.api import ClusterStatus, Latest, ModelStatus, Policy
+    from exactmerge.formats.api import ClusterStatus, Latest, ModelStatus, Policy, SiteStatus
 
 NODE_COMMANDS = {
     "drain": (
@@ -41,7 +41,8 @@ def policy_text(policy: "Policy") -> str:
     from exactmerge.client.units import time_text
 
     causes = [f"every {time_text(policy.round_every_s)}"] if policy.round_every_s else []
-    causes += [f"once {policy.close_at:,} sites have uploaded"] if policy.close_at else []
+    enough = f"{policy.close_at:,}" if isinstance(policy.close_at, int) else policy.close_at
+    causes += [f"once {enough} sites have uploaded"] if enough else []
     least = f", never with fewer than {policy.min_sites or 3:,} sites" if policy.min_sites != 1 else ""
     least += " (or all, if fewer are enrolled)" if policy.min_sites is None else ""
     held = " Each version waits for approval." if policy.hold else ""
@@ -60,7 +61,9 @@ def _some(sites: Sequence[str]) -> str:
     return ", ".join(sites[:20]) + (", ..." if len(sites) > 20 else "")
 
 
-def model_text(model: "ModelStatus") -> str:
+def model_text(model: "ModelStatus", sites: Sequence["SiteStatus"] = ()) -> str:
+    """`sites` are those that its round waits for, if they have been looked up."""
+    from exactmerge.cli.awaited import absence_lines
     from exactmerge.formats.review import mean_text
 
     if model.version is None:
@@ -80,6 +83,11 @@ def model_text(model: "ModelStatus") -> str:
         lines.append(f"  It drew {model.drawn:,} of the sites.{named}")
     elif model.policy.sample:
         lines.append("  It asks every site to train.")
+    if sites and not model.drawn:
+        lines.append(f"  Yet to upload: {_some([site.name for site in sites])}")
+    lines += absence_lines(model.name, sites)
+    if model.paused_sites:
+        lines.append(f"  Paused sites ({len(model.paused_sites):,}): {_some(model.paused_sites)}")
     if model.policy.ended and not model.ended:
         lines.append("  The programme ends with this round.")
     if model.best is not None:
@@ -136,7 +144,7 @@ def ledger_lines(status: "ClusterStatus") -> list[str]:
     return ["", table(rows), *problems, *filter(None, [status.ledger_warning])]
 
 
-def cluster_text(status: "ClusterStatus") -> str:
+def cluster_text(status: "ClusterStatus", awaited: Mapping[str, Sequence["SiteStatus"]] = {}) -> str:
     from exactmerge.client.units import size_text
 
     lines = [f"This is what {status.answered_by} last knew: {status.problem}", ""] if status.problem else []
@@ -152,7 +160,7 @@ def cluster_text(status: "ClusterStatus") -> str:
         copies += f"{status.blobs_short_of_copies:,} have fewer and {status.blobs_unreachable:,} cannot be reached."
     else:
         copies += "none is missing."
-    models = [model_text(model) for model in status.models]
+    models = [model_text(model, awaited.get(model.name, ())) for model in status.models]
     models += [f"Model {name} and its sites wait for `exactmerge restore`." for name in status.models_to_restore]
     models = models or ["No models yet; `exactmerge model create` makes one."]
     problems = [f"Node {node.name}: {node.problem}." for node in status.nodes if node.problem]
@@ -180,6 +188,7 @@ def site_text(model: str, latest: "Latest") -> str:
 
 
 def _status(args: argparse.Namespace) -> None:
+    from exactmerge.cli.awaited import look_up
     from exactmerge.formats.names import named_in
 
     admin = open_admin(args)
@@ -188,10 +197,10 @@ def _status(args: argparse.Namespace) -> None:
         show(args, latest := admin.latest(name), site_text(name, latest))
     elif args.model:
         model = admin.model_status(args.model)
-        show(args, model, model_text(model))
+        show(args, model, model_text(model, look_up(admin, [] if args.json else [model]).get(model.name, ())))
     else:
         status = admin.status()
-        show(args, status, cluster_text(status))
+        show(args, status, cluster_text(status, look_up(admin, [] if args.json or status.problem else status.models)))
 
 
 def _change_node(args: argparse.Namespace) -> None:

@@ -55,7 +55,7 @@ class Policy(Struct, frozen=True):
     """As it is stored and answered. A client passes over the fields of later releases."""
 
     min_sites: Positive | None = None  # behind each matrix that a round changes; by default 3, or all if fewer
-    close_at: Positive | None = None  # close once this many sites have uploaded
+    close_at: Positive | Literal["all"] | None = None  # close once so many sites have uploaded, or all that it asks
     round_every_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None  # close this long after the round opened
     max_update: Annotated[float, Meta(gt=0, le=1e9)] = 1.0  # times the norm of the base matrix
     max_examples: Positive | None = None  # the most weight that a site may claim

@@ -62,6 +62,8 @@ def short_of_close(model: Model) -> int | None:
     close_at = model.policy.close_at
     if close_at is None:
         return None
+    if close_at == "all":
+        return len(awaited(model))
     if model.drawn is None:
         close_at = min(close_at, model.valid_tokens - absent) if (absent := model.sitting_out) else close_at
         return max(0, close_at - len(model.accepted))
