@@ -37,3 +37,14 @@ The process keeps its CUDA context meanwhile; only `--hours` ends the process. `
 ## Libraries
 
 Sites used `cryptography` for one date, which `ssl` also gives. It is now the extra `server`, so its high bound cannot clash with a clinic's other packages. A node imports it only for TLS, so `simulate` and `demo` need none.
+
+The bounds on transformers and accelerate were simply the newest releases. The code itself refuses a transformers before 5.20, but that is not a true bound. All these runs had accelerate 1.12.0, the oldest that TRL takes:
+
+| transformers | Tests | Result |
+|---|---|---|
+| 5.10.4 | A `Learner`'s | Refused by the code |
+| 5.20.0 | All of `tests/train`, `tests/verify` and `tests/checkpoints` | 1,921 pass and 29 fail: 15 on quantized bases, 4 in two processes, 3 on routers in float32, and 7 on types that it lacks |
+| 5.23.0 | The files with those failures | The 3 on routers and the 7 on types still fail. The routers then compute in 16 bits, so this is no mere refusal |
+| 5.24.0 | Those files, `tests/checkpoints`, and the main files of `tests/train` | All pass |
+
+So the bound is 5.24. The usual tests run only the newest releases, so a later change can make it untrue unseen.
