@@ -57,7 +57,7 @@ does a quantized one, which on a CPU costs 0.9 s a matrix.
 the unquantized sum, and 0.05% if the residual is added to the 4-bit weights. At 1e-4 it is 99% and 0.9%.
 
 **Not measured.** No GPU could be had, in four more tries either, so `tests/train/test_device.py` has run only on a CPU. `journal/code/training_gpu.py` times a version's arrival there, and
-`training_tail_gpu.py` times four ways to apply the tail. Until one has run, the tail stays as three plain operations.
+`training_tail_gpu.py` times four ways to apply the tail. The tail has since been timed there, and [joined with the adapter](host-work.md#the-host-apart-from-the-arithmetic).
 
 **Recomputing activations** is off by default. It costs a second forward pass, and helps only where a batch does not fit. We did not time it.
 
