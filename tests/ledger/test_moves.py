@@ -93,6 +93,24 @@ def test_a_standby_takes_a_lost_members_seat_and_that_stands_by_once_it_is_back(
     await_seats(scene, 0, 1, *range(3, new + 1))
 
 
+def test_a_successor_finds_the_quorum_though_its_settings_lack_the_standby_that_is_in_it(tmp_path):
+    with Scene(tmp_path, count=5) as scene:
+        scene.give_settings(range(3), *range(3))
+        scene.found(3)
+        scene.give_settings([0, 1, 2, 4], 4, settings="replace_after_s = 1\n")
+        path = scene.config_path(4)
+        path.write_text(path.read_text().replace("[members.ledger4]", "[standbys.ledger4]"))
+        scene.start(4)
+        scene.kill(2)
+        await_seats(scene, 0, 1, 4)
+        scene.start(2)
+        eventually(lambda: scene.said(2, "it takes the seat of a member that is lost"))
+        scene.kill(0)
+        scene.give_settings([1, 2, 3], 3, settings=f'reseated = 1\nretired = ["{scene.config(0).seat.peer_url}"]\n')
+        scene.start(3)
+        await_seats(scene, 1, 3, 4)
+
+
 def test_a_standby_does_not_give_one_zone_most_of_the_seats(scene):
     stand_by(scene, 'replace_after_s = 1\nzones = {ledger0 = "x", ledger1 = "y", ledger2 = "z", ledger3 = "x"}\n')
     scene.kill(1)

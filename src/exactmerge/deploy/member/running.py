@@ -71,7 +71,7 @@ class Member:
         return listed.union(*(charter.seats.values() for charter in charters)) - {self._config.seat}
 
     def hear_of(self, charter: Charter) -> None:
-        is_for_it = self._config.seat in charter.hosts.values() and charter.id not in self.retired
+        is_for_it = self._has_a_part_in(charter) and charter.id not in self.retired
         if is_for_it and not (self.invited and charter.precedes(self.invited)):
             self.invited = charter
         self.follow(charter)
@@ -234,8 +234,8 @@ class Member:
         if own.charter and not self.others and not own.vouched and time.monotonic() < self._listens_until_s:
             return own, _wait("it knows of no other member, and listens whether one knows of it"), None, None
 
-        for charter in (each for each in charters.values() if seat in each.standbys.values()):
-            self.hear_of(charter)
+        for charter in (each for each in charters.values() if seat not in each.seats.values()):
+            self.hear_of(charter)  # Its settings may lack most of the present seats.
             decision = _as_standby(charter, self._config, heard)
             if decision.start is Start.WAIT and standby.amended(charter, self._config) is charter:
                 return own, decision, None, None  # It need not write to the ledger each second.
