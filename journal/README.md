@@ -288,6 +288,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A benchmark that stops at ready](ready-benchmark.md)
 - [A benchmark whose rounds move the weights as training does](true-load.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Evening out a national round](evening-out.md)
 - [The whole pilot](whole-pilot.md)
 - [What the fixes of 0.6.0 cost the stand-in](cost-of-the-fixes.md)
 - [What the fixes after 0.7.0 cost](cost-after-0.7.0.md)

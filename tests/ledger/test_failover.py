@@ -83,6 +83,24 @@ async def test_calls_move_to_another_member_and_the_lease_lives(members, role, f
         await client.close()
 
 
+async def test_a_renewal_that_loses_its_race_is_left_to_end_so_that_it_keeps_its_connection(members, monkeypatch):
+    ledger, call, go_on, calls = members.ledger(0, 1, 2), Gateway.call, asyncio.Event(), []
+    lease = await ledger.grant(60)
+
+    async def first_is_late(*arguments):
+        calls.append(asyncio.current_task())
+        if len(calls) == 1:
+            await go_on.wait()
+        return await call(*arguments)
+
+    monkeypatch.setattr(Gateway, "call", first_is_late)
+    assert await ledger.renew(lease)
+    go_on.set()
+    await asyncio.wait(calls)
+    assert not calls[0].cancelled() and calls[0].result()
+    await ledger.close()
+
+
 async def _try(ledger, key):
     with suppress(Unavailable):
         await ledger.commit(put(key))

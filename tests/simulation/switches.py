@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from exactmerge.client.http import attempt
 from exactmerge.client.http.nodes import Nodes
 from exactmerge.flow import admission, capacity, fitness, speculation
+from exactmerge.server.gateway.overload import admission as gateway_admission
 from exactmerge.server.node import membership
 from tests.simulation.cluster import Cluster
 
@@ -59,6 +60,11 @@ def asking_elsewhere() -> None:
 def growth() -> None:
     """The admission window stays as it begins."""
     admission.Window.observe = lambda *_: None
+
+
+def sending_on() -> None:
+    """A node keeps every upload that it has let in."""
+    gateway_admission.to_send_on = lambda *_: []
 
 
 def weighing() -> None:

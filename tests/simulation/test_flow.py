@@ -38,6 +38,21 @@ def test_ninety_slow_senders_at_one_node_take_little_more_than_their_links_need(
     assert max(map(over_the_links, on)) < 1.2 < over_the_links(off)
 
 
+def uploads_to_uneven_nodes(cluster):
+    """Checks are the limit, and one node has a third of the others' speed, which is not slow enough to step aside."""
+    for count, speed in ((3, 0.1), (1, 0.033)):
+        cluster.add_nodes(count, Hardware(cores=1, speed=speed).with_slower_loop(speed))
+    return Federation(cluster, 100, 12, timing.CLINIC, [16], upload_tolerance=0.1).round().acknowledged_s
+
+
+@pytest.mark.long
+def test_a_node_that_has_let_in_more_than_it_can_check_sends_uploads_on():
+    cases = [(None, 0), (None, 1), (switches.sending_on, 0)]
+    runs = [Run(switches.without, (switch, uploads_to_uneven_nodes), seed, 256) for switch, seed in cases]
+    *on, off = simulate_each(runs, PROCESSES)
+    assert max(on) < 10.5 < off
+
+
 def added_s(rounds):
     healthy, struck = rounds
     return struck.turnaround_s - healthy.turnaround_s

@@ -9,7 +9,10 @@ from itertools import product
 import pytest
 
 from exactmerge import Admin
+from exactmerge.client.http.transport import PATIENCE_S
 from exactmerge.flow.memory import MemoryPlan
+from exactmerge.server.gateway.overload.admission import Admission
+from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.merger import deferring, fold_job
 from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.fold_job import FoldJob
@@ -239,6 +242,8 @@ def with_every_holder_of_an_upload_down(cluster):
     for node in holders:
         node.kill()
     free.update(names(cluster))
+    assert wait_until(lambda: "only just gone down" in model.status().waiting_for, DEADLINE_S)
+    assert "stuck" not in model.status().waiting_for
     assert wait_until(lambda: "The fold of version 1 is stuck" in model.status().waiting_for, DEADLINE_S)
     assert all(node.name in model.status().waiting_for for node in holders) and model.is_folding()
     for node in holders:
@@ -355,3 +360,24 @@ def with_dense_sums(cluster, size):
 def test_a_small_cluster_defers_a_dense_sum_only_if_it_needs_no_spill():
     """The sum of the matrix that is cut into three is still stacked."""
     assert (simulate(with_dense_sums, USUAL / 10), simulate(with_dense_sums, 4 * USUAL)) == (DEFERRABLE, 3)
+
+
+def fetching_while_uploads_wait(cluster):
+    """The seconds of a pull, of the fetch ahead after it, and of one while no upload waits."""
+    model = federation(cluster)
+    downloads.TRICKLE_BYTES = 256
+    model.round()
+    model.check_export()
+    seconds = []
+    for Admission.is_behind in (True, False):
+        site, began = model.site(folder=f"behind-{Admission.is_behind}"), time.monotonic()
+        site.pull(rank=0)
+        seconds.append(time.monotonic() - began)
+        assert site.fetch_ahead() > 0
+        seconds.append(time.monotonic() - began)
+    return seconds, cluster.world.errors
+
+
+def test_a_fetch_ahead_only_trickles_while_uploads_wait_and_outlasts_its_patience():
+    (pull_s, behind_s, _, free_s), errors = simulate(fetching_while_uploads_wait)
+    assert max(pull_s, free_s) < 2 and behind_s > PATIENCE_S and errors == []

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.fitness import UNKNOWN, Standing
+from exactmerge.flow.probes import Poll
 from exactmerge.rounds.state.view import View
 from exactmerge.server import host
 from exactmerge.server.gateway.overload import admission
@@ -22,11 +23,11 @@ from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 
 
-def gate_for(nodes="abc"):
-    """With room for one upload, and one core."""
+def gate_for(nodes="abc", memory_bytes=1):
+    """By default with room for one upload, and one core."""
     mirror, meters = SimpleNamespace(view=View(fit=frozenset(nodes))), Meters()
     health = Health("a", mirror, None, None, meters)
-    return admission.Admission(1, mirror, meters, health, host.Threads(1, "check")), health
+    return admission.Admission(memory_bytes, mirror, meters, health, host.Threads(1, "check")), health
 
 
 @pytest.mark.parametrize(("fit", "is_evicted"), [("abc", True), ("ab", False)])
@@ -79,6 +80,59 @@ async def test_the_upload_with_most_left_is_checked_first_and_one_that_is_cut_gi
     go_on.set()
     await asyncio.wait_for(asyncio.gather(*waiting.values()), 30)
     assert checked == ["large", "as large, later", "middle", "small"]
+
+
+async def test_an_upload_keeps_its_place_for_checks_as_it_nears_its_end_and_a_resumed_one_goes_first():
+    gate, go_on, checked, ready = gate_for(memory_bytes=1 << 30)[0], threading.Event(), [], asyncio.Barrier(4)
+
+    async def upload(name, first_left_s, left_s):
+        async with gate.slot(1, 1, is_resumed=name == "resumed"):
+            await gate.compute(first_left_s, bool)
+            await ready.wait()
+            await asyncio.sleep(0)
+            await gate.compute(left_s, partial(checked.append, name))
+
+    lefts = {"short": (5, 5), "long": (9, 1), "resumed": (0, 0)}
+    uploads = [asyncio.create_task(upload(name, *left_s)) for name, left_s in lefts.items()]
+    while ready.n_waiting < len(lefts):
+        await asyncio.sleep(0.01)
+    at_hand = [asyncio.create_task(gate.compute(0, lambda: go_on.wait(30))) for _ in range(2)]
+    await ready.wait()
+    while gate._checking.waiting < len(lefts):
+        await asyncio.sleep(0.01)
+    go_on.set()
+    await asyncio.wait_for(asyncio.gather(*uploads, *at_hand), 30)
+    assert checked == ["resumed", "long", "short"]
+
+
+async def test_only_a_sites_fresh_and_unchecked_upload_is_sent_on_and_only_once(monkeypatch):
+    monkeypatch.setattr(admission, "TICK_S", 0.01)
+    monkeypatch.setattr(admission, "to_send_on", lambda *figures: list(figures[-1]))
+    (gate, health), go_on, has_begun = gate_for(memory_bytes=1 << 30), threading.Event(), asyncio.Event()
+    pacing, at_hand = asyncio.create_task(gate.pace_a_burst()), []
+
+    async def upload(site, is_resumed=False):
+        async with gate.slot(100, 1, site=site, is_resumed=is_resumed):
+            if site == "begun":
+                await gate.compute(1, bool)
+                at_hand.extend(asyncio.create_task(gate.compute(0, lambda: go_on.wait(30))) for _ in range(2))
+                await asyncio.sleep(0)
+                has_begun.set()
+            await gate.compute(1, bool)
+
+    staying = [asyncio.create_task(upload("begun"))]
+    await has_begun.wait()
+    staying += [asyncio.create_task(upload(None)), asyncio.create_task(upload("cut", is_resumed=True))]
+    with pytest.raises(Unavailable) as refusal:
+        await asyncio.wait_for(upload("fresh"), 30)
+    staying.append(asyncio.create_task(upload("fresh")))
+    with pytest.raises(Unavailable):
+        await asyncio.wait_for(upload("later"), 30)
+    while not (gate.is_behind and health.unchecked_bytes == 300):
+        await asyncio.sleep(0.01)
+    go_on.set()
+    await asyncio.wait_for(asyncio.gather(*staying, *at_hand, pacing), 30)
+    assert refusal.value.code == "busy" and not gate.is_behind and not health.unchecked_bytes
 
 
 async def test_the_largest_waiting_upload_is_let_in_first_and_every_way_out_frees_its_place():
@@ -180,3 +234,18 @@ async def test_a_full_queue_turns_uploads_away_at_once(monkeypatch):
 
     outcomes = await asyncio.gather(*(upload() for _ in range(5)), return_exceptions=True)
     assert [outcome and outcome.code for outcome in outcomes] == [None] * 3 + ["busy"] * 2
+
+
+@pytest.mark.parametrize(("sent_bytes", "is_cut_off"), [(0, True), (500e6, False)])
+async def test_a_node_whose_downloads_fill_its_link_is_not_cut_off_by_lost_probes(sent_bytes, is_cut_off):
+    async def hear_nothing(poll, padding):
+        pass
+
+    peers = SimpleNamespace(new_poll=partial(Poll, host.now()), conduct=hear_nothing, is_unheard=lambda _: True)
+    health = Health("a", SimpleNamespace(view=View(fit=frozenset("abc"))), None, peers, meters := Meters())
+    health._is_active = health.is_working = lambda: True
+    for step in range(3):
+        meters.sent.bytes = step * sent_bytes
+        meters.tick()
+        await health.probe()
+    assert health.is_failing() == is_cut_off

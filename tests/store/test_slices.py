@@ -143,7 +143,7 @@ async def test_a_copy_in_the_own_zone_is_read_while_its_node_is_well_and_bytes_f
     blobs, peers = [holders.add("bc") for _ in range(20)], holders.store.peers
     await holders.read()
     await holders.store.reader.read(blobs[0], [0])
-    assert {node for node, _ in holders.asked} == {"c"} and not peers.bytes_between_zones
+    assert {node for node, _ in holders.asked} == {"c"} and not peers.traffic.cross_zone_bytes
     peers.avoid("c")
     await holders.read()
-    assert peers.bytes_between_zones == {("GET", "slices"): sum(map(len, holders.packs.values()))}
+    assert peers.traffic.cross_zone_bytes == {("GET", "slices"): sum(map(len, holders.packs.values()))}

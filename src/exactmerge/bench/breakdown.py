@@ -44,6 +44,8 @@ class Work(Struct, frozen=True):
     written_bytes: int  # likewise
     site_bytes: float  # that a site downloads, on average
     site_cpu_s: float | None  # that a real site spends on that
+    egress_bytes: int = 0  # to all sites, as the nodes count it
+    cross_zone_bytes: int = 0
 
 
 class Breakdown(Struct, frozen=True):
@@ -117,6 +119,8 @@ def _work(record: RoundRecord, reading: Reading, with_ahead: bool) -> Work:
         sum(node.written_bytes for node in nodes),
         fetched / len(record.sites),
         cpu_s / len(record.pulls) if record.pulls else None,
+        sum(node.site_bytes for node in nodes),
+        sum(node.cross_zone_bytes for node in nodes),
     )
 
 
@@ -209,3 +213,5 @@ def lines(one: Breakdown) -> Iterator[tuple[str, str]]:
             cpu = "" if work.site_cpu_s is None else f" with {work.site_cpu_s:.1f} CPU s"
             nodes = f"the nodes take {work.node_cpu_s:.1f} CPU s and write {size_text(work.written_bytes)}"
             yield f"work {name}", f"{nodes}; a site downloads {size_text(work.site_bytes)}{cpu}"
+            egress, crossed = size_text(work.egress_bytes), size_text(work.cross_zone_bytes)
+            yield f"traffic {name}", f"{egress} to sites, {crossed} between zones"

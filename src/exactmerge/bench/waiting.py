@@ -8,7 +8,16 @@ from msgspec.structs import replace
 from exactmerge.bench.records import RoundRecord, SiteRun
 from exactmerge.formats.api import ClusterStatus, Usage
 
-COUNTERS = ("received_bytes", "sent_bytes", "written_bytes", "cpu_s", "idle_s", "stolen_s")
+COUNTERS = (
+    "received_bytes",
+    "sent_bytes",
+    "written_bytes",
+    "site_bytes",
+    "cross_zone_bytes",
+    "cpu_s",
+    "idle_s",
+    "stolen_s",
+)
 STEPS = ("byte", "upload", "sum", "result")
 PHASES = ("uploads", "merge", "downloads")
 
@@ -18,6 +27,8 @@ class NodeFigures(Struct, frozen=True, kw_only=True):
     received_bytes: int
     sent_bytes: int
     written_bytes: int
+    site_bytes: int = 0
+    cross_zone_bytes: int = 0
     cpu_s: float
     idle_s: float  # of its cores together: those that it is held to, or else its machine's
     stolen_s: float

@@ -64,6 +64,7 @@ def _some(sites: Sequence[str]) -> str:
 def model_text(model: "ModelStatus", sites: Sequence["SiteStatus"] = ()) -> str:
     """`sites` are those that its round waits for, if they have been looked up."""
     from exactmerge.cli.awaited import absence_lines
+    from exactmerge.client.units import size_text
     from exactmerge.formats.review import mean_text
 
     if model.version is None:
@@ -114,6 +115,11 @@ def model_text(model: "ModelStatus", sites: Sequence["SiteStatus"] = ()) -> str:
         )
     if newest.unfolded:
         lines.append(f"  The fold of version {newest.version} is under way. Shards left: {newest.unfolded:,}.")
+    for kept in model.versions[-2:]:
+        if kept.site_bytes:
+            crossed = f", and {size_text(kept.cross_zone_bytes)} between zones" if kept.cross_zone_bytes else ""
+            sent = "has so far sent" if kept is newest else "sent"
+            lines.append(f"  Round {kept.version} {sent} {size_text(kept.site_bytes)} to sites{crossed}.")
     if model.excluded:
         lines.append(f"  Excluded: {_some(model.excluded)}")
     if model.metrics:

@@ -75,6 +75,7 @@ class Load(Struct, frozen=True):
     core_flops: float | None = None  # just now
     busy_share: float = 0.0  # of its cores
     has_queue: bool = False  # of uploads
+    unchecked_bytes: int = 0  # of the uploads that it has let in, and has not begun to check
 
 
 def least_loaded(loads: Mapping[str, Load], weight_of: Mapping[str, float], size: int) -> str | None:

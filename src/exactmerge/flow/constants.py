@@ -46,6 +46,8 @@ LEAST_GAIN = 0.3  # of the intake that doubling the window should add; a saturat
 BACK_OFF = 0.75  # The window shrinks to this after a try that gained nothing. Intake below this of its best has room.
 RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
 REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, since each costs a handshake
+FULLER = 1.5  # times its peers' unchecked bytes, from which a node sends uploads on. It hears from only three.
+SENT_ON_A_TICK = 16  # at most. Each costs a handshake at two nodes, and a step of its bytes.
 MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands would leave it time for nothing else.
 
 # Crowds. See journal/overload.md.
@@ -116,6 +118,7 @@ SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as id
 IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
 TRIFLE_BYTES = MIB // 2  # Work that is yet to come holds nothing back if it is less, or small rounds could for good.
 DOWNLOADS_FIRST_S = 2.0  # after a publish, for sites to connect. Until then an idle link is no sign of room.
+TRICKLE_BYTES, TRICKLE_S = 16 << 10, 1.5  # of a fetch ahead while uploads wait. At 2.5 s its site would begin to probe.
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
 
 # Repair

@@ -295,6 +295,8 @@ class VersionStatus(Struct, frozen=True):
     restores: int | None
     rounding_error: float = 0.0  # of the uploads together, relative to the mean update
     unfolded: int = 0  # shards whose fold is under way. Exports and the next merge wait for them.
+    site_bytes: int = 0  # sent to sites while it was the newest. Like the next, it lags by up to five minutes.
+    cross_zone_bytes: int = 0  # of its round's uploads and results
 
 
 class ModelStatus(Struct, frozen=True):
@@ -352,6 +354,8 @@ class Usage(Struct, frozen=True):
     ] = {}  # when it last took in a `byte` of an upload, and ended an `upload`, `sum` or `result`
     time: float | None = None  # by its clock; 0.7.0 does not say
     core_s: dict[str, float] = {}  # how the cores that it may use have spent their time, whatever ran on them
+    site_bytes: int = 0  # of the models' files, among those sent
+    cross_zone_bytes: int = 0  # in its own calls, both ways
 
 
 class NodeStatus(Struct, frozen=True):

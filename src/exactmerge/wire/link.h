@@ -11,6 +11,7 @@
 #define TURN_BYTES (512 << 10)  /* written before the other connections get their turn */
 #define TURN_READS 256          /* by OpenSSL, likewise: two for each record, which need not hold any data */
 #define STAGE_BYTES (128 << 10) /* of TLS records, for each system call */
+#define STAGE_ROOM (STAGE_BYTES + (4 << 10)) /* with their headers */
 
 typedef enum { READ, WRITE, CLOSE } Kind;
 
@@ -73,8 +74,24 @@ static void fail(Link *link, int error) {
     if (!link->error) link->error = link->send_error = error;
 }
 
+/* Each thread keeps a block to read into and a stage. In a large heap, finding one takes longer than filling it. */
+static _Thread_local char *spare_block, *spare_stage;
+
+static void free_spares(void) {
+    free(spare_block), free(spare_stage);
+    spare_block = spare_stage = NULL;
+}
+
+static int begin(Stage *stage) {
+    char *data = spare_stage ? spare_stage : malloc(STAGE_ROOM);
+    spare_stage = NULL;
+    if (data) *stage = (Stage){.data = data, .capacity = STAGE_ROOM};
+    return data != NULL;
+}
+
 static void empty(Stage *stage) {
-    free(stage->data);
+    if (!spare_stage && stage->capacity == STAGE_ROOM) spare_stage = stage->data;
+    else free(stage->data);
     *stage = (Stage){0};
 }
 
@@ -117,7 +134,7 @@ static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
     Stage *in = &link->in;
     if (++link->turn_reads > TURN_READS) room = 0;
     if (!in->data && link->readable) {
-        if ((in->data = malloc(STAGE_BYTES))) in->end = receive(link, in->data, STAGE_BYTES);
+        if (begin(in)) in->end = receive(link, in->data, STAGE_BYTES);
         else fail(link, ENOMEM);
     }
     if ((*size = least(room, in->end - in->start))) memcpy(into, in->data + in->start, *size);
@@ -130,11 +147,11 @@ static int read_records(BIO *bio, char *into, size_t room, size_t *size) {
 static int write_records(BIO *bio, const char *data, size_t size, size_t *taken) {
     Stage *out = &((Link *)BIO_get_data(bio))->out;
     if (out->end + size > 4 * STAGE_BYTES) return 0; /* The other side provokes alerts, and never reads them. */
+    if (!out->data && !begin(out)) return 0;
     if (out->end + size > out->capacity) {
-        size_t capacity = out->end + size + (size < SSL3_RT_MAX_PLAIN_LENGTH ? 0 : STAGE_BYTES);
-        char *grown = realloc(out->data, capacity);
+        char *grown = realloc(out->data, out->end + size);
         if (!grown) return 0;
-        out->data = grown, out->capacity = capacity;
+        out->data = grown, out->capacity = out->end + size;
     }
     memcpy(out->data + out->end, data, size);
     out->end += *taken = size;
@@ -185,13 +202,15 @@ static void finish(Link *link, Task *task, int succeeded, Tasks *done) {
 
 static void serve_read(Link *link, Tasks *done) {
     Task *task = link->read;
-    char *block = link->close ? NULL : malloc(READ_BYTES);
-    if (!block && !link->close) fail(link, ENOMEM);
+    if (!spare_block && !link->close && !(spare_block = malloc(READ_BYTES))) fail(link, ENOMEM);
+    char *block = link->close ? NULL : spare_block;
     for (size_t size = 1; block && size && task->moved < READ_BYTES; task->moved += size)
         size = read_some(link, block + task->moved, READ_BYTES - task->moved);
-    char *shortened = task->moved ? realloc(block, task->moved) : NULL;
-    if (task->moved) task->received = shortened ? shortened : block;
-    else free(block);
+    if (task->moved) { /* The task takes a block that is half full, and a copy of less. */
+        task->received = task->moved < READ_BYTES / 2 ? malloc(task->moved) : NULL;
+        if (task->received) memcpy(task->received, block, task->moved);
+        else task->received = block, spare_block = NULL;
+    }
     if (task->moved || link->ended || link->error || link->close) {
         link->read = NULL;
         finish(link, task, task->moved > 0, done);

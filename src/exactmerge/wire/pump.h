@@ -103,4 +103,5 @@ static void run(Pump *pump) {
         Link *link = pump->first_due, *next;
         for (pump->first_due = NULL; link; link = next) next = link->next_due, serve(pump, link);
     }
+    free_spares();
 }

@@ -27,6 +27,16 @@ class Turnaround(Struct, frozen=True, array_like=True):
     p99_s: float
 
 
+class Traffic(Struct, frozen=True, array_like=True):
+    """A round's bytes that a cloud charges for."""
+
+    site_bytes: int = 0  # sent to sites while its version was the newest
+    cross_zone_bytes: int = 0  # of its uploads and results
+
+    def __add__(self, other: "Traffic") -> "Traffic":
+        return Traffic(self.site_bytes + other.site_bytes, self.cross_zone_bytes + other.cross_zone_bytes)
+
+
 class Point(Struct, frozen=True, array_like=True):
     version: int
     sites: int
@@ -35,6 +45,7 @@ class Point(Struct, frozen=True, array_like=True):
     download_bytes: int
     turnaround: Turnaround | None = None
     rounding_error: float = 0.0
+    traffic: Traffic = Traffic()
 
 
 class Rest:
@@ -97,12 +108,18 @@ def points(view: View, name: str) -> dict[int, Point]:
     return dict(sorted(found.items())[-ROUNDS:])
 
 
-def update(view: View, name: str, measured: Mapping[int, Turnaround]) -> Transaction | None:
-    """A measure of fewer sites never replaces one of more: a node that restarts forgets what it sent."""
+def update(
+    view: View, name: str, measured: Mapping[int, Turnaround], traffic: Mapping[int, Traffic] | None = None
+) -> Transaction | None:
+    """A measure of fewer sites or bytes never replaces one of more: a node that restarts forgets what it sent."""
     known, key = points(view, name), key_of.history(name)
     for number, fresh in measured.items():
         if (point := known.get(number)) and (point.turnaround is None or point.turnaround.sites < fresh.sites):
             known[number] = msgspec.structs.replace(point, turnaround=fresh)
+    for number, sent in (traffic or {}).items():
+        if point := known.get(number):
+            most = map(max, msgspec.structs.astuple(point.traffic), msgspec.structs.astuple(sent))
+            known[number] = msgspec.structs.replace(point, traffic=Traffic(*most))
     value = encode(list(known.values()))
     if not known or (key in view.raw and view.raw[key].value == value):
         return None

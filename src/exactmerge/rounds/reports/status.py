@@ -1,7 +1,7 @@
 """The state of a model or the cluster, as the API reports it."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Literal
 
 from exactmerge.formats.api import ClusterStatus, ModelStatus, NodeStatus, Usage, VersionStatus
@@ -11,6 +11,7 @@ from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import folding, rules, sampling
 from exactmerge.rounds.cluster import placement, retention, shard_assignment
 from exactmerge.rounds.identity import tokens
+from exactmerge.rounds.reports import history
 from exactmerge.rounds.review import obstacles, precedents, returning
 from exactmerge.rounds.review.obstacles import counted
 from exactmerge.rounds.scores import ranking
@@ -20,12 +21,15 @@ from exactmerge.rounds.state.view import Model, View
 OVERDUE_S = 5.0  # after its deadline, by when a round would have been closed
 
 
-def waiting_for(view: View, model: Model, layout: Layout | None, lost: list[str], now: float) -> str:
+def waiting_for(
+    view: View, model: Model, layout: Layout | None, lost: list[str], now: float, just_left: Set[str] = frozenset()
+) -> str:
     """Why the round under way is not published yet, and what may keep that from coming."""
-    return ". ".join([_next_step(view, model, layout, lost, now), *hindrances(view, model)])
+    return ". ".join([_next_step(view, model, layout, lost, now), *hindrances(view, model, just_left)])
 
 
-def hindrances(view: View, model: Model) -> list[str]:
+def hindrances(view: View, model: Model, just_left: Set[str] = frozenset()) -> list[str]:
+    """The nodes that have `just_left` may only have been too busy to keep their leases."""
     causes, least = [], obstacles.min_sites(model)
     if model.round.model_id in view.locked and model.version >= 0:
         causes.append(
@@ -34,10 +38,15 @@ def hindrances(view: View, model: Model) -> list[str]:
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
     if model.awaits_fold and (inputs := folding.unreachable_inputs(view, model)):
-        causes.append(
-            f"The fold of version {model.version} is stuck, unless the nodes still have its sums. "
-            f"{_missing(view, inputs)}. {_how_to_give_up(model)}"
-        )
+        if all(not just_left.isdisjoint(view.upload_copies(blob).holders) for blob in inputs):
+            causes.append(
+                f"The fold of version {model.version} may have to wait for nodes that have only just gone down"
+            )
+        else:
+            causes.append(
+                f"The fold of version {model.version} is stuck, unless the nodes still have its sums. "
+                f"{_missing(view, inputs)}. {_how_to_give_up(model)}"
+            )
     elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
         way_out = f". {_how_to_give_up(model)}" if model.awaits_fold and not unreachable else ""
         causes.append(f"The fold of version {model.version} {troubles}{way_out}")
@@ -301,11 +310,15 @@ def lost_uploads(view: View, model: Model) -> list[str]:
     return [receipt.site for receipt in model.counted if receipt.upload in unreachable]
 
 
-def model_status(view: View, model: Model, layout: Layout | None, now: float) -> ModelStatus:
+def model_status(
+    view: View, model: Model, layout: Layout | None, now: float, just_left: Set[str] = frozenset()
+) -> ModelStatus:
     lost = lost_uploads(view, model)
     with_uploads = retention.rounds_with_uploads(view, model)
+    points = history.points(view, model.name)
 
     def described(number: int, version: Version) -> VersionStatus:
+        traffic = points[number].traffic if number in points else history.Traffic()
         return VersionStatus(
             version=number,
             manifest=version.manifest,
@@ -319,6 +332,8 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
             restores=version.restores,
             rounding_error=version.rounding_error,
             unfolded=folding.left(view, model) if version.unfolded else 0,
+            site_bytes=traffic.site_bytes,
+            cross_zone_bytes=traffic.cross_zone_bytes,
         )
 
     return ModelStatus(
@@ -333,7 +348,8 @@ def model_status(view: View, model: Model, layout: Layout | None, now: float) ->
         matrices=len(layout.matrices) if layout else 0,
         merged=len(layout.matrices) - len(unmerged(view, model, layout)) if layout else 0,
         lost=lost,
-        waiting_for=(layout and lack_of_mergers(view, layout)) or waiting_for(view, model, layout, lost, now),
+        waiting_for=(layout and lack_of_mergers(view, layout))
+        or waiting_for(view, model, layout, lost, now, just_left),
         versions=[described(*item) for item in sorted(model.versions.items())],
         id=model.round.model_id,
         min_sites=obstacles.min_sites(model),

@@ -1,7 +1,7 @@
 """One request, as a handler sees it, and the description of a route."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from enum import Flag, auto
@@ -38,6 +38,7 @@ Wait = Annotated[float, Meta(ge=0)]
 
 WRITE_BYTES = limits.MIB // 2
 SHORT_BYTES = 64 << 10  # Copying them costs less than a further write.
+TINY_BYTES = 16 << 10
 KEPT_BYTES = 8 * limits.MIB  # of an answer that is measured before it is sent; a longer one is made twice
 RECHECK_S = 1.0
 FORWARDED_CHARACTERS = 100
@@ -241,7 +242,20 @@ class Call:
         for offset in range(0, len(view) if self.response else 0, WRITE_BYTES):
             with self._while_admitted():
                 await self.response.write(view[offset : offset + WRITE_BYTES])  # type: ignore[union-attr]
-        self.services.store.meters.sent.bytes += len(view)
+        self._note_sent(len(view))
+
+    async def write_together(self, parts: Sequence[Buffer]) -> None:
+        """As one step. Only tiny parts are copied, since those would each take a packet."""
+        size = sum(map(len, parts))
+        with self._while_admitted():
+            for part in parts if size > TINY_BYTES * len(parts) else [b"".join(parts)]:
+                await self.response.write(part)  # type: ignore[union-attr]
+        self._note_sent(size)
+
+    def _note_sent(self, size: int) -> None:
+        self.services.store.meters.sent.bytes += size
+        if self.site and (model := self.services.view.models.get(self.request.match_info.get("model", ""))):
+            self.services.store.peers.traffic.note_to_site(model.id, model.version, size)
 
     @contextmanager
     def _while_admitted(self) -> Iterator[None]:

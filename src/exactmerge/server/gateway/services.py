@@ -12,7 +12,7 @@ import psutil
 from aiohttp import web
 
 from exactmerge.errors import Unavailable
-from exactmerge.flow.constants import HUNG_FOR_GOOD_S, NODES_TRIED
+from exactmerge.flow.constants import HUNG_FOR_GOOD_S, NODES_TRIED, RETURN_S
 from exactmerge.formats.api import Usage
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
@@ -159,6 +159,10 @@ class Services:
         view = self.view
         return tuple(view.members[node].url for node in view.members if node not in view.live or view.is_degraded(node))
 
+    def just_left(self) -> set[str]:
+        """The nodes that are down, and for so short a time that they may be back in a moment."""
+        return {node for node in self.view.members if self.mirror.just_left([node], RETURN_S)}
+
     def bookings(self) -> int:
         """A refused site is booked at each node that it tries. That matters only to batches, which run out of uploads.
 
@@ -193,4 +197,6 @@ class Services:
             ended_at=dict(meters.ended_at),
             time=host.wall(),
             core_s=_core_times(),
+            site_bytes=self.store.peers.traffic.site_bytes,
+            cross_zone_bytes=self.store.peers.traffic.cross_zone_bytes.total(),
         )

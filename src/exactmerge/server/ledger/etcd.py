@@ -58,6 +58,7 @@ class EtcdLedger:
         self._slots = asyncio.Semaphore(MOST_CALLS)
         self._term = 0
         self._doubts_term = False  # since a failure, which may have come with an election
+        self._late_renewals: set[asyncio.Task[wire.Lease | None]] = set()
         self._asking: asyncio.Task[list[LedgerMember]] | None = None
         self._source: _Member | None = None  # of the last snapshot or excerpt, and of the watch that follows it
         self._read_at = 0  # its revision
@@ -158,7 +159,10 @@ class EtcdLedger:
         return (await self._call("lease/grant", {"TTL": ttl_s}, wire.Lease, lambda _: True)).id
 
     async def renew(self, lease: int) -> int | None:
-        """A lease is too short to wait for a probe, so a slow try is raced by one on the next member."""
+        """A lease is too short to wait for a probe, so a slow try is raced by one on the next member.
+
+        The losers are left to end. On a full link, opening their connections again can take longer than a lease.
+        """
         members = sorted(self._members, key=lambda member: member.failed_s)
         tries: list[asyncio.Task[wire.Lease | None]] = []
         pending: set[asyncio.Task[wire.Lease | None]] = set()
@@ -172,9 +176,17 @@ class EtcdLedger:
                     for renewed in filter(None, [task.result() for task in done]):
                         if tries[0] in pending:
                             members[0].failed_s = time.monotonic()
+                        for loser in pending:
+                            tries.remove(loser)
+                            self._see_out(loser)
                         return renewed.header.revision if renewed.ttl_s > 0 else None
         finally:
             await _cancel(*tries)
+
+    def _see_out(self, renewal: asyncio.Task[wire.Lease | None]) -> None:
+        self._late_renewals.add(renewal)
+        renewal.add_done_callback(self._late_renewals.discard)
+        asyncio.get_running_loop().call_later(CALL_DEADLINE_S, renewal.cancel)
 
     async def compact(self, revision: int) -> None:
         """Each member compacts its own history."""
@@ -189,7 +201,7 @@ class EtcdLedger:
         (self._source or self._member()).failed_s = time.monotonic()
 
     async def close(self) -> None:
-        await _cancel(*filter(None, [self._asking, *(member.probe for member in self._members)]))
+        await _cancel(*filter(None, [self._asking, *self._late_renewals, *(member.probe for member in self._members)]))
         await self._gateway.close()
 
     def _member(self) -> _Member:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactmerge import failpoints
 from exactmerge.errors import ExactMergeError
-from exactmerge.flow.constants import BLIP_S, LOOK_S, NEXT_IN_LINE_S, RETURN_S
+from exactmerge.flow.constants import BLIP_S, DEADLINE_S, LOOK_S, NEXT_IN_LINE_S, RETURN_S
 from exactmerge.flow.speculation import most_repeats
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest
@@ -27,7 +27,9 @@ from exactmerge.server.merger.publishing import PUBLISH_TURN_S
 from exactmerge.server.merger.scheduler import groups
 from exactmerge.server.merger.tools import Tools
 
-FOLD_DEADLINE_S = 30.0  # the longest that a fold waits for the sites' downloads to end
+# A fold waits for the sites' downloads to end: so long at most, and for a node's share of them at a modest rate.
+# Beside them it would take their cores, and keep even a lease's renewal waiting for the interpreter.
+FOLD_DEADLINE_S, SENT_BYTES_PER_S = 30.0, 250e6
 FOLD_QUIET_S = 30.0  # for which a node has recorded none, after which an idle one repeats some. No round waits yet.
 
 
@@ -46,7 +48,9 @@ class Folder:
         self._store, self._mirror, self._node = tools.store, tools.store.mirror, tools.store.node
         self._assigner = Assigner(self._name, version.layout, self._node)
         self._jobs: dict[FoldJob, asyncio.Task[None]] = {}
-        self._due_at = host.now() + FOLD_DEADLINE_S
+        published, nodes = self._model.versions[self._model.version], max(1, len(self._mirror.view.fit))
+        sending_s = published.download_bytes * published.sites / nodes / SENT_BYTES_PER_S
+        self._due_at = host.now() + min(DEADLINE_S, FOLD_DEADLINE_S + sending_s)
         self._moved_at: dict[str, tuple[int, float]] = {}  # by node: how many shards it has left, and since when
 
     @property

@@ -234,6 +234,7 @@ async def _tend_models(tools: Tools, services: Services) -> None:
                     task.cancel()
                 del versions[name]
                 services.timings.forget(name)
+                store.peers.traffic.by_round.pop(generation.model_id, None)
                 catalog.updates.forget(lambda blob: blob not in view.blobs)  # noqa: B023
             for name, model in view.models.items():
                 if name not in versions and model.version >= 0:

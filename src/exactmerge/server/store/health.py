@@ -40,6 +40,7 @@ class Health:
     def __init__(self, node: str, mirror: Mirror, disk: Disk, peers: Peers, meters: Meters) -> None:
         self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
         self.has_queue = False  # of uploads
+        self.unchecked_bytes = 0  # of those that were let in
         self.in_line: Callable[[], int] = int  # for a place in that queue
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
@@ -186,11 +187,16 @@ class Health:
         disk = Channel(written.rate.per_s, written.rate.peak, written.delays.median_s(host.now()))
         backlog_bytes = self._disk.awaited_bytes + self.merge_backlog()
         core_flops = self._capacity.core_flops and min(self._capacity.core_flops, self._retiming.core_flops)
-        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s, self._keeps_uploads_waiting())
+        has_queue = self._keeps_uploads_waiting()
+        return Load(link, disk, backlog_bytes, core_flops, self._busy.per_s, has_queue, self.unchecked_bytes)
+
+    def peers_loads(self) -> list[Load]:
+        """Of those that this node last asked, and that take uploads."""
+        loads = self._probes.poll.loads if self._probes.poll else {}
+        return [load for node, load in loads.items() if node in self._mirror.view.fit]
 
     def knows_a_peer_without_a_queue(self) -> bool:
-        loads = self._probes.poll.loads if self._probes.poll else {}
-        return any(node in self._mirror.view.fit and not load.has_queue for node, load in loads.items())
+        return any(not load.has_queue for load in self.peers_loads())
 
     async def probe(self) -> None:
         await self._poll()
@@ -207,7 +213,9 @@ class Health:
             return
         self._probes.begin(poll := self._peers.new_poll(others))
         await self._peers.conduct(poll, PROBE_BYTES)
-        self._probes.end(host.now(), self._peers.is_unheard(poll))
+        sent = self._meters.sent.rate  # A crowd's downloads can fill the node's own queue, which then drops its probes.
+        is_link_free = background.has_room(sent.per_s, sent.peak, has_queue=False)
+        self._probes.end(host.now(), is_link_free and self._peers.is_unheard(poll))
 
     def watch_cores(self, each_core_s: float) -> None:
         """Once a tick, from beside the node's loop. When a node is throttled, that takes seconds for each turn."""

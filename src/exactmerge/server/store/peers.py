@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -38,6 +38,7 @@ from exactmerge.server import host
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.lanes import Lane, Unreachable
+from exactmerge.server.store.traffic import TrafficMeter
 from exactmerge.server.store.transfers import StepKind, Steps, Transfer
 
 T = TypeVar("T")
@@ -62,8 +63,7 @@ class Peers:
     def __init__(self, node: str, mirror: Mirror, secret: str, connector: aiohttp.BaseConnector) -> None:
         self._node, self._mirror = node, mirror
         self._roster = Roster()
-        # Of the bodies in this node's calls to other zones, both ways, by method and route. A cloud charges for these.
-        self.bytes_between_zones = Counter[tuple[str, str]]()
+        self.traffic = TrafficMeter()
         self._steps: Steps = {kind: deque(maxlen=SAMPLES) for kind in get_args(StepKind)}
         self._twins, self._retries = twin_allowance(), Allowance(RETRY_BURST, RETRY_SHARE, RETRIES_PER_S)
         self._retrying = asyncio.Lock()
@@ -107,7 +107,7 @@ class Peers:
                         size = response.content.total_bytes + int(
                             response.request_info.headers.get("Content-Length", 0)
                         )
-                        self.bytes_between_zones[method, path.partition("?")[0].partition("/")[0]] += size
+                        self.traffic.note_cross_zone(method, path, size)
         except (aiohttp.ClientError, OSError) as error:
             if path != WITNESS_PATH:
                 self.avoid(node)

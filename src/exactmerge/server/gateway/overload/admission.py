@@ -4,12 +4,22 @@ import asyncio
 import socket
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
+from dataclasses import dataclass
 from typing import TypeVar
 
 from exactmerge import limits
 from exactmerge.errors import Unavailable
-from exactmerge.flow.admission import IntakeMeter, Reading, Stream, Window, redirect_after_s, self_paced
-from exactmerge.flow.constants import LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
+from exactmerge.flow.admission import (
+    IntakeMeter,
+    Reading,
+    Stream,
+    Unchecked,
+    Window,
+    redirect_after_s,
+    self_paced,
+    to_send_on,
+)
+from exactmerge.flow.constants import LATELY_S, LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, Signal
 from exactmerge.server.host import Threads
@@ -19,6 +29,21 @@ from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 
 T = TypeVar("T")
+
+RESUMED_S = 3600.0  # A resumed upload goes first. It has lost time already, and its start hides its link's speed.
+
+
+@dataclass(eq=False)
+class _Admitted:
+    """An upload in the window."""
+
+    site: Hashable
+    size: int
+    eviction: asyncio.Timeout
+    may_move: bool  # to another node, until it `has_begun` to be checked
+    link_s: float  # the most that its link has seemed to need
+    waits: Unchecked | None = None
+    has_begun: bool = False
 
 
 class Admission:
@@ -32,6 +57,9 @@ class Admission:
         self._began, self._expected = Signal(), dict[Hashable, float]()
         self.moved = Signal()  # when an upload ends
         self._streams: dict[Stream, int] = {}  # with their buffers' bytes
+        self._admitted: dict[object, _Admitted] = {}  # by their tasks
+        self._sent_on = set[Hashable]()  # sites, in this burst. One that comes back has nowhere else to go.
+        self._behind_until, self._begun_bytes = 0.0, 0  # The bytes are of the uploads that checks have begun on.
         health.evict, health.hang_up = self._evict, self._hang_up
 
     def has_enough_waiting(self, further_on: int = 0) -> bool:
@@ -40,13 +68,23 @@ class Admission:
             del self._expected[oldest]  # Its request has ended on the way.
         return 2 * (self._budget.waiting + len(self._expected) + further_on) >= MOST_QUEUED
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether uploads have lately waited for a place or a core."""
+        return host.now() < self._behind_until
+
     def expect(self, site: Hashable) -> None:
         """Counts an upload that is on its way to `slot`. Thousands can pass the shedder in one turn of the loop."""
         self._expected.setdefault(site, host.now() + LONGEST_TURN_WAIT_S)
 
     @asynccontextmanager
     async def slot(
-        self, size: int, buffer_bytes: int, sender: asyncio.BaseTransport | None = None, site: Hashable = None
+        self,
+        size: int,
+        buffer_bytes: int,
+        sender: asyncio.BaseTransport | None = None,
+        site: Hashable = None,
+        is_resumed: bool = False,
     ) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
         self._expected.pop(site, None)
@@ -61,6 +99,10 @@ class Admission:
                 await self._wait(stack, size, buffer_bytes)
                 self._intake.hold(host.now(), buffer_bytes)
                 stack.callback(lambda: self._intake.hold(host.now(), -buffer_bytes))
+                may_move, link_s = bool(site) and site not in self._sent_on, RESUMED_S * is_resumed
+                task = asyncio.current_task()
+                self._admitted[task] = _Admitted(site, size, eviction, may_move and not is_resumed, link_s)
+                stack.callback(self._admitted.pop, task)
                 yield
         except TimeoutError:
             if eviction.expired():
@@ -80,10 +122,17 @@ class Admission:
         """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
 
         The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
+        It keeps that place to its end. Otherwise all would end together, and the sums could begin only then.
         """
         self._intake.count_checks(1)
+        if upload := self._admitted.get(asyncio.current_task()):
+            left_s = upload.link_s = max(upload.link_s, left_s)
+            upload.waits = Unchecked(upload.size, host.now(), left_s)
         try:
             async with self._checking.claim(1, None, priority=int(1e6 * left_s)):
+                if upload and not upload.has_begun:
+                    upload.has_begun = True
+                    self._begun_bytes += upload.size
                 return await self._checkers.run(work)
         finally:
             self._intake.count_checks(-1)
@@ -106,6 +155,15 @@ class Admission:
             for eviction in [eviction for eviction in self._under_way if not eviction.expired()]:
                 eviction.reschedule(0)
 
+    def _send_some_on(self, bytes_per_s: float) -> None:
+        health, unchecked = self._health, [each for each in self._admitted.values() if not each.has_begun]
+        health.unchecked_bytes = sum(each.size for each in unchecked)
+        waiting = {each: each.waits for each in unchecked if each.waits and each.may_move}
+        for upload in to_send_on(host.now(), health.unchecked_bytes, bytes_per_s, health.peers_loads(), waiting):
+            if not upload.eviction.expired():
+                self._sent_on.add(upload.site)
+                upload.eviction.reschedule(0)
+
     def _hang_up(self) -> None:
         """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
         for connection in filter(None, list(self._under_way.values())):
@@ -118,19 +176,23 @@ class Admission:
     async def pace_a_burst(self) -> None:
         """From the next upload until none is left."""
         await self._began.until(lambda: self._under_way, None)
-        health = self._health
+        health, began_at = self._health, host.now()
         self._intake.begin_tick(self._reading())
         while self._under_way:
             await asyncio.sleep(TICK_S)
             health.has_queue = self._budget.waiting > 0
             sample = self._intake.end_tick(self._reading(), health.has_queue, health.queueing_s)
+            if sample.has_queue or sample.waits_for_cores:
+                self._behind_until = host.now() + LATELY_S
             if health.is_degraded():
                 self._evict()
                 continue
             self._window.observe(sample, health.weight)
             slow = self_paced(self._streams, self._meters.received.rate)
             self._budget.resize(self._window.size_beside(slow, STEP_BYTES))
+            self._send_some_on(self._begun_bytes / (host.now() - began_at))
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
+        self._sent_on, self._behind_until, self._begun_bytes, health.unchecked_bytes = set(), 0.0, 0, 0
         self._window.settle(health.weight)
         self._budget.resize(self._window.size)

@@ -1,7 +1,7 @@
 """The dashboard: a static page with no data in it, the figures that it asks for, and the keeping of their history."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from functools import cache, partial
 from importlib.resources import files
 from itertools import chain
@@ -44,6 +44,8 @@ REFUSALS, LATE_SITES = 200, 20
 MEASURE_EVERY_S = 5.0
 RANKING_S = 3.0  # After 5 s the page calls its node silent.
 
+TrafficByModel = dict[str, dict[int, history.Traffic]]
+
 routes = Routes()
 
 
@@ -61,6 +63,8 @@ class RoundFigures(Struct, frozen=True):
     error: float
     download_bytes: int
     rounding_error: float  # of the uploads together, relative to the mean update
+    site_bytes: int  # sent to sites while its version was the newest
+    cross_zone_bytes: int
     fetched_by: int  # of its sites, so far
     turnaround_p50_s: float | None  # from the start of the last upload until those sites had been sent the version
     turnaround_p99_s: float | None
@@ -133,6 +137,8 @@ def round_figures(view: View, name: str) -> list[RoundFigures]:
                 point.error,
                 point.download_bytes,
                 point.rounding_error,
+                point.traffic.site_bytes,
+                point.traffic.cross_zone_bytes,
                 *measured,
             )
         )
@@ -146,8 +152,10 @@ def _roster(view: View, model: Model) -> str:
     return f"{len(keys)}/{max(map(view.revision_of, keys), default=0)}"
 
 
-def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now: float) -> Overview:
-    described, refused = status.model_status(view, model, layout, now), refusals.newest(model)
+def overview_of(
+    view: View, model: Model, layout: Layout, query: TableQuery, now: float, just_left: Set[str] = frozenset()
+) -> Overview:
+    described, refused = status.model_status(view, model, layout, now, just_left), refusals.newest(model)
     current = sheet.under_way(model, described.lost, query)
     metrics = sheet.in_order(chain(current.summary.means, *(item.means for item in described.metrics)))
     obstacles = tuple(replace(obstacle, matrices=()) for obstacle in described.obstacles)
@@ -156,7 +164,7 @@ def overview_of(view: View, model: Model, layout: Layout, query: TableQuery, now
         time=now,
         revision=shown_revision(view, view.revision),
         model=replace(described, lost=[], excluded=(), drawn_awaited=(), late=late, obstacles=obstacles),
-        hindrances=status.hindrances(view, model),
+        hindrances=status.hindrances(view, model, just_left),
         metrics=metrics,
         losses=list(filter(sheet.is_loss, metrics)),
         current=current,
@@ -187,7 +195,7 @@ async def overview(call: Call) -> web.Response:
     await services.mirror.check(lambda view: view.model(call.path("model")))
     layout = await services.catalog.layout(call.model)
     ranking = await services.standings.if_readable(call.model, RANKING_S)
-    work = partial(overview_of, layout=layout, query=query, now=host.wall())
+    work = partial(overview_of, layout=layout, query=query, now=host.wall(), just_left=services.just_left())
     return _json(await services.reporter.read_model(call.model, lambda view, still: work(view, still.ranked(ranking))))
 
 
@@ -212,6 +220,21 @@ async def peer_timings(call: Call) -> history.Steps:
     return call.services.timings.steps(call.path("model"), call.number("round"))
 
 
+@routes.add("GET", "/peer/traffic", Access.PEER)
+async def peer_traffic(call: Call) -> TrafficByModel:
+    """This node's bytes to sites and between zones, by a model's id and round."""
+    return call.services.store.peers.traffic.by_round
+
+
+async def _gather_traffic(services: Services) -> TrafficByModel:
+    peers, total = services.store.peers, TrafficByModel()
+    for report in (*(await peers.ask_all("GET", "traffic", TrafficByModel)).values(), peers.traffic.by_round):
+        for model_id, rounds in report.items():
+            known = total.setdefault(model_id, {})
+            known.update({number: known.get(number, history.Traffic()) + sent for number, sent in rounds.items()})
+    return total
+
+
 async def _measure(services: Services, model: Model, number: int) -> history.Turnaround | None:
     version, receipts = model.versions[number], await services.catalog.receipts(model, number)
     reports = await services.store.peers.ask_all("GET", f"timings/{model.name}/{number}", history.Steps)
@@ -219,20 +242,21 @@ async def _measure(services: Services, model: Model, number: int) -> history.Tur
     return history.turnaround(steps, version, (receipt.site for receipt in receipts.counted))
 
 
-def _update(model: Model, measured: dict[int, history.Turnaround], view: View) -> Transaction | None:
-    """Nothing, if the model was deleted while the nodes were being asked."""
-    return history.update(view, model.name, measured) if view.models.get(model.name) is model else None
-
-
-async def _measure_unfinished(services: Services, view: View, model: Model) -> None:
+async def _measure_unfinished(services: Services, view: View, model: Model, traffic: TrafficByModel) -> None:
     measured = {}
     for number, point in history.points(view, model.name).items():
         unfinished = (point.turnaround.sites if point.turnaround else 0) < point.sites
         recent = number in model.versions and number > model.version - timings.ROUNDS
         if unfinished and recent and (took := await _measure(services, model, number)):
             measured[number] = took
-    if _update(model, measured, services.view):
-        await services.mirror.transact(partial(_update, model, measured))
+
+    def update(view: View) -> Transaction | None:
+        """Nothing, if the model was deleted while the nodes were being asked."""
+        is_there = view.models.get(model.name) is model
+        return history.update(view, model.name, measured, traffic.get(model.id)) if is_there else None
+
+    if update(services.view):
+        await services.mirror.transact(update)
 
 
 async def keep_history(services: Services) -> None:
@@ -244,6 +268,8 @@ async def keep_history(services: Services) -> None:
         if services.problem() or placement.rank_of(view, "history", services.store.node):
             continue
         rests = {name: rest for name, rest in rests.items() if name in view.models}
+        traffic = None
         for model in [model for model in view.models.values() if model.version > 0]:
             if rests.setdefault(model.name, history.Rest()).is_over(host.now(), model.round.model_id, model.version):
-                await _measure_unfinished(services, view, model)
+                traffic = await _gather_traffic(services) if traffic is None else traffic
+                await _measure_unfinished(services, view, model, traffic)

@@ -1,8 +1,9 @@
 """Telling sites of new versions, and serving their files."""
 
+import asyncio
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Annotated
 
 from aiohttp import web
@@ -10,6 +11,7 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Refused, Unavailable, quote
+from exactmerge.flow.constants import TRICKLE_BYTES, TRICKLE_S
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Manifest, Origin, Receipts
@@ -27,7 +29,7 @@ from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.gateway import access_log
 from exactmerge.server.gateway.access import check_site_token
-from exactmerge.server.gateway.call import BYTES, MODEL, Access, BadRange, Call, Number, Routes, Wait
+from exactmerge.server.gateway.call import BYTES, MODEL, WRITE_BYTES, Access, BadRange, Call, Number, Routes, Wait
 from exactmerge.server.gateway.overload.fair_share import CROWD
 from exactmerge.server.gateway.overload.polling import Poll
 from exactmerge.server.gateway.renewing import renew
@@ -41,7 +43,6 @@ BYPASS_CACHE = 418  # the status on which that cache asks again, for the whole a
 # `private`, so that no cache hands weights to a caller whose token it has not had checked.
 IMMUTABLE = "private, max-age=31536000, immutable"
 RESEND_AFTER_S = 4.0
-SMALL_PIECE_BYTES = 128 << 10
 LARGE_PIECE_BYTES = 4 * limits.MIB
 
 routes = Routes()
@@ -184,26 +185,42 @@ def _tags(header: str) -> set[str]:
     return {tag.strip() for tag in header.split(",")}
 
 
-async def _send_pieces(
-    call: Call, file: PieceFile, start: int, end: int, begin: Callable[[], Awaitable[object]]
-) -> None:
-    """Small pieces that are at hand share a write, which costs more than copying them does."""
-    (addresses, offsets, cache), gathered = file, bytearray()
+async def _send_ahead(call: Call, parts: Sequence[Buffer]) -> None:
+    """While uploads wait, only a trickle. A refusal would cost a handshake at each try, and stop nothing under way."""
+    for left in (memoryview(part) for part in parts):
+        while left:
+            is_trickle = call.services.admission.is_behind
+            step = TRICKLE_BYTES if is_trickle else WRITE_BYTES
+            await call.write(left[:step])
+            left = left[step:]
+            if is_trickle:
+                await asyncio.sleep(TRICKLE_S)
 
-    async def send(data: Buffer) -> None:
-        if data:
+
+async def _send_pieces(
+    call: Call, file: PieceFile, start: int, end: int, begin: Callable[[], Awaitable[object]], is_ahead: bool
+) -> None:
+    """Small pieces that are at hand share a step."""
+    (addresses, offsets, cache), gathered, gathered_bytes = file, list[Buffer](), 0
+
+    async def send(*parts: Buffer) -> None:
+        if size := sum(map(len, parts)):
             await begin()  # Only now, so that a first piece that cannot be read is an error with a cause.
-            call.services.store.meters.for_sites.bytes += len(data)
-            await call.write(data)
+            call.services.store.meters.for_sites.bytes += size
+            if is_ahead and (call.services.admission.is_behind or not parts[1:]):
+                await _send_ahead(call, parts)
+            else:
+                await (call.write_together(parts) if parts[1:] else call.write(parts[0]))
 
     for number in range(bisect_right(offsets, start) - 1, bisect_left(offsets, end)):
         part = slice(max(0, start - offsets[number]), end - offsets[number])
-        at_hand = cache.peek(addresses[number]) if addresses[number].size <= SMALL_PIECE_BYTES else None
+        at_hand = cache.peek(addresses[number]) if addresses[number].size <= WRITE_BYTES else None
         if at_hand is not None:
-            gathered += at_hand[part]
-        if at_hand is None or len(gathered) >= 2 * SMALL_PIECE_BYTES:
-            await send(gathered)
-            gathered = bytearray()
+            gathered.append(wanted := at_hand[part])
+            gathered_bytes += len(wanted)
+        if at_hand is None or gathered_bytes >= WRITE_BYTES:
+            await send(*gathered)
+            gathered, gathered_bytes = [], 0
         if at_hand is None:
             async with cache.hold(addresses[number]) as data:
                 wanted = data[part]
@@ -211,7 +228,7 @@ async def _send_pieces(
                 copied = min(len(wanted), PAUSE_BYTES) if len(data) > LARGE_PIECE_BYTES else 0
                 await send(wanted[: len(wanted) - copied])
                 await send(bytes(wanted[len(wanted) - copied :]))
-    await send(gathered)
+    await send(*gathered)
 
 
 def _is_too_long_for_cache(headers: Mapping[str, str], size: int) -> bool:
@@ -253,7 +270,7 @@ async def _send(
         await call.write(file[start:end])
         return response
     if call.request.method != "HEAD":
-        await _send_pieces(call, file, start, end, begin)
+        await _send_pieces(call, file, start, end, begin, is_ahead=bool(call.site) and not is_timed)
     if call.site and end == size and call.request.method != "HEAD" and is_timed:
         call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
     return await begin()

@@ -43,6 +43,8 @@ MODEL_GAUGES = {
     "merge_seconds": "From close to publish, for the newest version.",
     "merge_error": "The newest version's largest error, relative to the update.",
     "download_bytes": "The size of the newest version's head and patch.",
+    "round_site_bytes": "What sites were sent in the last whole round: while the version before the newest was out.",
+    "round_cross_zone_bytes": "What that round's uploads and results sent between zones.",
     "turnaround_p99_seconds": "The latest measured turnaround.",
 }
 
@@ -92,10 +94,11 @@ def _of_node(services: Services, cluster: ClusterStatus) -> Iterator[Metric]:
     yield CounterMetricFamily("exactmerge_cpu_seconds", "This node's processor time.", usage.cpu_s)
     yield CounterMetricFamily("exactmerge_received_bytes", "Bodies from sites and peers.", usage.received_bytes)
     yield CounterMetricFamily("exactmerge_sent_bytes", "Bodies to sites and peers.", usage.sent_bytes)
+    yield CounterMetricFamily("exactmerge_site_bytes", "Of those, the models' files to sites.", usage.site_bytes)
     yield CounterMetricFamily("exactmerge_written_bytes", "Bytes synced to this node's disk.", usage.written_bytes)
     help = "Bodies in this node's calls to nodes of other zones, both ways. The sum over all nodes counts each once."
     crossed = CounterMetricFamily("exactmerge_cross_zone_bytes", help, labels=["method", "route"])
-    for labels, size in sorted(services.store.peers.bytes_between_zones.items()):
+    for labels, size in sorted(services.store.peers.traffic.cross_zone_bytes.items()):
         crossed.add_metric(labels, size)
     yield crossed
 
@@ -138,6 +141,8 @@ def _of_model(view: View, model: Model, now: float) -> dict[str, float]:
         "uploads_lost": len(status.lost_uploads(view, model)),
         "matrices_merged": len(model.results),
     }
+    for point in figures[-2:-1]:
+        values |= {"round_site_bytes": point.site_bytes, "round_cross_zone_bytes": point.cross_zone_bytes}
     for point in figures:
         values |= {"merge_seconds": point.merge_s, "merge_error": point.error, "download_bytes": point.download_bytes}
         if point.turnaround_p99_s is not None:

@@ -59,8 +59,8 @@ async def prepare_status(services: Services, name: str) -> Callable[[View], api.
     with suppress(Unavailable, TimeoutError):  # The status is wanted most when blobs cannot be read.
         async with asyncio.timeout(ASK_S):
             layout = await services.catalog.layout(model)
-    ranking, now = await services.standings.if_readable(model), host.wall()
-    return lambda view: status.model_status(view, same_model(view, name, model_id).ranked(ranking), layout, now)
+    ranking, now, left = await services.standings.if_readable(model), host.wall(), services.just_left()
+    return lambda view: status.model_status(view, same_model(view, name, model_id).ranked(ranking), layout, now, left)
 
 
 async def status_of(services: Services, name: str) -> api.ModelStatus:

@@ -90,7 +90,7 @@ async def put_upload(call: Call) -> Receipt:
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller),
+        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, offset > 0),
         aclosing(_resumed(call, blob, offset)) as chunks,
     ):
         try:

@@ -74,11 +74,13 @@ export function showVersions({ model, overview }) {
       count(item.sites),
       item.rounding_error ? percent(item.rounding_error) : "exact",
       size(item.download_bytes),
+      size(item.site_bytes),
+      size(item.cross_zone_bytes),
       version < model.version ? back : "",
     ];
   };
   const versions = [...model.versions, ...(model.held ? [model.held] : [])].reverse();
-  table("versions", ["Version", "Published", "Sites", "Rounding", "Download", ""], versions.map(row), [2, 3, 4, 5]);
+  table("versions", ["Version", "Published", "Sites", "Rounding", "Download", "To sites", "Between zones", ""], versions.map(row), [2, 3, 4, 5, 6, 7]);
 
   const series = (label, field) => ({
     label,
