@@ -30,6 +30,7 @@ from exactmerge.codec.deferring import allowed_lag, baseline_of, defer_tile
 from exactmerge.codec.finishing import finish_tile, fold_tile
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
+from exactmerge.codec.patch import apply_patch
 from exactmerge.codec.residual import decode_residual
 from exactmerge.codec.spill import decode_basis, decode_spill, encode_basis
 from exactmerge.codec.upload import Parsed, code_record, decode_to_merge
@@ -110,10 +111,13 @@ class Matrix:
         tile.spill = self.timed("site: decode", decode_spill, coded or b"", len(tile.rows), basis)
         inputs = tile.original, tile.residual, tile.grid, move, head, self.dtype, tile.number
         done = (
-            self.timed("fold", fold_tile, *inputs)
+            self.timed("fold", fold_tile, *inputs, map, tile.spill)
             if tile.is_deferred
             else self.timed("clock: dense work", finish_tile, *inputs)
         )
+        if "patch" in done.pieces:
+            patched = self.timed("site: apply the patch", apply_patch, tile.grid, done.pieces["patch"], tile.number)
+            assert np.array_equal(patched.cells, done.grid.cells)
         tile.shared = Shared(tile.original, tile.grid if tile.is_deferred else done.grid)
         tile.residual, tile.grid = done.pieces.get("residual", b""), done.grid
         tile.baseline = done.baseline or baseline_of(tile.original, tile.residual, tile.grid, *inputs[4:])

@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 
 from exactmerge.arithmetic.grid import Steps, place
-from exactmerge.codec import _entropy
+from exactmerge.codec import _entropy, guided
+from exactmerge.codec.patch import apply_patch, encode_patch, is_guided
+from tests.codec.test_guided import rounds
 
 SOURCE = Path(__file__).parents[2] / "src/exactmerge/codec/_entropy.c"
 BUILDS = {
@@ -20,10 +22,16 @@ SHAPE, MATRIX = (301, 333), 9
 
 
 @pytest.mark.parametrize("build", BUILDS)
-def test_every_build_writes_and_reads_the_same_moves(build, tmp_path):
+def test_every_build_writes_and_reads_the_same_moves(build, tmp_path, monkeypatch):
     include, made = f"-I{sysconfig.get_path('include')}", tmp_path / "_entropy.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-O1", "-fwrapv", include, BUILDS[build], SOURCE, "-o", made], check=True)
     other = importlib.util.module_from_spec(importlib.util.spec_from_file_location("_entropy", made))
+    for old, new, spill in rounds(SHAPE, 3 * 2.0**-8):
+        data = encode_patch(old, new, MATRIX, spill)
+        with monkeypatch.context() as built:
+            built.setattr(guided, "_entropy", other)
+            assert is_guided(data) and encode_patch(old, new, MATRIX, spill) == data
+            assert np.array_equal(apply_patch(old, data, MATRIX).cells, new.cells)
     random, steps = np.random.default_rng(0), Steps(1.0, *(np.zeros(side, np.int8) for side in SHAPE))
     for before, moved in [
         (0, 1e-4),

@@ -1,6 +1,7 @@
 """Changes that the launcher can make to a node as it starts. All but the last four are planted bugs."""
 
 import asyncio
+import math
 import secrets
 import time
 from contextlib import aclosing
@@ -8,6 +9,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from exactmerge.codec import patch
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.speculation import Pace
@@ -227,6 +229,12 @@ def one_merger() -> None:
 def fold_small_matrices() -> None:
     """Each shard is deferred if its starts then keep promise 6."""
     deferring.is_large = deferring.dense_spills_pay = lambda *_: True
+
+
+def guide_small_patches() -> None:
+    """And each patch of a fold is guided by the spill, if there is one, however long that makes it."""
+    fold_small_matrices()
+    patch.GUIDED_SHARE = math.inf
 
 
 def every_upload_in_a_batch() -> None:

@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from exactmerge import Admin, Site
-from tests.client.federation import contents, distance, weights, with_adapter
+from exactmerge.client.admin.audit import audit
+from tests.client.federation import Federation, contents, distance, weights, with_adapter
+from tests.client.roles import auditor
 from tests.drivers.folded import Folded
 from tests.faults.cluster import Cluster
 from tests.upgrade.earlier import train
@@ -62,3 +64,26 @@ def test_a_site_of_an_earlier_release_is_told_to_upgrade_by_a_version_with_a_spi
         for commit in (UNSHARDED, LAST, UNFOLDED):
             refused = run_as(built(commit), cluster.urls[0], model.tokens["a"], "pull", "--out", tmp_path / "old")
             assert refused.returncode and "upgrade exactmerge" in refused.stderr
+
+
+def test_after_long_rounds_patches_are_guided_and_a_site_of_the_last_release_is_told_to_upgrade(cluster, tmp_path):
+    """The larger matrix is cut, so its tiles find the guide's basis in another shard."""
+    federation = Federation(cluster, tmp_path, width=1536, max_rank=8, tile_weights=768 * 1536)
+    sites, old = [federation.site(name) for name in "abc"], tmp_path / "old"
+
+    def pulled_by_the_last_release():
+        return run_as(built(FOLDED), cluster.url, federation.tokens["a"], "pull", "--rank", "8", "--out", old)
+
+    for _ in range(3):
+        assert pulled_by_the_last_release().returncode == 0
+        held = contents(old / "base")
+        for site in sites:
+            site.push(federation.train(site.pull(rank=8), 7e-3), examples=10, assume_start=True)
+        federation.close()
+    manifest = sites[0].fetch().published.manifest
+    assert [result.has_guide for result in manifest.shards if result.deferred] == [True] * 4
+    start, new = sites[0].pull(rank=8), federation.site(folder="new").pull(rank=8)
+    assert contents(start.base) == contents(new.base) and start.downloaded_bytes < new.downloaded_bytes / 10
+    assert audit(auditor(federation.admin), federation.model).verdict == "passed"
+    refused = pulled_by_the_last_release()
+    assert refused.returncode and "upgrade exactmerge" in refused.stderr and contents(old / "base") == held

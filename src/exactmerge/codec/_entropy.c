@@ -4,6 +4,7 @@
 
 #include "native/factor.h"
 #include "native/grid.h"
+#include "native/guided.h"
 #include "native/traces.h"
 
 #define MOST_ENTRIES ((Py_ssize_t)1 << 30) /* Counts are 32 bits wide. */
@@ -103,6 +104,46 @@ static PyObject *py_age(PyObject *module, PyObject *args) {
     PyBuffer_Release(&old);
     PyBuffer_Release(&new);
     return fits ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *py_guess_counts(PyObject *module, PyObject *args) {
+    Py_buffer old, sums, by_row, by_column, guesses, contexts;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*y*y*y*w*w*", &old, &sums, &by_row, &by_column, &guesses, &contexts)) return NULL;
+    const Py_ssize_t rows = by_row.len / 4, columns = by_column.len / 4;
+    Model shape;
+    const bool fits = set_shape(&shape, &by_row, rows, 1, 4) && set_shape(&shape, &by_column, 1, columns, 4) &&
+                      set_shape(&shape, &sums, rows, columns, 4) && set_shape(&shape, &guesses, rows, columns, 4) &&
+                      set_shape(&shape, &contexts, rows, columns, 1) && set_cells(&moves, &old, &old, rows * columns, 0);
+    PyThreadState *thread = PyEval_SaveThread();
+    for (Py_ssize_t row = 0; fits && row < rows; row++)
+        for (Py_ssize_t column = 0; column < columns; column += BLOCK) {
+            const Py_ssize_t at = row * columns + column;
+            guess_counts(moves.old, at, MIN(BLOCK, columns - column), (float *)sums.buf + at, ((float *)by_row.buf)[row],
+                         (float *)by_column.buf + column, (int32_t *)guesses.buf + at, (uint8_t *)contexts.buf + at);
+        }
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&old), PyBuffer_Release(&sums), PyBuffer_Release(&by_row), PyBuffer_Release(&by_column);
+    PyBuffer_Release(&guesses), PyBuffer_Release(&contexts);
+    return fits ? Py_NewRef(Py_None) : NULL;
+}
+
+static PyObject *py_take_counts(PyObject *module, PyObject *args) {
+    Py_buffer old, new, counts, positions;
+    Moves moves;
+    if (!PyArg_ParseTuple(args, "y*w*y*w*", &old, &new, &counts, &positions)) return NULL;
+    const Py_ssize_t entries = counts.len / 4;
+    Model shape;
+    const bool fits = set_shape(&shape, &counts, 1, entries, 4) && set_shape(&shape, &positions, 1, entries, 4) &&
+                      set_cells(&moves, &old, &new, entries, 0);
+    size_t moved = 0;
+    PyThreadState *thread = PyEval_SaveThread();
+    for (Py_ssize_t first = 0; fits && first < entries; first += BLOCK)
+        moved += take_counts(moves.old, moves.new, first, MIN(BLOCK, entries - first), (int32_t *)counts.buf + first,
+                             (uint32_t *)positions.buf + moved);
+    PyEval_RestoreThread(thread);
+    PyBuffer_Release(&old), PyBuffer_Release(&new), PyBuffer_Release(&counts), PyBuffer_Release(&positions);
+    return fits ? PyLong_FromSize_t(moved) : NULL;
 }
 
 static bool holds_positions(const Py_buffer *positions, Py_ssize_t entries) {
@@ -316,6 +357,8 @@ static PyMethodDef methods[] = {
     {"encode_moves", py_encode_moves, METH_VARARGS, NULL},
     {"decode_moves", py_decode_moves, METH_VARARGS, NULL},
     {"age", py_age, METH_VARARGS, NULL},
+    {"guess_counts", py_guess_counts, METH_VARARGS, NULL},
+    {"take_counts", py_take_counts, METH_VARARGS, NULL},
     {"write_trace", py_write_trace, METH_VARARGS, NULL},
     {"follow_trace", py_follow_trace, METH_VARARGS, NULL},
     {"encode_integers", py_encode_integers, METH_VARARGS, NULL},

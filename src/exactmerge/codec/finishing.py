@@ -16,7 +16,7 @@ from exactmerge.arithmetic.panels import add_product
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.starts import beside, for_later
 from exactmerge.arithmetic.strips import STRIP_ENTRIES, strips
-from exactmerge.arithmetic.types import Array, Float64Matrix, Head, raw_bytes
+from exactmerge.arithmetic.types import Array, Float64Matrix, Head, Spill, raw_bytes
 from exactmerge.codec.deferring import baseline_of
 from exactmerge.codec.patch import encode_grid, encode_patch, hash_of_counts, plain_grid
 from exactmerge.codec.residual import Packing, open_residual
@@ -87,6 +87,7 @@ def fold_tile(
     dtype: np.dtype[Any],
     dither: int,
     spread: Spread = map,
+    spill: Spill | None = None,
 ) -> Finished:
     """For a tile whose head and starts are published, so it cannot fail. If no grid suits, it has only a residual."""
     if not len(residual) and move.is_zero:
@@ -94,7 +95,7 @@ def fold_tile(
     squares = _for_a_margin(move, original, dtype)
     moved = _moved(residual, move, original.shape, last, spread)
     grid = for_later(original, moved, head, last, dtype, dither, spread, squares)
-    finished = _coded(original, moved, Shared(original, grid), last, dither, spread)
+    finished = _coded(original, moved, Shared(original, grid), last, dither, spread, spill)
     baseline = baseline_of(original, finished.pieces["residual"], grid, head, dtype, dither, spread)
     return finished._replace(baseline=baseline)
 
@@ -169,7 +170,13 @@ def _with_head(residual: Packing, head: Head) -> Packing:
 
 
 def _coded(
-    original: Array, residual: Packing, shared: Shared, last: Grid | None, dither: int, spread: Spread
+    original: Array,
+    residual: Packing,
+    shared: Shared,
+    last: Grid | None,
+    dither: int,
+    spread: Spread,
+    guide: Spill | None = None,
 ) -> Finished:
     base, grid = shared
     pieces: dict[Kind, Buffer] = {"residual": residual.stored()}
@@ -179,7 +186,7 @@ def _coded(
         return Finished(pieces)
     jobs: list[Callable[[], Any]] = [partial(encode_grid, grid, dither), partial(digest, *plain_grid(grid))]
     if last and grid.steps is last.steps:
-        jobs.append(partial(encode_patch, last, grid, dither))
+        jobs.append(partial(encode_patch, last, grid, dither, guide))
     # Wide cells mostly move, and two coders of so many moves would not fit in `work_bytes`.
     pieces["grid"], grid_hash, *patch = (spread if grid.cells.itemsize == 1 else map)(operator.call, jobs)
     if patch:

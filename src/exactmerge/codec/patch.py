@@ -9,8 +9,8 @@ from typing import NamedTuple
 import numpy as np
 
 from exactmerge.arithmetic.grid import CELLS, FRESH, SCALES, Grid, Steps
-from exactmerge.arithmetic.types import Array, Empty, raw_bytes
-from exactmerge.codec import _entropy
+from exactmerge.arithmetic.types import Array, Empty, Spill, raw_bytes
+from exactmerge.codec import _entropy, guided
 from exactmerge.codec.framing import split_header
 from exactmerge.codec.integers import decode_integers, encode_integers
 from exactmerge.errors import Damaged
@@ -21,6 +21,9 @@ _PATCH = struct.Struct("<BB?I")  # The version, a cell's bytes, centred, the byt
 _WHOLE = struct.Struct("<BQI")  # The version, the bits of the step's size, the bytes of the scales. Then a patch.
 _PLAIN = struct.Struct("<BB?5xQ")  # The version, a cell's bytes, centred, the bits of the step's size.
 PLAIN_HEADER_BYTES = _PLAIN.size
+GUIDED_VERSION = 4
+_GUIDED = struct.Struct("<BB?")  # The version, a cell's bytes, centred.
+GUIDED_SHARE = 0.9  # of a plain patch's bytes, up to which a guided one is worth its slower decoding
 TRACE_VERSION = 3
 _TRACE = struct.Struct("<BB?II")  # The version, a cell's bytes, centred, the number of moves, the body's CRC-32.
 _LONG_GAP = 255  # and all above it, which have a list of their own
@@ -40,11 +43,17 @@ class _Trace(NamedTuple):
     body: memoryview
 
 
-def encode_patch(old: Grid, new: Grid, matrix: int) -> bytes:
-    """`new` must be what `share` made of `old`, on the same steps."""
+def encode_patch(old: Grid, new: Grid, matrix: int, guide: Spill | None = None) -> bytes:
+    """`new` must be what `share` made of `old`, on the same steps. A `guide` is used if it shortens the patch."""
     if new.cells is old.cells:
         return _PATCH.pack(VERSION, new.cells.itemsize, new.centred, 0)
-    return _encode(old.cells, new, matrix)
+    plain = _encode(old.cells, new, matrix)
+    moves = guided.encode_moves(old, new, guide, GUIDED_SHARE * len(plain)) if guide else None
+    return _GUIDED.pack(GUIDED_VERSION, new.cells.itemsize, new.centred) + moves if moves else plain
+
+
+def is_guided(patch: Buffer) -> bool:
+    return bytes(patch[:1]) == bytes([GUIDED_VERSION])
 
 
 def apply_patch(old: Grid, patch: Buffer, matrix: int) -> Grid:
@@ -54,7 +63,13 @@ def apply_patch(old: Grid, patch: Buffer, matrix: int) -> Grid:
 
 def follow_patch(old: Grid, patch: Buffer, matrix: int, empty: Empty = np.empty) -> Patched:
     """`empty` gives the new cells their memory. That may be the old cells' own, if their dtype is the same."""
-    return _decode(patch, old.steps, old.cells, matrix, empty)
+    if not is_guided(patch):
+        return _decode(patch, old.steps, old.cells, matrix, empty)
+    (width, centred), moves = split_header(patch, _GUIDED, GUIDED_VERSION, "patch")
+    if width not in _WIDTHS:
+        raise Damaged("The patch is damaged. Fetch it again.")
+    grid = Grid(old.steps, empty(old.cells.shape, _WIDTHS[width]), bool(centred))
+    return Patched(grid, guided.decode_moves(moves, old, grid.cells))
 
 
 def encode_trace(patched: Patched) -> bytes:

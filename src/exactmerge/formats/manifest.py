@@ -8,7 +8,7 @@ one, which describes the same weights with no spill. See journal/fold.md.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection
 from functools import cached_property
 from typing import ClassVar, Literal
 
@@ -70,6 +70,7 @@ class Result(Struct, frozen=True):
     head_hash: str = ""  # of the heads' plain form; empty if a release before 0.9.0 made them
     deferred: bool = False  # Its residual is left to the fold, and its grid is that of its parent's residual.
     counts_hash: str = ""  # of the grid's plain form with no history; empty if a release before 0.10.0 made it
+    has_guide: bool = False  # Its patch has a guided item, which a release before 0.10.0 cannot read.
 
     def piece(self, kind: Kind) -> Piece:
         piece: Piece = getattr(self, kind)
@@ -133,7 +134,8 @@ class Manifest(Document, frozen=True, dict=True):
     # In format 1 every base is dense, and its patch is of a kind that is no longer read. A model whose layout is of
     # format 1 stays at format 2, in which each shard is one matrix and residuals are served raw.
     # Only a manifest that defers a shard has format 4. So a client that would leave out a spill refuses just those.
-    NEWEST: ClassVar[int] = 4
+    # Likewise, only one that names a guided patch has format 5.
+    NEWEST: ClassVar[int] = 5
     model: str
     version: int
     origin: str  # digest of the Origin's bytes
@@ -146,7 +148,9 @@ class Manifest(Document, frozen=True, dict=True):
     fold_of: str | None = None  # if this is the exact manifest that a fold has made, the digest of the published one
 
     @classmethod
-    def format_for(cls, layout: Layout, shards: Iterable[Result]) -> int:
+    def format_for(cls, layout: Layout, shards: Collection[Result]) -> int:
+        if any(result.has_guide for result in shards):
+            return 5
         return 4 if any(result.counts_on_a_fold for result in shards) else 3 if layout.is_sharded else 2
 
     @cached_property

@@ -9,7 +9,9 @@ from typing import NamedTuple, Self
 
 from exactmerge import failpoints
 from exactmerge.arithmetic.sums.accumulate import Accumulator
-from exactmerge.arithmetic.types import Head
+from exactmerge.arithmetic.types import Head, Spill
+from exactmerge.codec.shard import spill_bases_in, spills_in
+from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LONGEST_PAUSE_S
 from exactmerge.flow.memory import Urgency, few_components, finishing_bytes, record_bytes
 from exactmerge.formats.layout import Layout
@@ -131,13 +133,14 @@ class FoldJob:
             borrowed = await catalog.stored(model, number, shard.number, BORROWED, at_hand.pieces, is_exact=False)
             holder = self._layout.head_shard(shard.matrices.start).number
             heads = await tools.heads.of_shard(catalog, model, number, holder)
+            spills = await self._spills(shard)
             own = totals.pop(shard.number, None) or tools.kept_sums.get(key, self._version.sums_label)
             tools.kept_sums.drop(key)
             if not own:
                 return
             failpoints.reach("before_folding")
             published = self._version.manifest.shards[shard.number]
-            work = partial(results.fold, earlier, own, heads, published, borrowed, tools.summers.spread)
+            work = partial(results.fold, earlier, own, heads, published, borrowed, spills, tools.summers.spread)
             made = await tools.summers.run(name, work, self._priority)
             original = earlier.original
             del work, own, earlier, at_hand
@@ -147,6 +150,18 @@ class FoldJob:
             tools.baselines.keep(key, label, made.baselines, size)
             await persist(partial(self._record, shard.number, made), "recording a fold", self._note)
         self.shards.discard(shard.number)
+
+    async def _spills(self, shard: Shard) -> list[Spill | None]:
+        """Those of its tiles. They only shorten the patches, so a fold does not wait for them."""
+        holder, basis = self._layout.head_shard(shard.matrices.start), None
+        read = partial(self._catalog.piece, self._model, self._number, kind="spill")
+        try:
+            data = await read(shard.number)
+            if len(data) and not shard.heads:
+                (basis,) = await self._store.disk.run(partial(spill_bases_in, await read(holder.number), holder))
+            return await self._store.disk.run(partial(spills_in, data, shard, basis))
+        except Unavailable:
+            return [None] * len(shard.tiles)
 
     async def _record(self, shard: int, made: PackedResult) -> None:
         async with self._tools.fold_writes.claim(made.header.total_size, None, party=self._name):

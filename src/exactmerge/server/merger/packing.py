@@ -13,6 +13,7 @@ from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.types import Array, Head, raw_bytes
 from exactmerge.codec.head import encode_head
 from exactmerge.codec.head_patch import encode_head_patch
+from exactmerge.codec.patch import is_guided
 from exactmerge.codec.residual import unpack_residual
 from exactmerge.codec.shard import plain_heads
 from exactmerge.formats import bundle
@@ -110,6 +111,7 @@ def pack(
         error=max((tile.error for tile in tiles), default=0.0),
         grid_hash=bundle.joint_hash([tile.grid_hash for tile in tiles]),
         counts_hash=bundle.joint_hash([tile.counts_hash for tile in tiles]),
+        has_guide=any(map(is_guided, items("patch"))),
         measured_from="pull" if merged else None,
         against=against,
     )
@@ -137,6 +139,7 @@ def pack_deferred(
         grid_hash=exact.grid_hash,
         counts_hash=exact.counts_hash,
         patch=exact.patch if has_new_grid else EMPTY,
+        has_guide=exact.has_guide and has_new_grid,
         update_norm=math.hypot(*(norm for norm, _ in figures)),
         error=max((error for _, error in figures), default=0.0),
         measured_from="pull",
@@ -151,7 +154,7 @@ def pack_fold(
 ) -> PackedResult:
     """The shard's row of the exact manifest. Its heads stay in the pack of the `published` result."""
     made = pack([], tiles, parent, further=borrowed)
-    own = ("blob", "residual", "packed_bytes", "grid", "grid_hash", "counts_hash", "patch")
+    own = ("blob", "residual", "packed_bytes", "grid", "grid_hash", "counts_hash", "patch", "has_guide")
     result = replace(published, deferred=False, spill=EMPTY, **{name: getattr(made.result, name) for name in own})
     return PackedResult(replace(result, update=_update(result, parent.base)), made.header, made.parts, made.grids)
 

@@ -14,7 +14,7 @@ from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.signs import signed
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.arithmetic.sums.means import Mean
-from exactmerge.arithmetic.types import FLOATS, Array, Head
+from exactmerge.arithmetic.types import FLOATS, Array, Head, Spill
 from exactmerge.codec.finishing import Finished, finish_matrix, finish_tile, fold_tile
 from exactmerge.codec.shard import bases_in, grid_of, heads_in, spill_bases_in
 from exactmerge.formats import bundle
@@ -146,16 +146,18 @@ def fold(
     heads: Sequence[Head],
     published: Result,
     borrowed: Sequence[Buffer],
+    spills: Sequence[Spill | None],
     spread: Spread = map,
 ) -> PackedResult:
-    """Of a deferred shard, whose matrices were published with these `heads`. It uses up the sums."""
+    """Of a deferred shard, whose matrices were published with these `heads` and `spills`. It uses up the sums."""
     tiles, baselines = [], []
-    for source, total, head, shape in zip(sources(earlier), totals, heads, earlier.shard.shapes, strict=True):
+    by_tile = zip(sources(earlier), totals, heads, spills, earlier.shard.shapes, strict=True)
+    for source, total, head, spill, shape in by_tile:
         tile, dtype = source.tile, FLOATS[shape.start_dtype]
         total.drop_head()
         mean, rows = total.mean(tile.rows, spread), Head(head.b[tile.slice], head.a)
         stored = source.original, source.residual, source.own_grid()
-        finished = fold_tile(*stored, mean.move(head), rows, dtype, tile.number, spread)
+        finished = fold_tile(*stored, mean.move(head), rows, dtype, tile.number, spread, spill)
         tiles.append(_coded(source, finished, True, mean))
         baselines += [finished.baseline] if finished.baseline else []
     made = pack_fold(tiles, earlier.parent, published, borrowed)

@@ -49,7 +49,7 @@ def _is_fold_of(exact: Version, published: Version) -> bool:
     def fixed(result: Result, is_deferred: bool) -> Result:
         result = replace(result, spill=EMPTY, update=(), deferred=False)
         made = replace(result, blob="", residual=EMPTY, packed_bytes=0, grid=EMPTY, patch=EMPTY)
-        return replace(made, grid_hash="", counts_hash="") if is_deferred else result
+        return replace(made, grid_hash="", counts_hash="", has_guide=False) if is_deferred else result
 
     def papers(manifest: Manifest) -> Manifest:
         rows = zip(manifest.shards, published.manifest.shards, strict=False)
