@@ -1,11 +1,11 @@
-"""Three ways to renew the grid, on recorded rounds. python -m journal.code.grid.renewing FOLDER MODEL.safetensors [AGE]
+"""Ways to renew the grid, on recorded rounds. python -m journal.code.grid.renewing FOLDER MODEL.safetensors [AGE]
 
 FOLDER has `1.pkl` and so on, each with the round's `sites` (a list of dicts of `Factors`) and the `head` that followed,
 by (layer, kind) of pythia. The residual begins as noise with an RMS of AGE. Figures are MB a round for Llama 8B:
 patches are scaled by their weights, and factors by their rows plus columns. The first two rounds are left out.
 
 - "at once" is the release before folds, and "every fold" is 0.9.0.
-- "margin" is the product.
+- "margin and guide" is the product. A guide is scaled as part of its patch, which overstates it.
 - "every N folds" keeps the grid for N rounds, and spills all the moves since. Its starts are not checked.
 """
 
@@ -30,17 +30,20 @@ from exactmerge.arithmetic.starts import for_later
 from exactmerge.arithmetic.sums.grams import Thin
 from exactmerge.arithmetic.types import BFLOAT16, raw_bytes
 from exactmerge.codec.deferring import baseline_of
-from exactmerge.codec.patch import encode_patch
+from exactmerge.codec.patch import GUIDED_SHARE, encode_patch
 from exactmerge.codec.residual import decode_residual
 from exactmerge.codec.spill import encode_basis, encode_spill
 
 WEIGHTS, LINES = 6.98e9, 2.62e6
 NAMES = {"qkv": "attention.query_key_value", "o": "attention.dense", "up": "mlp.dense_h_to_4h"}
 NAMES["down"] = "mlp.dense_4h_to_h"
+GUIDING = "exactmerge.codec.patch.GUIDED_SHARE"
 WAYS = {
-    "at once": {"AIM_FOR_LAG": 1, "WIDEST_MARGIN": 0},
-    "every fold": {"AIM_FOR_LAG": 0.825, "WIDEST_MARGIN": 0},
-    "margin": {"AIM_FOR_LAG": grid.AIM_FOR_LAG},
+    "at once": (1, 0, 0),
+    "every fold": (0.825, 0, 0),
+    "guide": (0.825, 0, GUIDED_SHARE),
+    "margin": (grid.AIM_FOR_LAG, grid.WIDEST_MARGIN, 0),
+    "margin and guide": (grid.AIM_FOR_LAG, grid.WIDEST_MARGIN, GUIDED_SHARE),
 }
 
 
@@ -99,9 +102,9 @@ def main(folder, model, age=3e-4, ways=WAYS, periods=(2, 4)):
     del rounds[2 + (len(rounds) - 2) // 4 * 4 :]
     originals = {key: tensors[f"gpt_neox.layers.{key[0]}.{NAMES[key[1]]}.weight"] for key in rounds[0]["head"]}
     weights, lines = (sum(map(size, (one.shape for one in originals.values()))) for size in (np.prod, sum))
-    for way, constants in ways.items():
+    for way, (aim, widest, share) in ways.items():
         figures = defaultdict(list)
-        with patch.multiple(grid, **constants):
+        with patch.multiple(grid, AIM_FOR_LAG=aim, WIDEST_MARGIN=widest), patch(GUIDING, share):
             for key, original in originals.items():
                 own = original.float().numpy().astype(BFLOAT16), rounds, key, way, float(age)
                 for name, rows in replay(*own, periods * (way == "every fold")).items():
