@@ -44,7 +44,8 @@ def one_round(work, head, number, tolerance, clock):
         records.append(Parsed(clock("code", code_record, factors, head, tolerance, cover, name)[0], 0, head))
     total, weights = Accumulator(head, number, tiles=tiles), iter(work.examples.tolist())
     for run in in_runs(records, layout):
-        clock("measure", measure, [(one, head) for one in clock("decode to judge", decode_to_judge, run, layout)])
+        decoded = clock("decode to judge", decode_to_judge, run, layout)
+        clock("measure", measure, [(one, head, tolerance) for one in decoded])
         clock("stack", total.add_all, [(one, next(weights)) for one in clock("decode", decode_to_merge, run, layout)])
     total.close(int(work.examples.sum()))
     head = clock("head", total.next_head, typical_step(BASE_RMS, 1, BFLOAT16))

@@ -56,6 +56,7 @@ class Admission:
         self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
         self._began, self._expected = Signal(), dict[Hashable, float]()
         self.moved = Signal()  # when an upload ends
+        self.ended = Signal()  # when a burst does
         self._streams: dict[Stream, int] = {}  # with their buffers' bytes
         self._admitted: dict[object, _Admitted] = {}  # by their tasks
         self._sent_on = set[Hashable]()  # sites, in this burst. One that comes back has nowhere else to go.
@@ -194,5 +195,6 @@ class Admission:
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
         self._sent_on, self._behind_until, self._begun_bytes, health.unchecked_bytes = set(), 0.0, 0, 0
+        self.ended.fire()
         self._window.settle(health.weight)
         self._budget.resize(self._window.size)

@@ -1,6 +1,5 @@
 """Telling sites of new versions, and serving their files."""
 
-import asyncio
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -194,7 +193,7 @@ async def _send_ahead(call: Call, parts: Sequence[Buffer]) -> None:
             await call.write(left[:step])
             left = left[step:]
             if is_trickle:
-                await asyncio.sleep(TRICKLE_S)
+                await call.services.admission.ended.wait(TRICKLE_S)
 
 
 async def _send_pieces(
@@ -240,7 +239,7 @@ def _is_too_long_for_cache(headers: Mapping[str, str], size: int) -> bool:
 
 
 async def _send(
-    call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False, is_timed: bool = True
+    call: Call, tag: str, file: PieceFile | memoryview, may_change: bool = False, is_exact: bool = False
 ) -> web.StreamResponse:
     """A file that is either one document or pieces end to end. What a site fetches ahead is no part of its wait."""
     headers, etag = call.request.headers, f'"{tag}"'
@@ -270,8 +269,8 @@ async def _send(
         await call.write(file[start:end])
         return response
     if call.request.method != "HEAD":
-        await _send_pieces(call, file, start, end, begin, is_ahead=bool(call.site) and not is_timed)
-    if call.site and end == size and call.request.method != "HEAD" and is_timed:
+        await _send_pieces(call, file, start, end, begin, is_ahead=bool(call.site) and is_exact)
+    if call.site and end == size and call.request.method != "HEAD" and not (is_exact or "-" in call.path("file")):
         call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
     return await begin()
 
@@ -357,4 +356,4 @@ async def version_file(call: Call) -> web.StreamResponse:
     if call.admin and file not in ("manifest", "fold", "receipts"):
         await access_log.release_version(call, model, number)
     may_change = file == "fold" and is_exact and asked.id != manifest  # A recovery may repeat the fold.
-    return await _send(call, f"{manifest}-{file}", pieces, may_change, is_timed=not (is_exact or "-" in file))
+    return await _send(call, f"{manifest}-{file}", pieces, may_change, is_exact)
