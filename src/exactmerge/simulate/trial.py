@@ -8,6 +8,7 @@ from collections.abc import Callable, Hashable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import asdict
 from tqdm import tqdm
 
@@ -61,7 +62,7 @@ def run(
                 comparison.pooled()
             comparison.alone([sites[site] for site in alone])
     rows = [SiteRow(it.name, it.rank, it.records, len(it.held_out), len(it.rounds), taken[it.number]) for it in sites]
-    options = asdict(plan) | {"metrics": list(chosen)}
+    options = {name: None if it is UNSET else it for name, it in asdict(plan).items()} | {"metrics": list(chosen)}
     return Results(options, plan.rounds, rows, comparison.scores, dict(comparison.seconds))
 
 
