@@ -204,3 +204,7 @@ The fold took 30 s in the round before, on a free disk.
 - **Not run:** the release's long national round, the pilot with 24 sites, the whole pilot, which needs 115 GB of disk, and the whole national model, of which a real site needs 51 GB of memory.
 
 The pilot was later [run whole](whole-pilot.md), with its node's folder in memory. It took 90 s, so the slice's 67 s do not stand for it.
+
+## After the nodes' work was evened out
+
+One question is left for 16 servers: what do [the changes to the uploads and downloads](evening-out.md) and [the checks in workers](checks-in-workers.md) gain together in ten layers, beside 0.9.0 on the same machines?
