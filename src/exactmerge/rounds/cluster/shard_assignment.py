@@ -18,7 +18,9 @@ from exactmerge.formats.shards import Shard
 from exactmerge.rounds.cluster.placement import rendezvous_order
 from exactmerge.rounds.state.view import View
 
-HEAD_COST = 256  # for each row and column of its matrix, in weights of a tile that cost as much
+# For each row and column of its matrix, in weights of a tile that cost as much. Most of it is for reading and decoding
+# the records, which the tiles beside it share. See journal/evening-out.md.
+HEAD_COST = 1456
 
 
 class Work(NamedTuple):
