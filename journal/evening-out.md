@@ -94,7 +94,7 @@ No node lost its lease on this cluster, before or after, so these follow from th
 [Refusing such requests](where-the-time-goes.md#what-is-open) had gained nothing. A refusal stops no answer that is under way, and each return costs a handshake.
 While uploads wait for a place or a core, a fetch ahead now gets 16 KiB every 1.5 s. That is enough to keep its client from probing or giving up.
 
-AHEAD
+On one machine, 400 uploads to a node of one core took 14.2 s. While every site fetched 32 MB ahead they took 19.0 s, and 14.9 s with the trickle.
 
 ## What a long round sends
 
