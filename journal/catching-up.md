@@ -4,7 +4,7 @@
 
 A site that had missed rounds fetched every patch, or the whole grid once a patch had expired. Under `--sample` that is every site in every turn, so a twelfth of the sites still took 85% of the egress.
 The goal was that 8 missed rounds cost at most 3 rounds' bytes and 12 at most 4, also past the kept versions, and with nothing kept that retention has removed.
-[The manual](../docs/patches.md#catching-up) has today's figures. The goal is met for long rounds, and missed for short ones.
+[The manual](../docs/patches.md#catching-up) has today's figures. The step meets the goal for long rounds of synthetic sites, and misses it for short ones. We had too few long rounds of real training to tell.
 
 ## The floor
 
@@ -66,7 +66,7 @@ We had overlooked that at first. A site that has caught up therefore holds count
 | A syndrome in every round | 0.14 bits more in each round, and about ten times the CPU | |
 | Drop the history from the format | 4% more for every patch, and 45% less for a whole grid | The best. But earlier clients could not decode the patches |
 
-The history saved 15 to 30% of a patch while counts flickered across their edges. With the margin it saves 4%, so it should go with the next format that earlier clients refuse.
+The history saved 15 to 30% of a patch while counts flickered across their edges. With the margin it saves 4%, so it should go once no client that needs it has to be served.
 Until then a site that takes turns never fetches it. Any other site waits for the syndrome only, and pays for both. So it keeps to the patches while those are kept and cost less than the whole grid.
 In a model's first rounds the counts are cheap by themselves, and such a site takes the whole grid.
 
