@@ -72,3 +72,11 @@ def test_ctrl_c_ends_a_node_that_is_forking_its_workers(start_cluster, tmp_path)
     down(tmp_path)
     command = [sys.executable, "-c", CTRL_C_AT_THE_FORK, tmp_path / "node0" / "node.toml"]
     assert subprocess.run(command, capture_output=True, timeout=30).returncode == -signal.SIGINT
+
+
+def test_a_node_with_little_address_space_takes_uploads(start_cluster, tmp_path):
+    up = [sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c", "--nodes", "1"]
+    subprocess.run(["prlimit", f"--as={16 << 30}", *up], check=True, capture_output=True)
+    federation = Federation(start_cluster(tmp_path / "c"), tmp_path)
+    federation.advance()
+    assert federation.admin.latest(federation.model).version == 1

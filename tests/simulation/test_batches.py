@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -32,10 +33,12 @@ class Crowd:
         self.receipts, self.refused = [], []
         time.sleep(10)
 
-    def push(self, bad=()):
+    def push(self, bad=(), gap_s=0.0):
         b, a = np.random.default_rng(0).normal(0, 5e-3, (2, WIDTH, RANK)).astype(np.float32)
 
-        async def push(site):
+        async def push(number, site):
+            if gap_s:
+                await asyncio.sleep(number * gap_s)
             records = [Factors(b * (1e6 if site in bad else 1), np.ascontiguousarray(a.T), 1.0, 0)] * MATRICES
             header, buffers = upload_buffers(Cover(site, 0, self.manifest, 10, True), records)
             async with Transport(self.cluster.urls[:1], self.tokens[site], None) as transport:
@@ -45,7 +48,7 @@ class Crowd:
                     self.refused.append(site)
 
         async def push_all():
-            await asyncio.gather(*map(push, list(self.tokens)[:SITES]))
+            await asyncio.gather(*map(push, range(SITES), list(self.tokens)[:SITES]))
 
         self.cluster.world.wait_for(push_all())
 
@@ -75,6 +78,27 @@ def costs(cluster):
 def test_an_upload_and_its_copies_take_a_fraction_of_a_write_and_of_a_request():
     revisions, requests = simulate(costs)
     assert revisions < SITES / 4 and requests < SITES
+
+
+def uploads_to_slow_disks(cluster):
+    one = Crowd(cluster)
+
+    def take_for_a_sync(seconds):
+        for node in one.nodes:
+            node.machine.hardware = replace(node.machine.hardware, sync_s=seconds)
+
+    take_for_a_sync(0.5)
+    one.push(gap_s=0.2)
+    take_for_a_sync(0.002)
+    blobs = cluster.ledger.view().blobs
+    early = sum(len(blobs[one.model.blob(receipt.upload)].holders) > 2 for receipt in one.receipts)
+    return len(one.receipts), early, wait_until(lambda: one.fewest_copies() == 3, 30, 1.0)
+
+
+def test_third_copies_wait_while_uploads_wait_for_the_disks():
+    receipts, early, are_made_then = simulate(uploads_to_slow_disks)
+    assert receipts == SITES and are_made_then
+    assert early < SITES / 10  # It takes a few syncs to tell.
 
 
 def bad_upload_in_a_batch(cluster):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
@@ -54,7 +55,9 @@ class Tools:
         self.workers = workers or Workers()
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
-        shared = SharedHeads(2 * memory.total, store.disk.run) if self.workers.count else None
+        shared = None
+        with suppress(OSError):  # Under `ulimit -v` there is no room for the mapping, and threads do the checks.
+            shared = SharedHeads(2 * memory.total, store.disk.run) if self.workers.count else None
         self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS), shared)
         self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.KEPT_SUMS)  # of deferred shards
         self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.BASELINES)

@@ -21,3 +21,7 @@ class Store:
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
         self.writer = Writer(self.holdings, self.health, mirror, disk, peers, meters)
+
+    def has_room_for_copies(self) -> bool:
+        """To make or to send one that no site waits for. See journal/stand-in.md."""
+        return self.health.has_room() and not self.disk.is_behind

@@ -4,13 +4,14 @@ import asyncio
 import errno
 import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
 from exactmerge import failpoints
 from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.flow.constants import TICK_S
 from exactmerge.flow.hangs import Read
 from exactmerge.formats import pack
 from exactmerge.formats.pack import Buffer, Header
@@ -127,6 +128,7 @@ class Disk:
         self.blobs: dict[BlobId, int] = {}
         self.aside: dict[BlobId, int] = {}  # files in `blobs/` that do not count: damaged, unreadable or unsynced
         self.fresh = Fresh()
+        self.needed = Meter()  # times the syncs of copies that a quorum needs
         self.arriving: set[Partial] = set()
         self._removals: dict[BlobId, asyncio.Task[None]] = {}
         self._stored_bytes = 0
@@ -331,6 +333,11 @@ class Disk:
         """The same, for a copy beyond a quorum too."""
         return host.now() < self._tight_until or self.is_full
 
+    @property
+    def is_behind(self) -> bool:
+        """With the copies that somebody waits for. Few bytes arrive then, which must not pass for an idle node."""
+        return (self.needed.delays.median_s(host.now()) or 0.0) > TICK_S
+
     async def wait_for(self, work: Callable[[], T]) -> T:
         return await self.run(functools.partial(self._watched, work), self.waiters.run)
 
@@ -390,15 +397,19 @@ class Disk:
         if self.files.free_bytes(self.folder) < self._keep_free_bytes + size:
             raise Unavailable("a node's disk is too full, since others have taken the room meanwhile", "disk_full")
 
-    def begin(self, blob: BlobId, size: int, reserve: Reserve, is_cold: bool = False) -> "Partial":
+    def begin(
+        self, blob: BlobId, size: int, reserve: Reserve, is_cold: bool = False, is_extra: bool = False
+    ) -> "Partial":
         """Holds the blob's room against this node's other writes, from now on."""
-        partial = Partial(self, blob, size, reserve, is_cold)
+        partial = Partial(self, blob, size, reserve, is_cold, is_extra)
         self.arriving.add(partial)
         return partial
 
-    async def keep(self, packs: Mapping[BlobId, Buffer], reserve: Reserve, are_new: bool) -> None:
+    async def keep(
+        self, packs: Mapping[BlobId, Buffer], reserve: Reserve, are_new: bool, are_extra: bool = False
+    ) -> None:
         """Makes small packs durable together. They are whole and checked."""
-        partials = [self.begin(blob, len(data), reserve) for blob, data in packs.items()]
+        partials = [self.begin(blob, len(data), reserve, is_extra=are_extra) for blob, data in packs.items()]
 
         async def commit() -> None:
             try:
@@ -514,10 +525,11 @@ class Disk:
 class Partial:
     """One blob on its way to the disk. Others may read along while it grows."""
 
-    def __init__(self, disk: Disk, blob: BlobId, size: int, reserve: Reserve, is_cold: bool) -> None:
+    def __init__(self, disk: Disk, blob: BlobId, size: int, reserve: Reserve, is_cold: bool, is_extra: bool) -> None:
         self.blob, self.size, self.reserve, self.written, self._is_cold = blob, size, reserve, 0, is_cold
         self.path = disk.folder / "partial" / f"{blob}.{host.token(4)}"
         self._disk, self._synced, self.is_committing = disk, 0, False
+        self._is_extra = is_extra  # a copy beyond a quorum
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
 
@@ -568,7 +580,7 @@ class Partial:
                         partial._file.uncache()
             then()
 
-        with disk.meter.timing():
+        with disk.meter.timing(), nullcontext() if partials[0]._is_extra else disk.needed.timing():
             await disk.wait_for(work)
         for partial in partials:
             disk.meter.bytes += partial.written - partial._synced

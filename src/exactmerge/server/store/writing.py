@@ -69,7 +69,8 @@ class Writer:
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
         reserve = await self._check_can_hold(blob, size, need or disk_room.need_of(self._mirror.view, blob, kind))
-        return self._disk.begin(blob, size, reserve, is_cold=kind == "version" and size > COLD_BYTES)
+        is_cold = kind == "version" and size > COLD_BYTES
+        return self._disk.begin(blob, size, reserve, is_cold, is_extra=need is Need.EXTRA)
 
     async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> Reserve:
         if not self._holdings.incarnation:
@@ -215,7 +216,8 @@ class Writer:
         """Make small uploads to one round, which lie end to end, durable on this node."""
         packs = await self._disk.run(functools.partial(intake.checked_packs, data, blobs))
         reserve = await self._check_can_hold(blobs[0], len(data), need)
-        await self._disk.keep(packs, reserve, are_new=retention.is_under_way(self._mirror.view, blobs[0]))
+        are_new = retention.is_under_way(self._mirror.view, blobs[0])
+        await self._disk.keep(packs, reserve, are_new, are_extra=need is Need.EXTRA)
 
     async def _write_here(self, blob: BlobId, size: int, kind: BlobKind, buffers: Sequence[Buffer]) -> None:
         partial = await self.begin(blob, size, kind)

@@ -81,7 +81,7 @@ def _blob_named(name: str) -> BlobId:
 
 
 def _check_has_time(call: Call) -> None:
-    if call.query(BackgroundQuery).background and not call.services.store.health.has_room():
+    if call.query(BackgroundQuery).background and not call.services.store.has_room_for_copies():
         raise Unavailable("the node is busy with sites", "busy")
 
 

@@ -108,7 +108,7 @@ class Repair:
 
         self._suspects.intersection_update(shorts)
         batches = defaultdict[object, list[BlobId]](list)
-        for blob in self._plan.due(now, shorts, self._store.health.has_room(), len(view.live), is_among):
+        for blob in self._plan.due(now, shorts, self._store.has_room_for_copies(), len(view.live), is_among):
             goes_alone = blob in self._suspects or blob in self._disk.blobs
             batches[blob if goes_alone else self._batch_key(view, blob)].append(blob)
         return [batch for blobs in batches.values() for batch in _in_batches(view, blobs)]
@@ -151,7 +151,7 @@ class Repair:
             if first is None:
                 return
             copies, short = view.blobs[first], short._replace(reachable=len(view.live_holders(first)))
-            priority = self._plan.priority(host.now(), first, short, self._store.health.has_room())
+            priority = self._plan.priority(host.now(), first, short, self._store.has_room_for_copies())
             need = Need.URGENT if len(placement.lasting_holders(view, copies)) < view.quorum else Need.EXTRA
             alike = [blob for blob in blobs if blob in view.blobs and view.blobs[blob].holders == copies.holders]
             if priority is not Priority.LATER:
