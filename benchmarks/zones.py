@@ -83,7 +83,7 @@ class Host:
         return ["ip", "netns", "exec", self.name, *memory, *EXACTMERGE, *words, "--config", str(self.settings / file)]
 
     def boot(self) -> None:
-        shell(f"ip link set {self.name} master z{self.zone}")
+        shell(f"ip link set {self.name} up master z{self.zone}")
         for program, file in (("ledger-member", "ledger.toml"), ("node", "node.toml")):
             if (self.settings / file).exists():
                 with (self.folder / f"{self.name}.{program}.log").open("ab") as log:
@@ -91,7 +91,7 @@ class Host:
                     self.programs.append(subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True))
 
     def cut_power(self) -> None:
-        shell(f"ip link set {self.name} nomaster")
+        shell(f"ip link set {self.name} down")  # First, so that no peer is told that its connections have closed.
         for program in self.programs:
             with suppress(ProcessLookupError):
                 os.killpg(program.pid, 9)
