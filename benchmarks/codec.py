@@ -15,7 +15,7 @@ import ml_dtypes
 import numpy as np
 
 from exactmerge.arithmetic.bounds import norm
-from exactmerge.arithmetic.grid import Shared, typical_step
+from exactmerge.arithmetic.grid import Shared, is_worth_deferring, typical_step
 from exactmerge.arithmetic.head import Scale, advance, first_head, residual_step
 from exactmerge.arithmetic.rounding import fold_tail
 from exactmerge.arithmetic.starts import share
@@ -67,13 +67,14 @@ def play(original, update, dtype, rounds, shown=SHOWN):
 
     for number in range(1, rounds + 1):
         times, mean, old_head, old = defaultdict(float), update(number, head), head, grid
-        size = norm(mean)
+        size, before = norm(mean), 0.0 if residual is None else residual
         with timed("advance"):
             head, residual = advance(
                 head, residual, mean, number, residual_step(size, mean.size), Scale(size, shared_step)
             )
+        moved = norm(residual - before) ** 2 * is_worth_deferring(*original.shape, dtype)
         with timed("share"):
-            grid = share(original, residual, head, old, dtype, 0)
+            grid = share(original, residual, head, old, dtype, 0, move_squares=moved)
         if number not in shown and number != rounds and (old is None or grid.steps is old.steps):
             continue
         with timed("encode"):
