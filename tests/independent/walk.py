@@ -154,25 +154,18 @@ def walk(folder):
 
 def replace_under_a_new_name(operator, hosts, new, cluster):
     a, dead, c = hosts
-    ca = str(cluster / "ca.pem")
+    ca, hashes = str(cluster / "ca.pem"), operator.hashes()
     cut_power([dead])
     operator.type(f"cluster add --dir cluster/ {new.name},data={new.disk.mount} --replaces {dead.name}")
     new.install(cluster)
     new.boot()
     wait_until_ready([new.url], ca)
-    for host in (a, c):
-        host.kill()
-        host.install(cluster)
-        host.start_all()
-        wait_until_ready([host.url], ca)
-    (furthest, *_) = (each["name"] for each in operator.survey(unreachable=2)["candidates"] if each["is_furthest"])
-    said = operator.type(f"recover --dir cluster/ --from {furthest}")
-    operator.verdict("the ledger moves to its new members with no loss", "Nothing was lost" in said)
+    has_a_vote = wait_until(lambda: "serving as voter" in (new.folder / "ledger.log").read_text(), RECOVERY_S)
+    operator.verdict("the new host's member gets its vote, with no restart of the others", has_a_vote)
+    operator.verdict("the ledger moves to its new members with no loss", operator.hashes() == hashes)
     wait_until_ready([a.url, c.url, new.url, URL], ca)
     operator.wait_for_copies()
     operator.type(f"nodes forget {dead.name}")
-    # Its node is ready before its member votes, and until then another dead host would be a second failure.
-    operator.verdict("the new host's member gets its vote", wait_until(lambda: not new.is_rejoining(), RECOVERY_S))
     cut_power([a])
     operator.round("a host replaced under a new name carries a round while another is dead")
     a.boot()
