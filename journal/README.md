@@ -304,6 +304,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Fault runs](fault-runs.md)
 - [Faults in folds](faults-in-folds.md)
 - [One failed node and one lost zone, on nine machines](faults-on-nine-machines.md)
+- [A delay between zones](delay-between-zones.md)
 - [A simulator for the real code](simulator.md)
 - [An independent check of the promises](independent-check.md)
 - [What the checkers excused](stricter-checkers.md)

@@ -27,7 +27,7 @@ The start rules gain one fact. A log that ends before a move's index has missed 
 | Write the edition first, then remove | A write could rest on a and c, of which only one has a seat. The rules count seats |
 | Give c's id the new address | The newcomer would be c with an empty disk, while c itself can still vote |
 | Infer the seats from the addresses in the log | A move there and back leaves a log that looks current. The index is the fact |
-| Keep the standby a learner all the time | A rejoin needs the only place. It would save about a second of five minutes |
+| Keep the standby a learner all the time | A rejoin needs the only place. It would save about ten seconds of five minutes |
 | A joint quorum | etcd 3.4 and 3.5 do not offer it |
 
 ## With no operator
@@ -51,6 +51,8 @@ The old host does not take its seat back from a healthy standby, since that woul
 | The same with a write after the move | stopped at about 900,000 | No loss |
 | Random paths without the count of missed moves | 11,937 | A loss |
 | Random paths without step 4's wait | 1,101 | A loss |
+| Random paths with two moves, twelve entries and [orderly shutdowns](orderly-reboots.md) | 1,058,086 | No loss |
+| The same with five seats, two standbys and nine entries, before the last change to pledges | 22,018 | No loss |
 
 Uniformly random paths never finished a move, since faults and plain writes used up the entries. Each path now branches from a calm one.
 
@@ -63,7 +65,29 @@ The model takes the learner's place for a lock, and does not check that. The arg
 
 - A new etcd asks every peer for its version, with no timeout. So it never starts while the old host accepts connections and does not answer, as a stopped process does. The newcomer says so, and goes on once that host is off.
 - A power cut of all hosts just after step 2 leaves a and b waiting for c, as they would have before the move, since their logs do not yet mark the removal as committed.
+- In [the clients' record](../tests/independent/ledgers/on_etcd.py), a successor never found the quorum once a standby had stepped in, since its settings named only one present member. It now asks the seats of the charter that it hears.
 - A recovery counted the old host's data as a voter's, by the code. It no longer does.
+
+## Under load
+
+`benchmarks/zones.py`, with 2,000 sites over 30 s and a standby that waits 8 s. The first runs stopped all receipts for 10.3, 12.4 and 10.3 s, and one for none.
+I suspected the disk, and then the learner's catching up. etcd's log showed the leader's removal of the dead member taking 4.5 s, in which it sent nothing. Its write to that member had filled the socket,
+and the removal waits for that write's deadline of 5 s while it holds the transport's lock.
+
+Changing the leader alone would not help, since the old one must apply the removal too. So the newcomer changes the leader, waits those 5 s, and looks again before it removes a silent member.
+
+| Fault | Longest gap between receipts, s | Until the newcomer votes, s |
+|---|---|---|
+| None | 0.6 | |
+| A host is lost, and not replaced | 2.1 | |
+| A live host is replaced | 0.65, 0.68 | 1.6, 1.9 from its boot |
+| A lost host is replaced at once | 0.69 | 13 from its boot |
+| A standby steps in | 1.67, 1.42, 1.95, 0.61 | 16 to 20 after its wait |
+
+The benchmark's power cut was also made silent in both directions between the first runs and these, and no test provokes the hang. Most of the newcomer's time goes into calls to the dead host that run out.
+From the removal to the promotion took 0.10 s in etcd's log.
+
+## Nodes
 
 A node asks the supervisors for the seats when it sees the charter change, or loses the ledger, and notes new hosts in its data folder. At first it asked only every 10 s, and a test that moved two seats
 and killed the third member within that time left a node that knew no voter.

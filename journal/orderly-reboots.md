@@ -39,6 +39,11 @@ A newcomer's start would then not have ended the pledge. It now lists the givers
 
 Five seats are covered by random paths, together with [moves](moving-seats.md), and by real processes in `tests/ledger/test_pledges.py`.
 
+## Under load
+
+With one host dead, another shut down and booted at once while 2,000 sites uploaded (`benchmarks/zones.py`). Receipts stopped for 10 and 17 s in two runs. The shutdown took 2.7 and 5.4 s,
+and the member voted 7.5 s after its boot. Most of that is its two surveys and its looks for a quorum, each of which waits 2 s for the dead host.
+
 ## What is left
 
 - A crash is still not told from a rollback. [A standby](moving-seats.md) ends that exposure after five minutes.
