@@ -37,4 +37,4 @@ The decay's end is a share of the rate, so it also suits a site with a rate of i
 Its two fields are left out of the recipe's digest until they are set. Otherwise an upgrade would make a site restart its saved round, and a private one pay again for a refused round.
 
 As a plain key, `current_round` would break every program that passes `**round.settings` to a trainer, as our own example does. So the settings answer for that name without listing it.
-The admin's client judges values, with the very code that `train` uses. Only the rank and the targets need the layout, and the node judges those. A bad value that curl sets is still skipped and reported by each site.
+The node judges values, with the very code that `train` uses. At first only the admin's client did, so curl could replace a good value with a bad one. A bad value that an earlier release has stored is still skipped and reported by each site.

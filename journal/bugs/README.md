@@ -483,6 +483,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Scores and the best version
 
+- [A request for scores split a site's processes, and a take-over ended it](answering-requests.md)
+- [Sites from kits scored nothing, and other stumbles of a walk from CSV to a served model](walk-from-kits.md)
 - [The best version was deleted while scores came in](best-deleted-during-scoring.md)
 - [The best version was deleted for one that was later passed over](best-deleted-while-few-score.md)
 - [The best fell back to a long beaten version](best-fell-back-without-a-score.md)

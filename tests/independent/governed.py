@@ -116,7 +116,7 @@ class Governed(Load):
             revision = [json.loads(line.ask("/v1/me"))["revision"] for line in lines][-1]
         if asked["outcome"] == "done":
             self.on_phase("about to change")
-            old = {"steps": -number}
+            old = {"steps": 1_000_000 + number}  # A node would refuse a bad value, and the check would prove nothing.
             changes = [
                 ("settings", old, "PATCH", "policy", json.dumps({"settings": old})),
                 ("revocation of dormant", True, "DELETE", "sites/dormant/token", None),

@@ -151,8 +151,9 @@ def test_a_private_sites_score_does_not_leave_it(federation, monkeypatch, sign):
 
 def test_a_programme_runs_to_its_plateau_and_is_judged_from_the_command_line(federation, command, tmp_path):
     admin, model, cluster, odd = federation.admin, federation.model, federation.cluster, '=1+1, "é"'
-    assert "f1:max" in command(cluster, "model", "policy", model, "--best", "f1", code=3)
+    assert "auc:max" in command(cluster, "model", "policy", model, "--best", "auc", code=3)
     assert "--best" in command(cluster, "model", "policy", model, "--plateau", 2, code=3)
+    command(cluster, "model", "policy", model, "--best", "f1")
     command(
         cluster, "model", "policy", model, "--best", "f1:max", "--plateau", 2, "--keep-versions", 1, "--keep-uploads", 0
     )

@@ -1,5 +1,7 @@
 """An admin pauses a site, closes rounds on all the others, and is told who holds a round up."""
 
+import json
+
 import pytest
 
 from exactmerge import Refused
@@ -7,6 +9,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.train.command.recoverable_refusals import tell
 from tests.client.federation import Federation
 from tests.client.roles import auditor
+from tests.ops.tools import request
 
 
 def push(federation, name):
@@ -99,4 +102,12 @@ def test_a_bad_value_of_a_known_setting_is_refused(federation, cluster, command,
     good = federation.admin.change_settings(model := federation.model, {"learning_rate": 1e-4, "own": "any"})
     for words in (("model", "set", model), ("site", "set", model, "a"), ("model", "policy", model, "--settings")):
         assert f"the setting {slip.partition('=')[0]} cannot be" in command(cluster, *words, slip, code=3)
+    name, _, value = slip.partition("=")
+    for path, body in (
+        ("settings", {name: value}),
+        ("sites/a/settings", {name: value}),
+        ("policy", {"settings": {name: value}}),
+    ):
+        answer = request(cluster.url, "PATCH", f"/v1/models/{model}/{path}", cluster.admin_token, json.dumps(body))
+        assert (answer.status, f"the setting {name} cannot be" in answer.json["message"]) == (400, True)
     assert federation.site("a").settings() == good

@@ -66,6 +66,9 @@ def test_an_admin_scores_a_version_and_each_kind_of_export(cluster, tmp_path, ti
     for options in ({}, {"adapter": True}, {"lora": 2}):
         folder = admin.export(name, tmp_path / "export", **options).folder
         assert evaluate(file, "--export", folder, "--base", base)["metrics"] == {"loss": loss}
+    monkeypatch.setattr("huggingface_hub.snapshot_download", lambda *_, **__: base)
+    monkeypatch.setattr("huggingface_hub.list_repo_files", lambda *_, **__: [])
+    assert evaluate(file, "--export", folder, "--base", "owner/model")["metrics"] == {"loss": loss}
     assert "--base" in evaluate(file, "--export", folder, code=3)
     assert "is no export" in evaluate(file, "--export", tmp_path / "room", code=3)
     assert served(tmp_path, "text-generation", NOTES[0][0], monkeypatch)[0]["generated_text"] > NOTES[0][0]
@@ -88,10 +91,11 @@ def test_the_card_has_the_rounds_that_made_the_weights_and_names_no_site(federat
     train_a_round(federation, file)
     train_a_round(federation, file)
     admin.rollback(name, 1)
+    admin.discard_round(name)
     train_a_round(federation, file)
     card = (admin.export(name, tmp_path / "merged").folder / "README.md").read_text()
     rows = {int(number): cells.split("|") for number, cells in re.findall(r"(?m)^\| (\d+) \|(.*)\|$", card)}
-    assert list(rows) == [0, 1, 4] and "Rounds in these weights: 2." in card
+    assert list(rows) == [0, 1, 5] and "Rounds in these weights: 2." in card
     scores = {each.version: each.metrics["loss"] for each in admin.scores(name)}
     assert list(map(float, rows[1])) == pytest.approx([1, 16, admin.metrics(name)[0].means["loss"], scores[1]], 1e-3)
     assert "learning_rate = 0.005" in card and "ward-7" not in card

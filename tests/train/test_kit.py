@@ -2,6 +2,7 @@
 
 import gc
 import json
+import math
 import os
 import re
 import shlex
@@ -58,7 +59,9 @@ def test_a_kit_alone_takes_a_clean_host_through_a_round(start_cluster, tiny_mode
         (root / folder).mkdir(parents=True)
     (program := root / "opt/exactmerge/bin/exactmerge").write_text(PROGRAM)
     program.chmod(0o755)
-    (kit / "export.csv").write_text("MRN,Question,Answer\n" + "7,Triage: arrived,by ambulance\n" * 9)
+    (kit / "export.csv").write_text(
+        "MRN,Question,Answer\n" + "".join(f"{n},Triage: arrived,by ambulance\n" for n in range(40))
+    )
 
     def shell(script):
         bare = {"PATH": os.defpath, "HOME": str(root / home), "OMP_NUM_THREADS": "1"}
@@ -70,7 +73,8 @@ def test_a_kit_alone_takes_a_clean_host_through_a_round(start_cluster, tiny_mode
     unit = root / "etc/systemd/system/exactmerge-site.service"
     service = dict(re.findall(r"(?m)^(\w+)=(.*)$", unit.read_text()))
     done = shell(f"set -a; . {service['EnvironmentFile']}; cd /; {service['ExecStart']} --rounds 1")
-    assert (done.returncode, admin.sites("notes")[0].receipt.examples) == (0, 9), done.stderr
+    assert done.returncode == 0, done.stderr
+    assert admin.sites("notes")[0].receipt.examples + admin.scores("notes")[0].examples == 40
     done = shell(f"{program} cluster init --dir {shlex.quote(str(tmp_path / 'new'))} a.example.org")
     assert (done.returncode, "'.[server]'" in done.stderr) == (3, True)
     if shutil.which("systemd-analyze"):
@@ -118,9 +122,10 @@ def test_check_names_what_would_stop_train(federation, check, tmp_path, monkeypa
     assert check("--device", "cuda:99").keys() == {"gpu"}
     file = tmp_path / "chats.jsonl"
     assert "cannot read" in check(data=file)["records"]
+    assert "cannot read" in check("--held-out", file)["records"]
     file.write_text(json.dumps(CHAT))
     federation.admin.change_settings(federation.model, {"completions_only": True})
-    assert check(data=file).keys() == {"tokens"}
+    assert check(data=file).keys() == check("--held-out", file).keys() == {"tokens"}
     with locks.alone_in(tmp_path / "site", locks.TRAINER):
         assert "another `train`" in check()["training"]
 
@@ -166,3 +171,18 @@ def test_a_site_stays_for_a_reopening_and_for_a_take_over(federation, cluster, c
     code, lines, _ = command("--stay", "--rounds", 3, "--steps", 1, "--no-overlap")
     assert (code, waits, [line["round"] for line in lines if line["accepted"]]) == (0, [], [1, 2, 1])
     assert command("--stay", "--until", 3)[0] == 3
+
+
+def test_a_site_stays_though_it_was_blocked_when_the_programme_ended(federation, command, monkeypatch):
+    admin, model, waits = federation.admin, federation.model, []
+
+    def watch(site, is_over, for_s=math.inf, real=recoverable_refusals.watch):
+        waits.append(status(federation).state)
+        admin.set_policy(model, **({"ended": True} if for_s < math.inf else {"ended": False, "settings": {}}))
+        return real(site, is_over, for_s)
+
+    monkeypatch.setattr(recoverable_refusals, "watch", watch)
+    after_each_push(monkeypatch, lambda: waits or (admin.change_settings(model, {"epsilon": 3}), federation.close()))
+    held_out = ["--held-out", federation.folder / "notes.txt"]
+    code, lines, said = command("--stay", "--rounds", 2, "--steps", 1, "--no-overlap", *held_out)
+    assert (code, [line["round"] for line in lines if line["accepted"]]) == (0, [1, 2]), said

@@ -6,8 +6,8 @@ from functools import partial
 import pytest
 
 from exactmerge import Site
-from exactmerge.client.settings import Settings
 from exactmerge.formats.documents import encode
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train import Learner
 from exactmerge.train.command import steps
 from exactmerge.train.private import privacy

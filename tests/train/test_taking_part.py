@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from exactmerge.client.settings import Settings
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command.options import follow
 from tests.train.test_command import command
 

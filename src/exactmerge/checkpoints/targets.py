@@ -40,8 +40,6 @@ def select_for_site(layout: Layout, targets: Sequence[str] | None) -> list[int]:
 
 
 def check_setting(layout: Layout, settings: Mapping[str, object]) -> None:
-    """Refuses a `rank` that the model does not take, and `targets` that sites could follow only in part."""
-    if isinstance(rank := settings.get("rank"), int | float) and rank > layout.max_rank:
-        raise Refused(f"the setting rank cannot be {rank}: the model's largest rank is {layout.max_rank}")
+    """Refuses a `targets` setting that sites could follow only in part."""
     if isinstance(targets := settings.get(SETTING), str) and (problem := unmatched(layout, targets)):
         raise Refused(f"the setting {SETTING} cannot be followed: {problem}")

@@ -24,6 +24,7 @@ def register(commands: Commands) -> None:
     add("--from", "--dir", dest="folder", default="work", metavar="FOLDER", help="the site's folder (work)")
     add("--rank", type=int, help="by default that of the last pull, or the admin's")
     add = parser.add_argument_group("with records", "Give the options that `train` will get.").add_argument
+    add("--held-out", type=Path, metavar="FILE", help="records on which each version will be scored")
     add("--base", metavar="FOLDER", help=BASE_HELP)
     for add_options in (add_reading, add_holding, add_settings):
         add_options(add)
@@ -58,22 +59,24 @@ def _of_training(args: argparse.Namespace, can_pull: bool) -> Iterator["Finding"
     from exactmerge.client.site.check import Finding
     from exactmerge.train.data.records import read_records
 
-    try:
-        records = read_records(args.path.expanduser(), args.field, args.ignore, args.lines)
-        yield Finding("records", "ok", f"{args.path} has {len(records):,}")
-    except Refused as refusal:
-        records = []
-        yield Finding("records", "failed", str(refusal))
+    files = []
+    for path in filter(None, (args.path, args.held_out)):
+        try:
+            files.append(read_records(path.expanduser(), args.field, args.ignore, args.lines))
+            yield Finding("records", "ok", f"{path} has {len(files[-1]):,}")
+        except Refused as refusal:
+            files.append([])
+            yield Finding("records", "failed", str(refusal))
     try:
         with needing_torch():
             from exactmerge.train.command import preflight
             from exactmerge.train.model.loading import language_loader
 
             yield (gpu := preflight.gpu(args.device))
-            if records and can_pull and gpu.state != "failed":
+            if all(files) and can_pull and gpu.state != "failed":
                 load = language_loader(args.device, args.dtype, args.quantize)
                 with open_site(args, args.folder) as site:
                     site.base = args.base
-                    yield from preflight.trial(site, records, own_settings(args), load, args.gradient_checkpointing)
+                    yield from preflight.trial(site, files, own_settings(args), load, args.gradient_checkpointing)
     except Refused as refusal:
         yield Finding("training", "failed", str(refusal))

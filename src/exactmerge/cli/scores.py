@@ -88,7 +88,7 @@ def _write_csv(args: argparse.Namespace) -> None:
 def _request(args: argparse.Namespace) -> None:
     asked = open_admin(args).request_scores(args.model, args.versions, args.sites)
     listed = ", ".join(map(str, sorted(each.version for each in asked)))
-    show(args, asked, f"Sites that run `exactmerge evaluate --follow` are asked to score version {listed}.")
+    show(args, asked, f"Sites that run `train --held-out` or `evaluate --follow` are asked to score version {listed}.")
 
 
 def _cancel(args: argparse.Namespace) -> None:

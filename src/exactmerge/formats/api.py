@@ -334,6 +334,7 @@ class ModelStatus(Struct, frozen=True):
     returned: bool = False  # The round has come back with a restore or a recovery, and only an admin can publish it.
     missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it
     paused_sites: tuple[str, ...] = ()
+    discarded: tuple[int, ...] = ()  # the versions that have the weights of the one before, and so are no `rollbacks`
 
 
 class Usage(Struct, frozen=True):

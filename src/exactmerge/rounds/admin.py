@@ -62,7 +62,7 @@ def check_policy(policy: Policy) -> None:
     sampling.check_policy(policy)
     if policy.plateau and not policy.best:
         raise Refused("a plateau is judged by the best version, so give --best too, such as --best loss")
-    if policy.best and ":" not in policy.best and policy.best not in ("loss", "exact_match"):
+    if policy.best and ":" not in policy.best and policy.best not in ("loss", "exact_match", "accuracy", "f1"):
         raise Refused(f"say which way is better: --best {policy.best}:max or --best {policy.best}:min")
 
 

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 
 import torch
 
-from exactmerge.client.settings import Settings
 from exactmerge.errors import Refused
+from exactmerge.rounds.recipe import Settings
 from exactmerge.simulate.results import Method, Score
 from exactmerge.simulate.stage import Stage
 from exactmerge.train import metrics

@@ -9,8 +9,8 @@ import numpy as np
 from msgspec import Meta
 
 from exactmerge import limits
-from exactmerge.client.settings import Count, Settings
 from exactmerge.errors import Refused, quote
+from exactmerge.rounds.recipe import Count, Settings
 from exactmerge.simulate import splits
 
 LISTS = ("ranks", "metrics", "baselines", "ignore", "extras", "labels")

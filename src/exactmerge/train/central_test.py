@@ -10,6 +10,7 @@ from peft import PeftModel
 from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
+from exactmerge.client.admin.creating import base_folder
 from exactmerge.client.admin.lora import CONFIGS
 from exactmerge.client.site.pull.folding import ADAPTER, BASE
 from exactmerge.errors import Refused
@@ -25,8 +26,9 @@ def of_export(
     """A whole model, the pair that `--adapter` writes, or the adapter that `--lora` writes for the original `base`."""
     folder = folder.expanduser()
     if (folder / ADAPTER_CONFIG).is_file():
-        if base is None or not (weights := Path(base).expanduser()).is_dir():
-            raise Refused(f"{folder} is an adapter for the original base; name that base's folder with --base")
+        if base is None:
+            raise Refused(f"{folder} is an adapter for the original base; name that with --base")
+        weights = base_folder(base)
         configs, adapter = folder / CONFIGS if (folder / CONFIGS).is_dir() else weights, folder
     elif (folder / ADAPTER / ADAPTER_CONFIG).is_file():
         configs, weights, adapter = folder / BASE, folder / BASE, folder / ADAPTER

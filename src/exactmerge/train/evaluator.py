@@ -86,7 +86,7 @@ class Evaluator:
     def __init__(
         self, site: Site, source: Source, recipe: Recipe, load: Load, report: Callable[[dict[str, Any]], None]
     ) -> None:
-        self._site, self._source, self._recipe, self._load, self._report = site, source, recipe, load, report
+        self._site, self.source, self._recipe, self._load, self._report = site, source, recipe, load, report
         metrics.named(recipe.metrics)  # A wrong name is refused before any download.
         name = digest(ascii((source.path.absolute(), recipe)).encode())[:16]
         self._answered = site.workspace.scoring.folder / f".answered-{name}.json"
@@ -173,7 +173,7 @@ class Evaluator:
         patiently(lambda: site.run(wait_for_version(site.transport, site.model, latest.version, is_news=is_news)))
 
     def _score(self, version: int | str, latest: Latest, call: Callable[[Callable[[], Any]], Any]) -> None:
-        site, source, recipe = self._site, self._source, self._recipe
+        site, source, recipe = self._site, self.source, self._recipe
         if recipe.sends and not recipe.public_records:
             site.check_may_score(latest)
         source.take(source.changed())

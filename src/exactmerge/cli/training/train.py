@@ -81,7 +81,7 @@ def add_settings(add: Callable[..., object]) -> None:
 
 
 def own_settings(args: argparse.Namespace) -> dict[str, Any]:
-    from exactmerge.client.settings import Settings
+    from exactmerge.rounds.recipe import Settings
 
     return {name: value for name in Settings.__struct_fields__ if (value := getattr(args, name, None)) is not None}
 

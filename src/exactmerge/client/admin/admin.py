@@ -23,7 +23,6 @@ from exactmerge.client.admin.exported import Exported
 from exactmerge.client.admin.scores import Scores
 from exactmerge.client.http.transport import parse, route
 from exactmerge.client.http.versions import POLL_S, best_version, get_latest, get_origin, get_version
-from exactmerge.client.settings import remarks
 from exactmerge.client.units import seconds, whole_number
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.formats import api
@@ -32,6 +31,7 @@ from exactmerge.formats.manifest import Manifest
 from exactmerge.formats.names import check_name, check_site_name, new_site_token, token_hash
 from exactmerge.formats.review import Refusal, RoundMetrics, RoundReport, SettingChanges, Settings
 from exactmerge.formats.scores import BEST, FEWEST_VERSIONS, HELD, VersionScores
+from exactmerge.rounds.recipe import remarks
 
 log = logging.getLogger(__name__)
 
@@ -525,7 +525,7 @@ class Admin(Erasing, Scores):
 
     def _history(self, merged: Manifest) -> str:
         status, scores = self.model_status(merged.model), list[VersionScores]()
-        rounds = history.rounds_in(merged.version if merged.restores is None else merged.restores, status.rollbacks)
+        rounds = history.rounds_in(merged.version if merged.restores is None else merged.restores, status)
         shown = history.shown_of(rounds)
         for at in range(0, len(shown), FEWEST_VERSIONS):
             with contextlib.suppress(ExactMergeError):  # Lost scores must not cost the weights.

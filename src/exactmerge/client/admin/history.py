@@ -1,7 +1,7 @@
 """A model card's history: the rounds that made a version, their scores, and the recipe. It names no site."""
 
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from exactmerge.formats.api import ModelStatus
 from exactmerge.formats.scores import VersionScores
@@ -9,12 +9,12 @@ from exactmerge.formats.scores import VersionScores
 MOST_ROWS = 20
 
 
-def rounds_in(version: int, rollbacks: Mapping[int, int]) -> list[int]:
+def rounds_in(version: int, status: ModelStatus) -> list[int]:
     """The rounds whose updates a version's weights hold, from the first on."""
-    rounds = []
+    rounds, restored = [], status.rollbacks | {number: number - 1 for number in status.discarded}
     while version > 0:
-        rounds += [] if version in rollbacks else [version]
-        version = rollbacks.get(version, version - 1)
+        rounds += [] if version in restored else [version]
+        version = restored.get(version, version - 1)
     return rounds[::-1]
 
 
@@ -31,7 +31,7 @@ def history_text(status: ModelStatus, rounds: Sequence[int], scores: Sequence[Ve
         if each := trained.get(number):
             row |= {"Sites": str(each.sites), "Examples": f"{each.examples:,}"}
             row |= {f"Training {name}": f"{mean:.4g}" for name, mean in each.means.items() if name == "loss"}
-        rows.append(row | {f"Held-out {name}": f"{mean:.4g}" for name, mean in scored.get(number, {}).items()})
+        rows.append(row | {f"Held-out `{name}`": f"{mean:.4g}" for name, mean in scored.get(number, {}).items()})
     headings = list(dict.fromkeys(name for row in rows[::-1] for name in row))
     table = [headings, ["---"] * len(headings), *([row.get(name, "") for name in headings] for row in rows)]
     lines = ["", "## History", "", f"Rounds in these weights: {len(rounds)}. Sites enrolled: {status.sites}."]

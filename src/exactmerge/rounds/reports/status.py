@@ -358,6 +358,7 @@ def model_status(
         held=described(model.round.number, model.held) if model.held else None,
         metrics=tuple(model.metrics),
         rollbacks=model.rollbacks,
+        discarded=tuple(number for number, to in model.restored.items() if to == number - 1),
         awaited=model.awaited,
         locked=model.round.model_id in view.locked,
         drawn=len(model.drawn) if model.drawn else None,

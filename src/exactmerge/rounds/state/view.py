@@ -225,10 +225,15 @@ class Model:
         return [item for _, item in sorted(self.means.items()) if item.means]
 
     @property
-    def rollbacks(self) -> dict[int, int]:
-        """By version, the one that it went back to. Before 0.5.0 only the version itself said so, while it was kept."""
+    def restored(self) -> dict[int, int]:
+        """By version, the one whose weights it has. Before 0.5.0 only the version itself said so, while it was kept."""
         restored = {number: item.restores for table in (self.means, self.versions) for number, item in table.items()}
-        return {number: to for number, to in sorted(restored.items()) if to is not None and to < number - 1}
+        return {number: to for number, to in sorted(restored.items()) if to is not None}
+
+    @property
+    def rollbacks(self) -> dict[int, int]:
+        """Those of `restored` that undid a published version."""
+        return {number: to for number, to in self.restored.items() if to < number - 1}
 
     def seals(self, number: int) -> bool:
         """Whether nobody may read the uploads to this round."""

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 
-from exactmerge.client.settings import Settings
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command import steps
 from exactmerge.train.data.tokens import Piece
 

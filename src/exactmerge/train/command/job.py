@@ -14,7 +14,6 @@ from typing import TYPE_CHECKING, Any
 import torch
 
 from exactmerge.client import files
-from exactmerge.client.settings import Settings
 from exactmerge.client.site.privacy_markers import FolderMarker, MachineMarker
 from exactmerge.client.site.push.basis import Withdrawn
 from exactmerge.client.site.site import Site
@@ -28,6 +27,7 @@ from exactmerge.formats.charges import Standing
 from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, IDLE_SHARE, PRIVATE_ROUNDS, asked_epsilon
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command import locks, recoverable_refusals, shifts, steps
 from exactmerge.train.command.course import Course, weight
 from exactmerge.train.command.options import Options, Report, check_privacy, follow
@@ -66,8 +66,17 @@ def run_job(
     stop, tell = Stop(), recoverable_refusals.tell if own_group().leads else lambda *_: None
     asked = Requests(site, options, held_out)
 
+    def reaches_programmes_end() -> bool:
+        try:
+            return Job(site, options, source, held_out, report, stop, tally, asked).run()
+        except Mendable as refusal:
+            if not (options.stay and own_group().lead("latest", lambda: patiently(site.latest)).ended):
+                raise
+            log.warning("%s", str(refusal))  # The next programme may have other settings.
+            return True
+
     def job() -> None:
-        while Job(site, options, source, held_out, report, stop, tally, asked).run() and options.stay:
+        while reaches_programmes_end() and options.stay:
             _await_programme(site, asked)
 
     with stop.on_sigterm(), _held(*(locks.alone_in(site.workspace.folder, name) for name in names)):
@@ -80,7 +89,7 @@ def run_job(
                     tally.check(site.latest)
                     break
                 gc.collect()  # The old base must be gone before another is loaded.
-                own_group().lead("scores", asked.answer)
+                _ran_to_its_end(site, lambda: own_group().lead("scores", asked.answer))
         except KeyboardInterrupt:
             tell(site, "stopped")
             raise

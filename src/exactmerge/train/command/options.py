@@ -11,7 +11,6 @@ import msgspec
 
 from exactmerge.checkpoints.base import select
 from exactmerge.checkpoints.targets import unmatched
-from exactmerge.client.settings import PRIVACY, Settings, one_setting
 from exactmerge.client.site.pull.unfolded import target_list
 from exactmerge.client.units import whole_number
 from exactmerge.errors import Refused, quote
@@ -19,6 +18,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.presence import Trouble
 from exactmerge.formats.review import asked_epsilon, plain
+from exactmerge.rounds.recipe import PRIVACY, Settings, one_setting
 from exactmerge.train.command.hours import Hours
 from exactmerge.train.command.recoverable_refusals import Mendable
 from exactmerge.train.data.source import BadRecords

@@ -36,29 +36,29 @@ def gpu(device: str | None) -> Finding:
 
 
 def trial(
-    site: Site, records: Sequence[Record], own: Mapping[str, Any], load: Load, checkpointing: bool
+    site: Site, files: Sequence[Sequence[Record]], own: Mapping[str, Any], load: Load, checkpointing: bool
 ) -> Iterator[Finding]:
-    """The step has the longest records, which take the most memory. Its result is dropped."""
+    """The step has the first file's longest records, which take the most memory. Its result is dropped."""
     try:
         with locks.alone_in(site.workspace.folder, locks.TRAINER):
             learner = Learner(site, own.get("rank", 1), targets=own.get("targets"), load=load)
             if checkpointing:
                 recompute_activations(learner.live.model)
-            yield from _step(learner, records, own)
+            yield from _step(learner, files, own)
     except torch.OutOfMemoryError:
         yield Finding("training", "failed", f"the GPU has run out of memory; {LESS_MEMORY}")
     except ExactMergeError as error:
         yield Finding("training", "failed", str(error))
 
 
-def _step(learner: Learner, records: Sequence[Record], own: Mapping[str, Any]) -> Iterator[Finding]:
+def _step(learner: Learner, files: Sequence[Sequence[Record]], own: Mapping[str, Any]) -> Iterator[Finding]:
     slips = list[str]()
     settings = follow(own, learner.site.settings(), learner.layout, learner.live.names, slips.append)
     yield from (Finding("training", "warning", slip) for slip in slips)
     learner.rank, learner.targets = settings.rank, settings.targets
     try:
         cut = settings.length, settings.completions_only
-        pieces = steps.pieces_for(learner.live.model, records, learner.tokenizer, *cut)
+        pieces, *_ = [steps.pieces_for(learner.live.model, records, learner.tokenizer, *cut) for records in files]
     except Refused as refusal:
         yield Finding("tokens", "failed", str(refusal))
         return

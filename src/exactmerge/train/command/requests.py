@@ -1,5 +1,6 @@
 """The admin's requests for scores, as `train` answers them while it holds no model of its own."""
 
+import copy
 import logging
 from typing import Any
 
@@ -18,6 +19,7 @@ class Requests:
 
     def __init__(self, site: Site, options: Options, held_out: Source | None) -> None:
         self._evaluator: Evaluator | None = None
+        self._held_out = held_out
         if held_out and options.epsilon is None:
             own = ("batch_size", "length", "completions_only")
             settings = {name: options.settings[name] for name in own if name in options.settings}
@@ -29,7 +31,9 @@ class Requests:
         return bool(self._evaluator and self._evaluator.open_requests(latest))
 
     def answer(self) -> None:
-        if self._evaluator:
+        """In the first process. It reads the file into a copy, or the other processes would not hear of a change."""
+        if self._evaluator and self._held_out:
+            self._evaluator.source = copy.copy(self._held_out)
             self._evaluator.answer_requests()
 
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import torch
 
-from exactmerge.client.settings import Settings
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command.recoverable_refusals import Mendable
 from exactmerge.train.data.labels import is_classifier, labelled_pieces
 from exactmerge.train.data.records import Record

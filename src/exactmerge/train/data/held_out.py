@@ -4,8 +4,8 @@ import logging
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from exactmerge.client.settings import Settings
 from exactmerge.errors import Refused
+from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command import steps
 from exactmerge.train.command.options import for_scoring
 from exactmerge.train.data.records import Record

@@ -21,7 +21,7 @@ from exactmerge.formats.manifest import Fixed, Piece
 from exactmerge.formats.names import check_name
 from exactmerge.formats.pack import Buffer, Header, cut, digest
 from exactmerge.formats.shards import Shard
-from exactmerge.rounds import admin, rules
+from exactmerge.rounds import admin, recipe, rules
 from exactmerge.rounds.cluster import shard_assignment
 from exactmerge.rounds.state.facts import Placed, Recorded
 from exactmerge.rounds.state.ledger import Transaction
@@ -60,6 +60,7 @@ async def create_model(call: Call) -> Draft:
     check_name(new.name, "model")
     new.layout.check()
     admin.check_policy(new.policy)
+    recipe.check(new.policy.settings, new.layout.max_rank)
     targets.check_setting(new.layout, new.policy.settings)
     model_id = new.id or made_token(call, lambda seed: digest(seed)[:16] if seed else host.token(8), None, new)
 

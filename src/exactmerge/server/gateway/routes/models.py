@@ -12,7 +12,7 @@ from exactmerge.checkpoints import targets
 from exactmerge.errors import Refused, Unavailable, quote, unless_landed
 from exactmerge.formats import api
 from exactmerge.formats.names import check_site_name, new_site_token, token_hash
-from exactmerge.rounds import admin
+from exactmerge.rounds import admin, recipe
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.reports import status
 from exactmerge.rounds.state import fencing
@@ -87,8 +87,11 @@ async def delete_model(call: Call) -> None:
 
 async def check_settings(call: Call, settings: Mapping[str, object]) -> None:
     """Only a change of the targets or rank waits for the layout, so that the others work while no blob can be read."""
+    recipe.check(settings)
     if settings.get(targets.SETTING) or settings.get("rank"):
-        targets.check_setting(await call.services.catalog.layout(call.model), settings)
+        layout = await call.services.catalog.layout(call.model)
+        recipe.check(settings, layout.max_rank)
+        targets.check_setting(layout, settings)
 
 
 @routes.add("PATCH", MODEL + "/policy", Access.OWNER, query=ChangeQuery, body=api.NewPolicy, answer=api.Policy)

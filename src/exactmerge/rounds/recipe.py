@@ -61,8 +61,21 @@ def one_setting(name: str, value: Any) -> Settings:
         raise Refused(str(error).partition(" - at")[0]) from error
 
 
+def check(settings: Mapping[str, Any], max_rank: float = math.inf) -> None:
+    """Refuses a bad value of a setting that `train` knows. None removes a setting."""
+    for name, value in settings.items():
+        if value is None or plain(name) not in Settings.__struct_fields__:
+            continue
+        try:
+            if one_setting(name, value).rank > max_rank:
+                raise Refused(f"the model's largest rank is {max_rank}")
+        except Refused as refusal:
+            raise Refused(f"the setting {name} cannot be {quote(value)}: {refusal}") from None
+
+
 def remarks(settings: Mapping[str, Any]) -> list[str]:
-    """For the admin who sets these. A bad value of a setting that `train` knows is refused."""
+    """For the admin who sets these, if they pass `check`."""
+    check(settings)
     found = []
     for name, value in settings.items():
         if name.lower() == EPSILON:
@@ -77,7 +90,5 @@ def remarks(settings: Mapping[str, Any]) -> list[str]:
             try:
                 one_setting(name, value)
             except Refused as refusal:
-                if plain(name) in Settings.__struct_fields__:
-                    raise Refused(f"the setting {name} cannot be {quote(value)}: {refusal}") from None
                 found.append(f"the setting {name} of {quote(value)} reaches only sites' own programs: {refusal}")
     return found
