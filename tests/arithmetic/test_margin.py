@@ -1,5 +1,6 @@
 """A large tile's counts stay until the residual is a margin past their edges."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -7,9 +8,10 @@ import pytest
 
 from benchmarks.deferring import Matrix, mean_update, sites_of
 from exactmerge.arithmetic import grid as grids
-from exactmerge.arithmetic.grid import WIDEST_MARGIN, Placing, Shared, place, survey
+from exactmerge.arithmetic.grid import WIDEST_MARGIN, Placing, Shared, Steps, place, survey
 from exactmerge.arithmetic.head import first_head
 from exactmerge.arithmetic.rounding import fold_tail
+from exactmerge.arithmetic.sampling import Sample
 from exactmerge.arithmetic.starts import for_later
 from exactmerge.arithmetic.types import BFLOAT16, raw_bytes
 from exactmerge.bench.load.workload import Workload
@@ -123,3 +125,17 @@ def test_both_promises_hold_for_500_rounds_whose_moves_vary_and_repeat(defers, m
         off = np.abs(read(tile.grid) - decode_residual(tile.residual, exact.shape))
         trailed.append((off / np.outer(*tile.grid.steps.by_line())).max() - (0.5 if tile.grid.centred else 1))
     assert WIDEST_MARGIN / 2 < max(trailed) <= WIDEST_MARGIN
+
+
+def test_no_term_of_the_sample_is_over_its_bound_where_the_grid_trails_by_the_whole_margin():
+    """Each weight lies just over a power of two, where its unit is largest, and the steps are far coarser than that."""
+    shape, head = (64, 256), first_head(64, 256, 1, 0)
+    original, steps = np.ones(shape, BFLOAT16), Steps(2.0**-3, *(np.zeros(side, np.int8) for side in shape))
+    residual = np.full(shape, 0.1)
+    last, _ = place(np.zeros(shape), steps, None, 0)
+    grid = replace(Placing(residual, steps, last.cells, 0, WIDEST_MARGIN).finish()[0], centred=True)
+    sample = Sample(original, residual, head, grid, BFLOAT16, 0)
+    edges = np.append(0, sample.bounds_of_lots(slice(0, 64)).cumsum())
+    positions, bounds = sample.pick(edges, np.linspace(0, edges[-1], 4000, endpoint=False))
+    shares = [sample.terms(positions[[at]], bounds[[at]], False, np.ones(2))[0].max() for at in range(4000)]
+    assert 0.6 < max(shares) <= 1 / 1.25  # The rest of a bound is for the rounding of a tail, and here there is none.
