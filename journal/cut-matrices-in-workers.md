@@ -61,6 +61,8 @@ So round 2 was slow in every benchmark, and so was any round without a spill aft
 Making the weights anew has no slack worth taking. By `perf`, the kernel has 31%, reading the base and the grid 19%, hashing them 17%, the heads 10%, fresh pages 8% and the copy into the model 6%.
 A plain `pull` always does that work, so it gains only from the earlier publish.
 
+[The whole pilot](whole-pilot.md#with-cut-matrices-in-workers) has the figures with all of these changes.
+
 ## Workers that are lost
 
 A node waited 30 s for a silent worker, and never replaced one. It now looks at a silent worker's state four times a second, and ends one that is stopped.

@@ -6,6 +6,7 @@ Every figure for the pilot had come from a slice, or from a billion weights. A s
 The goals for ready p99 are 70 s for short rounds and 85 s for long ones.
 
 **A short round of the whole model took 89 s, against 167 s with `54fc1d94`, so its goal is missed.** A long round was timed only on a quarter of the model, and took 80 s.
+The cause was then mended, and [a short round took 67 s](#with-cut-matrices-in-workers).
 
 ## What was run
 
@@ -72,3 +73,67 @@ For the same reason, **the slice's 80 s does not show that the whole model meets
 The site then needs 7.2 s from the publish, where its link needs 2.9, since its pull takes 40 CPU seconds.
 
 On the target's disk, the 2 GB that are written on the clock would need 16 s, of which the uploads' half can pass while they arrive. The fold's 23 GB would need 185 s, off the clock. Both figures are computed.
+
+## With cut matrices in workers
+
+This is `c055a065`, by the same command on the same kind of VM. It has [the workers and the site's changes](cut-matrices-in-workers.md), and also shorter patches, which are off the clock.
+Each column is again a single round 2 of the whole model. The second adds `--long-rounds`, and the third `--sites 24`.
+
+| | Short | Long | Short, 24 sites |
+|---|---|---|---|
+| **Ready p99** | **67.2** | **85.8** | **80.2** |
+| The goal | 70, met | 85, missed | 70, missed |
+| **The limit** | **56.9** | **66.6** | **57.5** |
+| Until the publish: the most of the sites' links, the wire, the disk and the products | **54.0**, 0.2, 0.5, 3.5 | **54.0**, 0.2, 1.0, 3.5 | **54.7**, 0.5, 1.2, 10.5 |
+| After it: the sites' links | 2.9 | 12.6 | 2.8 |
+| Phases: uploads, merge, downloads, decoding | 55.1, 8.1, 3.2, 0.8 | 55.2, 14.1, 13.1, 3.4 | 56.8, 19.5, 3.2, 0.8 |
+| Sites have their receipts | 55.2, 55.2, 55.2 | 55.2, 55.4, 55.4 | 56.3, 56.6, 56.9 |
+| The node has its sums | 60.5 | 62.5 | 75.5 |
+| The node has its results | 63.2 | 69.3 | 76.2 |
+| Sites hold the bytes | 66.4, 66.5, 66.5 | 82.4, 82.5, 82.5 | 79.3, 79.4, 79.4 |
+| The fold has ended | 146.4 | 234.6 | 170.5 |
+| Sites have fetched ahead | 155.5, 155.8, 155.8 | 333.8, 336.7, 336.7 | 179.6, 179.8, 179.9 |
+| One upload: typical, slowest 1% | 54.7, 54.8 | 54.8, 54.9 | 55.3, 55.5 |
+| One download: the same | 3.1, 3.1 | 12.8, 12.9 | 3.0, 3.0 |
+| **Sites, until 90% are ready** | | | |
+| Coding and decoding | 2% | 5% | 2% |
+| Sending and receiving | 84% | 78% | 71% |
+| Waiting for receipts, bytes and other sites | 1% | 1% | 2% |
+| Waiting for the merge | 12% | 16% | **24%** |
+| **The node's cores:** computing, in the kernel, idle | | | |
+| Until ready | 10%, 2%, 89% | 17%, 2%, 79% | 18%, 3%, 79% |
+| In the merge | 56%, 8%, **36%** | 69%, 6%, 24% | 57%, 8%, **35%** |
+| The node's CPU s on the clock; in all | 62; 456 | 133; 732 | 137; 655 |
+| The node writes, in GB: the same | 1.5; 24.7 | 2.5; 29.8 | 3.3; 28.1 |
+| A site downloads, in MB: the same | 34; 123 | 150; 1,180 | 33; 124 |
+| The real site's CPU s: the same | 5.3; 22 | 81; 135 | 5.3; 21 |
+| The real site is ready after the publish | 4.0 | 16.5 | 4.0 |
+| Peak memory of the node; of the site's pull, in GB | 23.0; 29.5 | 23.1; 29.2 | 14.5; 29.1 |
+| Largest error, by probes of every matrix | 6.9e-8 | 5.3e-8 | 8.8e-8 |
+
+All checks passed, and the load was never a limit. In the long run the VM's cores waited 140 s in all for their host, and in the others under 1 s.
+
+**The real site had room for all its changes.** After the first round's spill those are whole matrices, or 14 GB, and it may take an eighth of the VM's 128 GiB. A site of 32 GiB would make most weights on the clock in such a round, as the first run's did.
+That took 3.2 s longer, which would put the short round at about 70.4 s. Later rounds change far fewer weights. We could not run a third round of the whole model, since the node's folder would not fit in memory.
+
+### The smaller pilot, and NVFlare
+
+These are of the same commit and VM. One of three runs of `benchmarks.goals pilot` reached our own time limit in its last check, and gave no figures.
+
+| | Round 2 | Round 3 | Round 4 | Goal |
+|---|---|---|---|---|
+| `pilot` | 4.8 and 4.3 s | **3.1 and 3.0 s** | | 3 s |
+| Its uploads, merge, and downloads with decoding | 1.4, 2.3, 1.1 and 1.5, 1.9, 0.9 | 0.6, 1.7, 0.8 and 0.6, 1.7, 0.7 | | |
+| `pilot-shared --matrices 28`, on six cores | 2.3 s | **1.8 s** | **1.9 s** | Half of the next row |
+| NVFlare on those cores | 3.5 s | 3.5 s | 4.0 s | |
+| The same, polling every 0.1 s | 2.5 s | 2.5 s | 2.5 s | |
+
+`pilot` has no cut matrix, so its third round gained nothing: it took 2.9 to 3.4 s before. In round 2 a site now decodes for 0.7 to 0.9 s, where it took 2.5. That round's uploads are slow, and we did not trace why.
+
+### What still stands in the way
+
+- **A quarter to a third of the cores is still idle in the merge.** Busy cores would save 2.9 s of the short round, 3.4 s of the long one, which would meet its goal, and 6.8 s with 24 sites. We did not trace this on the VM.
+  The suspects are the stacking, which still runs on threads and spent three quarters of its time waiting on our own machine, and the copies, during which a worker and the node's thread take turns.
+- **24 sites need 101 CPU s after the close,** or 12.7 s of eight cores, so even busy ones would give about 73 s. Gram matrices grow with the square of the sites, and all the uploads end at once. That goal needs work on uploads that are not yet accepted.
+- **A long round's site needs 81 CPU s** to make every weight with its spill, and ends 3.8 s after its link could.
+- **`pilot` is bound by its work.** The node's 10 CPU s take 1.7 s of six cores. Beside NVFlare, the node's 5 CPU s and the eight sites' pulls take about 1.3 s of the shared cores, and the pushes the rest.
