@@ -207,28 +207,41 @@ class OnEtcd(Trial):
             run("sync", "--file-system", host.disk.mount)
             cut_power([host])
 
+    def lose(self, hosts):
+        """Only the first loses its node too, since two nodes may have both copies of a new version's piece."""
+        self.at(partial(cut_power, hosts[:1]))
+        for host in hosts[1:]:
+            host.kill_program("ledger")
+
+    def bring_back(self, hosts, how=None):
+        self.boot(hosts[:1], how)
+        for host in hosts[1:]:
+            if how:
+                self.spoil_member(host, how)
+            host.start("ledger")
+
     def orderly_reboots_beside_the_dead(self):
         """Rounds must go on with no operator."""
         dead, rest = self.draw(self.minority)
         self.snapshot(dead)
-        self.at(partial(cut_power, dead))
+        self.lose(dead)
         for host in (*rest, rest[0]):
             self.rounds("the bare majority is left")
             self.at(partial(self.switch_off, host))
             self.boot([host])
         self.rounds("each has rebooted")
-        self.boot(dead, self.rng.choice(["old", "empty"]))
+        self.bring_back(dead, self.rng.choice(["old", "empty"]))
 
     def old_disk_after_an_orderly_reboot(self):
         """It comes back twice on the disk of one shutdown, and in between confirms writes that no giver has."""
         dead, (leaver, *givers) = self.draw(self.minority)
-        self.at(partial(cut_power, dead))
+        self.lose(dead)
         self.rounds("the bare majority is left")
         self.switch_off(leaver)
         leaver.disk.snapshot()
         self.boot([leaver])
         self.rounds("it has rebooted")
-        self.boot(dead)
+        self.bring_back(dead)
         self.await_repair()
         with paused([host.programs["ledger"] for host in givers]):
             self.rounds("the givers are paused")
