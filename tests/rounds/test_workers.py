@@ -165,7 +165,7 @@ def test_a_shard_that_a_worker_defers_is_folded_from_the_sum_that_the_node_still
     assert in_a_worker <= deferring_bytes(shard) + sum_bytes([shard]) + known[0].nbytes
 
     heads = heads_in(there.parts[KINDS.index("head")], shard)
-    one, other = (fold(state, totals, heads, there.result, ()).result for totals in (used, copied))
+    one, other = (fold(state, totals, heads, there.result, (), [None]).result for totals in (used, copied))
     assert one.residual.size
     assert one.residual == other.residual
 
