@@ -5,6 +5,9 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <string.h>
+#ifdef __linux__
+#include <sys/syscall.h>
+#endif
 #include <unistd.h>
 
 #define HELD_BYTES (256 << 10) /* are copied sooner than a thread gets the lock back */
@@ -98,7 +101,18 @@ static PyObject *join(PyObject *self, PyObject *sequence) {
     return whole;
 }
 
+static PyObject *memory_file(PyObject *self, PyObject *unused) {
+#ifdef __linux__
+    long fd = syscall(SYS_memfd_create, "exactmerge", 1 /* MFD_CLOEXEC */);
+    if (fd >= 0) return PyLong_FromLong(fd);
+#else
+    errno = ENOSYS;
+#endif
+    return PyErr_SetFromErrno(PyExc_OSError);
+}
+
 static PyMethodDef methods[] = {
+    {"memory_file", memory_file, METH_NOARGS, NULL},
     {"create_synced", create_synced, METH_O, NULL},
     {"join", join, METH_O, NULL},
     {NULL, NULL, 0, NULL},

@@ -11,6 +11,7 @@ from threading import Lock
 import numpy as np
 
 from exactmerge.arithmetic.types import BFLOAT16, Array, Head
+from exactmerge.server._batch import memory_file
 from exactmerge.server.store.disk import Runner
 
 _Place = tuple[int, int, int, int]  # the offset, and then the head's rows, rank and columns
@@ -59,7 +60,7 @@ class SharedHeads:
 
     def __init__(self, size: int, run: Runner) -> None:
         self._run = run
-        file = os.memfd_create("heads")
+        file = memory_file()
         weakref.finalize(self, os.close, file)
         os.ftruncate(file, size)
         self._path, self._memory = f"/proc/{os.getpid()}/fd/{file}", mmap.mmap(file, size)
