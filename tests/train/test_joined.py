@@ -7,6 +7,7 @@ import pytest
 import torch
 from peft import LoraConfig, get_peft_model
 from peft.tuners import lora
+from torch.utils.checkpoint import checkpoint
 
 from exactmerge.train.model import tail
 from tests.train.federation import TOKENS
@@ -91,6 +92,34 @@ def test_what_is_done_to_its_parts_acts_as_under_peft(change):
             CHANGES[change](layer, undo)
             found.append(results(layer, (2, 3), torch.float32))
     assert all(map(torch.equal, *found))
+
+
+def watched(layer, is_on=True):
+    return layer.lora_A.default.register_forward_hook(lambda *_: None) if is_on else contextlib.nullcontext()
+
+
+@pytest.mark.parametrize("has_tail", [True, False])
+@pytest.mark.parametrize("hooked", ["the first pass", "the second pass", "the backward pass"])
+def test_a_checkpoint_is_recomputed_as_it_was_computed_though_a_hook_comes_or_goes(hooked, has_tail):
+    plain, joined, found = layer_of(has_tail=has_tail), layer_of(has_tail=has_tail), []
+    tail.join(joined)
+    for layer in (plain, joined):
+        loss = 0
+        for when, x in zip(("the first pass", "the second pass"), torch.eye(24).chunk(2), strict=True):
+            with watched(layer, when == hooked):
+                loss += checkpoint(layer, x.requires_grad_(), use_reentrant=False).square().sum()
+        with watched(layer, hooked == "the backward pass"):
+            found.append(torch.autograd.grad(loss, [each for each in layer.parameters() if each.requires_grad]))
+    torch.testing.assert_close(*found)
+
+
+def test_a_reentrant_checkpoint_calls_a_hook_that_has_come_since():
+    tail.join(layer := layer_of())
+    layer(x := torch.ones(2, 24, requires_grad=True))
+    output = checkpoint(layer, x, use_reentrant=True)
+    with layer.lora_A.default.register_forward_hook(hook := mock.Mock(return_value=None)):
+        output.sum().backward()
+    hook.assert_called_once()
 
 
 def test_a_learner_runs_no_layer_of_pefts_and_still_names_a_patch_of_its_file(federation):

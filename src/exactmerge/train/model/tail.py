@@ -3,6 +3,7 @@
 It is not a second PEFT adapter: that would be saved with the first, and `set_adapter` would thaw or drop it.
 """
 
+from collections import deque
 from typing import Any
 
 import torch
@@ -28,6 +29,9 @@ NO_VERSION = (
     "Make a new trainer in each round, or give the Learner fresh=True"
 )
 _FORWARDS = lora.Linear.forward, Linear.forward
+KEPT_PASSES = 16  # Trainers make up to four before one backward pass.
+
+Parts = tuple[Any, torch.Tensor, torch.Tensor, torch.dtype]  # the base, B, A and the dtype of all their products
 
 
 def install(layer: Any, kind: str) -> None:
@@ -41,7 +45,7 @@ def install(layer: Any, kind: str) -> None:
 def join(wrapper: Any) -> None:
     """Only PEFT's plain layer around torch's, which a quantized one is not."""
     if type(wrapper) is lora.Linear and type(wrapper.base_layer) is Linear and not any(map(foreign, _FORWARDS)):
-        wrapper.__class__ = JoinedLinear
+        wrapper.__class__, vars(wrapper)["_passes"] = JoinedLinear, deque(maxlen=KEPT_PASSES)
 
 
 class JoinedLinear(lora.Linear):
@@ -50,8 +54,10 @@ class JoinedLinear(lora.Linear):
     PEFT's own code runs wherever that could give something else. See journal/host-work.md.
     """
 
+    _passes: deque[tuple[int, Parts | None]]  # the number of each one's first node in autograd, and what it has joined
+
     def forward(self, x: torch.Tensor, *arguments: Any, **options: Any) -> torch.Tensor:
-        if arguments or options or torch.compiler.is_compiling() or not (plain := self._plain_parts(x)):
+        if arguments or options or torch.compiler.is_compiling() or not (plain := self._parts_to_join(x)):
             return super().forward(x, *arguments, **options)
         self._check_forward_args(x)  # type: ignore[no-untyped-call]
         (base, b, a, dtype), scale = plain, self.scaling[self._active_adapter[0]]
@@ -64,8 +70,18 @@ class JoinedLinear(lora.Linear):
         output = torch.addmm(base.forward(rows), linear(rows, a), b.t())
         return output.view(*x.shape[:-1], b.shape[0])
 
-    def _plain_parts(self, x: torch.Tensor) -> tuple[Any, torch.Tensor, torch.Tensor, torch.dtype] | None:
-        """The base, B, A and the dtype of all their products, if one plain adapter is on.
+    def _parts_to_join(self, x: torch.Tensor) -> Parts | None:
+        """A checkpoint's recomputation must save what its pass has saved, though a hook has come or gone since."""
+        if (node := torch._C._current_autograd_node()) is not None and _is_recomputing():
+            earlier = (parts for first, parts in reversed(self._passes) if first <= node._sequence_nr())
+            return next(earlier, self._plain_parts(x))
+        parts = self._plain_parts(x)
+        if torch.is_grad_enabled():
+            self._passes.append((torch._C._autograd._get_sequence_nr(), parts))
+        return parts
+
+    def _plain_parts(self, x: torch.Tensor) -> Parts | None:
+        """If one plain adapter is on.
 
         A trainer's reference adapter takes this way too, since it must give the same bits as the one that it copies.
         """
@@ -91,6 +107,12 @@ class JoinedLinear(lora.Linear):
         if torch.is_autocast_enabled(device := x.device.type):
             return base, b, a, torch.get_autocast_dtype(device)
         return (base, b, a, a.dtype) if x.dtype == a.dtype else None  # A tail in float32 would be slow on a GPU.
+
+
+def _is_recomputing() -> bool:
+    """For a checkpoint that is not reentrant. One that is makes a new graph, and may take either way."""
+    hooks = torch._C._autograd._top_saved_tensors_default_hooks(True)
+    return hooks is not None and getattr(hooks[0], "__qualname__", "").startswith("_recomputation_hook.")
 
 
 def _is_bare(module: Any, kind: type, own_hooks: int = 0) -> bool:
