@@ -58,7 +58,7 @@ The verifier alone cannot go under 20 ms, so the layers had to become cheaper th
 | Norms are summed in two calls, like matrices | 9 and 8 |
 | Only the last parameter with a gradient is looked for | About 3, by the profile, and 0 |
 
-A matrix whose parameters have no `grad`, as in an idle vision tower, is no longer copied and put back in each step. A first benchmark with two tokens left many matrices without a gradient, and holding those still took 17 ms.
+A matrix whose parameters have no `grad`, as in an idle vision tower, is no longer copied and put back in each step, [unless the step has a closure](bugs/lbfgs-moves-a-matrix-without-grad.md). A first benchmark with two tokens left many matrices without a gradient, and holding those still took 17 ms.
 
 | Option | Outcome |
 |---|---|

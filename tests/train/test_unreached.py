@@ -55,6 +55,25 @@ def test_a_matrix_keeps_its_momentum_from_its_first_gradient_on(federation):
     assert moved == [False, True, True] and not round.push(1).unverified
 
 
+def test_the_history_of_lbfgs_does_not_move_a_matrix_that_has_no_grad_at_all(federation):
+    def closure(without=()):
+        optimizer.zero_grad()
+        (loss := round.model(TOKENS, labels=TOKENS).loss).backward()
+        for each in without:
+            each.grad = None
+        return loss
+
+    round = next((learner := federation.learner("site", rank=2)).rounds())
+    (optimizer := torch.optim.LBFGS(learner.live.trained(), 0.1, max_iter=3)).step(closure)
+    round.push(1)
+    federation.close()
+    round = next(learner.rounds())
+    (b, a, _), (other, _, _), *_ = learner.live.factors().values()
+    before = b.clone(), other.clone()
+    optimizer.step(lambda: closure((b, a)))
+    assert b.equal(before[0]) and not other.equal(before[1])
+
+
 class Noisy(torch.optim.SGD):
     def step(self, closure=None):
         for parameter in self.param_groups[0]["params"]:

@@ -6,7 +6,7 @@ Private training must be left alone, or its upload shows which matrices the reco
 
 import functools
 import weakref
-from collections.abc import Callable, Iterator, MutableMapping
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from typing import Any
 
 import torch
@@ -53,7 +53,7 @@ class _Stack:
         return [each.clone() for each in self.values()]
 
     def is_stepped(self) -> bool:
-        """The optimizers that are held back pass over a parameter without `grad`, such as an idle vision tower's."""
+        """Optimizers pass over a parameter without `grad`, such as an idle vision tower's. Only L-BFGS does not."""
         return any(each.grad is not None for each in self._alive())
 
     def reached(self) -> list[torch.Tensor]:
@@ -115,7 +115,7 @@ def _before_step(
         return arguments, options | {"closure": _left_alone(options["closure"], optimizer)}
     if len(arguments) > 1 and callable(arguments[1]):
         return (optimizer, _left_alone(arguments[1], optimizer), *arguments[2:]), options
-    _note_values(optimizer)
+    _note_values(optimizer, filter(_Stack.is_stepped, set(_waiting_in(optimizer))))
     return None
 
 
@@ -139,7 +139,7 @@ def _left_alone(closure: Callable[[], Any], optimizer: Optimizer) -> Callable[[]
     def end(before: Copies) -> None:
         if not all(all(map(torch.equal, stack.values(), old)) for stack, old in before.items()):
             _let_go(optimizer)
-        _note_values(optimizer)
+        _note_values(optimizer, set(_waiting_in(optimizer)))  # L-BFGS always has a closure.
 
     def call() -> Any:
         before, loss = _uncompiled(begin)(), closure()
@@ -160,8 +160,7 @@ def _waiting_in(optimizer: Optimizer) -> Iterator[_Stack]:
     return (stack for stack in found if stack and stack.unreached)
 
 
-def _note_values(optimizer: Optimizer) -> None:
-    stepped = filter(_Stack.is_stepped, set(_waiting_in(optimizer)))
+def _note_values(optimizer: Optimizer, stepped: Iterable[_Stack]) -> None:
     reached = [(stack, flags) for stack in stepped for flags in stack.reached()]
     for (stack, _), flags in zip(reached, read_all(flags for _, flags in reached), strict=True):
         is_reached = flags.tolist()
