@@ -364,6 +364,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Training with `train` or a `Learner`
 
+- [A hook that came or went broke a checkpoint's recomputation](checkpoint-recomputed-another-way.md)
 - [A killed trainer's log stopped a loop that always carries](a-log-stops-the-loop.md)
 - [A kept DPOTrainer trained against a model that nobody had made](adapter-off-is-no-version.md)
 - [With its adapter off, a Learner's model had the extras of its first load](adapter-off-shows-first-extras.md)
@@ -456,6 +457,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A site alone at the top ranks of some matrices was not flagged](lone-top-rank-in-a-matrix-unflagged.md)
 - [An optimizer's momentum hid that one site alone had trained an expert](momentum-counts-as-cover.md)
 - [Momentum was cover under DeepSpeed, and under a script's own optimizer](momentum-under-other-optimizers.md)
+- [A proof took noise for momentum, and showed which matrices the records had reached](noise-taken-for-momentum.md)
+- [L-BFGS moved a matrix that had no `grad`, and that counted as training](lbfgs-moves-a-matrix-without-grad.md)
 - [A budget for new records erased the cluster's count of the first](new-budget-erases-the-charge.md)
 - [Noise between steps left a pattern of decay](noise-between-steps.md)
 - [Private training could not draw noise for a large extra](noise-for-a-large-extra.md)

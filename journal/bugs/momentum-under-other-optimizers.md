@@ -29,10 +29,12 @@ A matrix is named only if under 0.05 of its later move leaves that plane. In dou
 | Name every matrix under an unknown optimizer | Not built. One such site would hold up a small federation in every round, and three would still cover each other. |
 | Watch the random generators during a step | Not built. Noise from numpy or the system passes, and the mistake then gives the secret away. |
 
+That limit [let noise pass for momentum](noise-taken-for-momentum.md), and is now 0.002.
+
 A wrong guess was that a `Learner` would gain by itself. It had declared every matrix reached, since it holds them still under the optimizers that it knows. It now does that only at such a step, or once it has carried work.
 
 **Test:** `tests/verify/test_sharded_gradients.py` has ZeRO's four stages in two processes. `tests/verify/test_optimizers.py` has unknown optimizers with and without noise.
 
 **Cost:** Under an unknown optimizer, each matrix that has had no gradient is kept twice more. Under DeepSpeed each step reads a flag from the device while such a matrix is left.
 
-**What stays open:** Under an unknown optimizer: one step alone, an L2 penalty, factors in 16 bits, and carried work. Without a proof nothing can be mended. A saved adapter shows one total move, and one step on other records can give any move.
+**What stays open:** Under an unknown optimizer: one step alone, an L2 penalty, steps or factors in 16 bits, and carried work. Without a proof nothing can be mended. A saved adapter shows one total move, and one step on other records can give any move.

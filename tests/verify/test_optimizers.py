@@ -8,6 +8,7 @@ from transformers import AutoModelForCausalLM
 from transformers.models.llama import modeling_llama as llama
 
 from exactmerge.verify import switch
+from exactmerge.verify.trainer.gradients import _Move
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
 from tests.train.architectures import TOKENS
 from tests.verify.pulled import LLAMA, Pulled, alone, steps
@@ -178,7 +179,7 @@ def test_momentum_is_no_training_under_an_optimizer_that_is_unknown(kind, has_cl
     assert unreached(pull, model) == ["model.layers.0.mlp.up_proj"]
 
 
-@pytest.mark.parametrize("count", [2, 3, 12])
+@pytest.mark.parametrize("count", [1, 2, 3, 12])
 @pytest.mark.parametrize("noised", ["gradients", "values", "the last values"])
 def test_a_proof_does_not_show_what_the_records_reach_if_a_step_adds_noise(noised, count):
     def add_noise(optimizer, *_):
@@ -192,6 +193,23 @@ def test_a_proof_does_not_show_what_the_records_reach_if_a_step_adds_noise(noise
     (optimizer.register_step_pre_hook if noised == "gradients" else optimizer.register_step_post_hook)(add_noise)
     warm_up(model, optimizer, count)
     assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
+
+
+@pytest.mark.parametrize("count", [3, 12])
+def test_nor_if_the_momentum_of_earlier_rounds_is_a_hundred_times_the_noise(count):
+    def add_noise(optimizer, *_):
+        for each in optimizer.param_groups[0]["params"]:
+            each.grad.add_(torch.randn_like(each), alpha=0.01)
+
+    optimizer = kept(with_a_hook, model := (pull := Pulled(LLAMA)).load())
+    optimizer.register_step_pre_hook(add_noise)
+    warm_up(model, optimizer, count)
+    assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
+
+
+def test_noise_on_two_values_is_not_taken_for_momentum():
+    (move := _Move(torch.tensor([[1.0, 2.0]]))).follow(torch.tensor([[1.5, 1.75]]))
+    assert not move.is_straight(torch.tensor([[0.25, 3.0]])).any()
 
 
 def test_a_step_that_may_add_noise_does_not_show_what_the_records_reach():

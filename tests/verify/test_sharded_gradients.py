@@ -16,6 +16,7 @@ from tests.verify.test_trials import DEEPSPEED
 KINDS = ("whole", "fsdp1", "fsdp1 flat", "fsdp2")
 if importlib.util.find_spec("deepspeed") or (DEEPSPEED / "deepspeed").exists():
     KINDS += ("zero0", "zero0 bf16", "zero1 bf16", "zero2", "zero2 bf16 offloaded", "zero3", "zero3 bf16 offloaded")
+    KINDS += ("zero2 noised",)
 TRAIN = f"""
 import exactmerge.verify.auto
 import peft, torch, torch.distributed as group, transformers
@@ -30,6 +31,14 @@ def silence(layer, rows):
         mask[rows] = 1
         output.register_hook(lambda gradient: gradient * mask)
     layer.register_forward_hook(hook)
+
+def add_noise(optimizer):
+    \"""Within its step, where no hook shows it.\"""
+    def step(*arguments, real=optimizer.step):
+        for each in optimizer.param_groups[0]["params"]:
+            each.grad.add_(torch.randn(each.shape, generator=torch.Generator().manual_seed(0)))
+        return real(*arguments)
+    optimizer.step = step
 
 group.init_process_group("gloo")
 for seed, kind in enumerate({KINDS}):
@@ -48,6 +57,8 @@ for seed, kind in enumerate({KINDS}):
     optimizer = torch.optim.AdamW([each for each in run.parameters() if each.requires_grad])
     if kind.startswith("zero"):
         import deepspeed
+        if "noised" in kind:
+            add_noise(optimizer)
         config = dict(train_micro_batch_size_per_gpu=1, gradient_accumulation_steps=2)
         config |= dict(zero_optimization=dict(stage=int(kind[4])), bf16=dict(enabled="bf16" in kind))
         if "offloaded" in kind:
@@ -84,5 +95,5 @@ def unreached(tmp_path_factory):
     return {kind: [pull.layout.matrices[at].module for at in np.flatnonzero(mask)] for kind, mask in masks.items()}
 
 
-def test_they_are_those_of_a_model_that_is_held_whole(unreached):
-    assert unreached == {kind: ["model.layers.0.self_attn.q_proj"] for kind in KINDS}
+def test_they_are_those_of_a_model_that_is_held_whole_unless_noise_hides_them(unreached):
+    assert unreached == {kind: [] if "noised" in kind else ["model.layers.0.self_attn.q_proj"] for kind in KINDS}

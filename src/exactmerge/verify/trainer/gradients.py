@@ -4,6 +4,7 @@ See journal/bugs/momentum-under-other-optimizers.md.
 """
 
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Any, cast
 
 import numpy as np
@@ -16,10 +17,12 @@ from exactmerge.checkpoints.experts.factors import by_expert
 from exactmerge.verify.trainer import peers
 from exactmerge.verify.trainer.comparing import read_all
 from exactmerge.verify.trainer.held import Held
+from exactmerge.verify.trainer.libraries import ROUTINES, foreign
 from exactmerge.verify.trainer.shards import Weight
 
 PLAIN_OPTIMIZERS = ("torch.optim.", "transformers.optimization", "bitsandbytes.optim.", "deepspeed.ops.")
-MOST_ASTRAY = 0.05  # of a move. Noise that has gone through a momentum of 0.99 leaves 0.14.
+MOST_ASTRAY = 0.002  # of a move. AdamW's rounding leaves less at usual rates, and noise its share of the momentum.
+FEWEST_MOVED = 16  # values of a matrix. In fewer, noise can keep to a plane by chance.
 
 
 class Gradients:
@@ -84,8 +87,11 @@ class Gradients:
         self._read()
         unreached = self._unreached.copy()
         for stack, moves in self._moves.items():
-            for move, now in zip(moves, self._values(stack), strict=True):
-                unreached[stack.start : stack.stop] &= move.is_straight(now)
+            sides = [(move, now) for move, now in zip(moves, self._values(stack), strict=True) if now.numel()]
+            straight = np.array([move.is_straight(now) for move, now in sides])
+            still = np.array([move.is_still(now) for move, now in sides])
+            if sides:  # A process may hold no part of it. A step that has moved nothing shows nothing.
+                unreached[stack.start : stack.stop] &= straight.any(axis=0) & (straight | still).all(axis=0)
         return np.packbits(unreached).tobytes().rstrip(b"\0")
 
     def _read(self) -> None:
@@ -118,12 +124,16 @@ class _Move:
         """A schedule may begin with steps that move nothing."""
         self._first = torch.where(self._first.any(dim=1, keepdim=True), self._first, now.to(self._start) - self._start)
 
+    def is_still(self, now: Tensor) -> Array:
+        return (now.to(self._start) == self._start).all(dim=1).cpu().numpy()
+
     def is_straight(self, now: Tensor) -> Array:
         """One step alone shows nothing."""
         start, first, now = (each.cpu().double() for each in (self._start, self._first, now))
         later = _across(now - start - first, start)
         astray = _across(later, _across(first, start))
-        return cast(Array, ((astray.norm(dim=1) < MOST_ASTRAY * later.norm(dim=1)) | (now == start).all(dim=1)).numpy())
+        is_wide = first.count_nonzero(dim=1) >= FEWEST_MOVED
+        return cast(Array, (is_wide & (astray.norm(dim=1) < MOST_ASTRAY * later.norm(dim=1))).numpy())
 
 
 def _across(rows: Tensor, directions: Tensor) -> Tensor:
@@ -155,9 +165,18 @@ def _shows_its_gradients(stepper: Any) -> bool:
     return is_managed and not getattr(stepper, "zenflow", False)
 
 
+def _is_patched(part: Any) -> bool:
+    """Whether a script has replaced a method of it. Under DeepSpeed that runs after the gradients have been read."""
+    kinds = type(part).__mro__
+    own = (it for name, it in getattr(part, "__dict__", {}).items() if hasattr(kinds[0], name))
+    return any(foreign(it) for it in chain(own, *(vars(kind).values() for kind in kinds)) if type(it) in ROUTINES)
+
+
 def _may_add_noise(stepper: Any) -> bool:
     """Whether unknown code takes part in its steps. That may hide on purpose which matrices the records reach."""
     if _shows_its_gradients(stepper):
+        if any(map(_is_patched, (stepper, stepper.optimizer, stepper.basic_optimizer))):
+            return True
         stepper = stepper.basic_optimizer
     if not (isinstance(stepper, torch.optim.Optimizer) and type(stepper).__module__.startswith(PLAIN_OPTIMIZERS)):
         return True
