@@ -1,6 +1,6 @@
 # Why `stand-in` is slow
 
-**Its eight nodes share one disk, and that disk cannot keep up the rate that the benchmark measures for it.** A round takes 19 to 40 s there, and 18 s with the nodes' folders in memory. The goal of 12 s is missed, and nothing was mended.
+**Its eight nodes share one disk, and that disk cannot keep up the rate that the benchmark measures for it.** A round takes 19 to 40 s there, and 18 s with the nodes' folders in memory. The goal of 12 s is missed. Third copies [now wait for the disk](#holding-third-copies-back).
 
 ## The problem
 
@@ -36,3 +36,19 @@ Holding them back while syncs are slow is the thing to try next. It could at bes
 
 **The nodes' locks, after that.** In memory, eight nodes use under two cores each and leave 12 idle. The float64 products are 35% of their samples, Python 22% and the kernel 17%.
 Sixteen nodes come within 6% of the goal, with the coding taken off the machine's cores. So 12 s needs both a disk for each node and [more than one process behind a port](cost-of-a-record.md#the-options).
+
+## Holding third copies back
+
+A node whose disk is behind takes in few bytes, and so passed for idle. It now makes and sends no third copy while its first and second copies take over 0.5 s to sync. The limit of 120 s stays.
+In the simulator, with 200 uploads to disks whose syncs take 0.5 s, 145 had their third copy by the last receipt before the change, and 2 after it.
+
+**The gain in `stand-in` is not proven.** These are single first rounds on two VMs, all with [the checks in the workers](checks-in-workers.md).
+
+| | Turnaround p99, s | GB written in the uploads |
+|---|---|---|
+| Before | 29.7 | 15.3 |
+| Before, in memory | 17.6 | |
+| After, on a host that withheld some of the cores | 26.1 | 12.8 |
+| After, while it withheld far more | 45.6 | 15.1 |
+
+Two copies are 11.7 GB, so the last run still made third ones. We did not trace them.
