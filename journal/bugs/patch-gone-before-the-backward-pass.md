@@ -26,3 +26,6 @@ So the graph also keeps the names of the places that were written when its pass 
 **Cost:** A pass takes one look, and a checkpointed one a second as it is recomputed. A script that calls the layers itself, or the bare body's `forward`, takes one for each layer, since it can patch between any two.
 The mark uses the compiler's private tracer. If that changes, the run goes on with the look in the backward pass, and the test fails.
 What a script computes between its own calls of the model's parts is no code on the model, and has no name, like its loss.
+
+**A false alarm that followed:** For `output_hidden_states`, transformers 4 patches each layer during the pass. In a compiled function with two passes, the second took those writes for the script's, and named `LlamaDecoderLayer.forward`.
+The writes are now noted as each pass ends, and only later ones are named (`tests/verify/test_older_libraries.py`).

@@ -22,11 +22,11 @@ import exactmerge.verify.auto
 import peft, torch, transformers
 from exactmerge.verify.trainer.verifier import Verifier, WrongStart
 
-def outcome(folder, change=lambda body: None):
+def outcome(folder, change=lambda body: None, call=lambda model, tokens: model(tokens, labels=tokens).loss):
     base = transformers.AutoModelForCausalLM.from_pretrained(f"{folder}/base")
     model, tokens = peft.get_peft_model(base, peft.LoraConfig(r=2)), torch.arange(8)[None]
     change(base.model)
-    model(tokens, labels=tokens).loss.backward()
+    call(model, tokens).backward()
     try:
         torch.optim.SGD(model.parameters(), 0.1).step()
     except WrongStart as stop:
@@ -38,6 +38,12 @@ assert transformers.__version__.startswith("4.")
 outcome("usual"), outcome("other base"), outcome("yarn")
 outcome("usual", lambda body: body.norm.register_forward_hook(lambda *_: None))
 outcome("usual", lambda body: body.rotary_emb.inv_freq.neg_())
+
+@torch.compile(backend="eager")
+def twice(model, tokens):  # For the hidden states, transformers 4 patches each layer during the pass.
+    return sum(model(each, labels=each, output_hidden_states=True).loss for each in (tokens, tokens + 1))
+
+outcome("usual", call=twice)
 """
 
 
@@ -52,8 +58,11 @@ def test_transformers_4_is_verified_only_if_it_builds_the_published_model(tmp_pa
     variables = os.environ | {"PYTHONPATH": str(OLDER), "HF_HUB_OFFLINE": "1"}
     done = subprocess.run([sys.executable, "-c", TRAIN], cwd=tmp_path, env=variables, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
-    plain, other_base, stretched, hooked, edited = done.stdout.splitlines()
-    assert plain.split() == ["verified"] and hooked.split() == ["verified", "__main__:lambda.lambda"]
+    plain, other_base, stretched, hooked, edited, compiled = done.stdout.splitlines()
+    assert plain.split() == compiled.split() == ["verified"] and hooked.split() == [
+        "verified",
+        "__main__:lambda.lambda",
+    ]
     for outcome in (other_base, stretched):
         assert outcome.startswith("stopped:") and "passes over rope_parameters" in outcome
     assert edited.startswith("unverified model.rotary_emb.inv_freq is not what loading")

@@ -161,6 +161,20 @@ def test_a_patch_that_exists_only_inside_a_graph_is_named_for_each_model_that_ru
         assert own_code_after_a_step(base, output) == ((name,) if name else ())
 
 
+def test_so_is_one_that_only_the_second_pass_of_a_graph_has():
+    model, base = loaded()
+
+    @compiled(fullgraph=True)
+    def call(norm):
+        real, first = norm.variance_epsilon, model(TOKENS)[0]
+        norm.variance_epsilon = 1.0
+        second = model(TOKENS)[0]
+        norm.variance_epsilon = real
+        return first + second
+
+    assert own_code_after_a_step(base, call(base.model.norm)) == ("LlamaRMSNorm.variance_epsilon",)
+
+
 @pytest.mark.parametrize("way", ["PEFT's wrapper", "its forward", "compiled", "each layer compiled", "checkpointed"])
 def test_a_pass_takes_one_look_however_deep_the_model_is(way):
     model, base = loaded()

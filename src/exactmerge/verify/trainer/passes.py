@@ -45,14 +45,19 @@ def begin_at(kind: type, method: str, look: Look, part_of: Callable[[Any], Modul
     begin = _uncompiled(functools.partial(_begin, look))
 
     def on_trace(context: Any) -> None:
-        with contextlib.suppress(Exception):  # Nothing of ours may stop a run. The backward pass still looks.
-            _note_in_graph(context._i_will_not_complain_if_bc_breaks_InstructionTranslator(), look)
+        _note_in_graph(context, look, has_ended=False)
+
+    def after_trace(context: Any) -> None:
+        _note_in_graph(context, look, has_ended=True)
 
     def call(self: Any, *arguments: Any, **options: Any) -> Any:
         inner = functools.partial(real, self) if real else getattr(super(kind, self), method)
         if torch.compiler.is_compiling():
             comptime(on_trace)
-        elif id(self) not in (before := _thread.under_way) and torch.is_grad_enabled():
+            result = inner(*arguments, **options)
+            comptime(after_trace)
+            return result
+        if id(self) not in (before := _thread.under_way) and torch.is_grad_enabled():
             try:
                 begin(self, part_of)
                 return inner(*arguments, **options)
@@ -80,24 +85,38 @@ def _is_recomputed_further(model: Module) -> bool:
     return backward == last != NO_BACKWARD_PASS
 
 
-def _note_in_graph(tracer: Any, look: Look) -> None:
+def _note_in_graph(context: Any, look: Look, has_ended: bool) -> None:
+    with contextlib.suppress(Exception):  # Nothing of ours may stop a run. The backward pass still looks.
+        tracer = context._i_will_not_complain_if_bc_breaks_InstructionTranslator()
+        graph, own = tracer.output, tracer.f_code
+        if graph.export:
+            return
+        if not isinstance(graph.call_user_compiler, _Compiler):
+            graph.call_user_compiler = _Compiler(graph.call_user_compiler, look)
+        while (tracer := tracer.parent) and tracer.f_code is not own:
+            pass
+        if not tracer:  # Within a pass, the libraries write too.
+            _note_writes(graph.side_effects, graph.call_user_compiler, has_ended)
+
+
+def _note_writes(effects: Any, compiler: "_Compiler", has_ended: bool) -> None:
     """The compiler keeps the writes that it traces to itself, so no look at the model would ever find those."""
-    graph, own = tracer.output, tracer.f_code
-    if graph.export:
-        return
-    if not isinstance(graph.call_user_compiler, _Compiler):
-        graph.call_user_compiler = _Compiler(graph.call_user_compiler, look)
-    while (tracer := tracer.parent) and tracer.f_code is not own:
-        pass
-    if not tracer:  # Within a pass, the libraries write too.
-        effects = graph.side_effects
-        traced = ((holder, effects.id_to_variable.get(id(holder))) for holder in effects.keepalive)
-        writes = {
-            id(holder): list(effects.store_attr_mutations.get(variable, ()))
-            for holder, variable in traced
-            if variable is not None and effects.is_modified(variable)
+    traced = ((holder, effects.id_to_variable.get(id(holder))) for holder in effects.keepalive)
+    writes = {
+        id(holder): dict(effects.store_attr_mutations.get(variable, {}))
+        for holder, variable in traced
+        if variable is not None and effects.is_modified(variable)
+    }
+    if has_ended:
+        compiler.after_a_pass = writes
+    elif writes:
+        news = {
+            holder: [
+                name for name, value in own.items() if value is not compiler.after_a_pass.get(holder, {}).get(name)
+            ]
+            for holder, own in writes.items()
         }
-        graph.call_user_compiler.names.update(*(written_on(model, writes) for model in list(_parts) if writes))
+        compiler.names.update(*(written_on(model, news) for model in list(_parts)))
 
 
 class _Compiler:
@@ -105,6 +124,7 @@ class _Compiler:
 
     def __init__(self, compile: Callable[..., Any], look: Look) -> None:
         self._compile, self._look, self.names = compile, look, set[str]()
+        self.after_a_pass: dict[int, dict[str, object]] = {}  # the writes that had been traced as the last one ended
 
     def __call__(self, *arguments: Any) -> Callable[..., Any]:
         compiled, look, names = self._compile(*arguments), self._look, self.names
