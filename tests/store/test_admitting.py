@@ -19,6 +19,7 @@ from exactmerge.server import host
 from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.routes import internal
 from exactmerge.server.store import stopwatch
+from exactmerge.server.store.blobs import Store
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.meter import Meters
 
@@ -215,9 +216,9 @@ async def test_a_busy_node_refuses_only_the_copies_that_can_wait(has_queue, can_
     async def reach_the_disk(*_):
         raise EOFError
 
-    services = SimpleNamespace(
-        store=SimpleNamespace(health=health, disk=SimpleNamespace(path=str, read=reach_the_disk))
-    )
+    store = SimpleNamespace(health=health, disk=SimpleNamespace(path=str, read=reach_the_disk, is_behind=False))
+    store.has_room_for_copies = lambda: Store.has_room_for_copies(store)
+    services = SimpleNamespace(store=store)
     call = SimpleNamespace(services=services, path=lambda _: f"m.1.{0:064x}", query=lambda kind: kind(can_wait))
     health.has_queue = has_queue
     with pytest.raises(Unavailable if is_refused else EOFError):
