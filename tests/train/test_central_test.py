@@ -69,6 +69,7 @@ def test_an_admin_scores_a_version_and_each_kind_of_export(cluster, tmp_path, ti
     monkeypatch.setattr("huggingface_hub.snapshot_download", lambda *_, **__: base)
     monkeypatch.setattr("huggingface_hub.list_repo_files", lambda *_, **__: [])
     assert evaluate(file, "--export", folder, "--base", "owner/model")["metrics"] == {"loss": loss}
+    assert "model_type" in evaluate(file, "--export", folder, "--base", tiny_model("gpt2"), code=3)
     assert "--base" in evaluate(file, "--export", folder, code=3)
     assert "is no export" in evaluate(file, "--export", tmp_path / "room", code=3)
     assert served(tmp_path, "text-generation", NOTES[0][0], monkeypatch)[0]["generated_text"] > NOTES[0][0]

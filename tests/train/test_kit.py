@@ -128,6 +128,7 @@ def test_check_names_what_would_stop_train(federation, check, tmp_path, monkeypa
     assert check(data=file).keys() == check("--held-out", file).keys() == {"tokens"}
     with locks.alone_in(tmp_path / "site", locks.TRAINER):
         assert "another `train`" in check()["training"]
+    assert run(["check", "--held-out", str(file), "--url", federation.url, "--token", federation.token("site")]) == 3
 
 
 @pytest.mark.parametrize(

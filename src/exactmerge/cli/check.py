@@ -47,6 +47,8 @@ def _findings(args: argparse.Namespace) -> Iterator["Finding"]:
 
     path = args.path and args.path.expanduser()
     has_records = path and (not path.is_dir() if path.exists() else path.suffix)
+    if args.held_out and not has_records:
+        raise Refused("--held-out goes with a file of records to train on; name that too")
     can_pull = False
     for finding in check(*connection(args), args.folder, None if has_records else path, args.rank):
         can_pull |= finding.check == "disk" and finding.state != "failed"

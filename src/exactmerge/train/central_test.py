@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from peft import PeftModel
+from transformers import AutoConfig
 
 from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG
 from exactmerge.client import files
@@ -17,7 +18,17 @@ from exactmerge.errors import Refused
 from exactmerge.train import metrics
 from exactmerge.train.data.source import Source
 from exactmerge.train.evaluator import Recipe
-from exactmerge.train.model.loading import LanguageLoader, load_tokenizer
+from exactmerge.train.model.loading import LanguageLoader, load_tokenizer, without_code
+
+SHAPE = ("model_type", "hidden_size", "num_hidden_layers", "vocab_size")
+
+
+def _check_base(weights: Path, configs: Path) -> None:
+    """transformers would draw whatever another model lacks at random, and that would be scored."""
+    given, wanted = (without_code(AutoConfig, folder).get_text_config() for folder in (weights, configs))
+    for name in SHAPE:
+        if (has := getattr(given, name, None)) != (needs := getattr(wanted, name, None)):
+            raise Refused(f"--base is not this adapter's base: its {name} is {has}, not {needs}")
 
 
 def of_export(
@@ -30,6 +41,7 @@ def of_export(
             raise Refused(f"{folder} is an adapter for the original base; name that with --base")
         weights = base_folder(base)
         configs, adapter = folder / CONFIGS if (folder / CONFIGS).is_dir() else weights, folder
+        _check_base(weights, configs)
     elif (folder / ADAPTER / ADAPTER_CONFIG).is_file():
         configs, weights, adapter = folder / BASE, folder / BASE, folder / ADAPTER
     elif (folder / "config.json").is_file():
