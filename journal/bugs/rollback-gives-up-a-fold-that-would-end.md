@@ -20,3 +20,5 @@ With it the rollback goes on, whatever the cause. `status` prints that command f
 **Test:** `test_a_rollback_keeps_a_version_whose_upload_is_lost_and_whose_fold_ends_from_its_sums` and `test_a_fold_that_keeps_failing_with_all_its_inputs_can_be_given_up` in `tests/simulation/test_keeping_folds.py`.
 
 **Cost:** A program that rolled back out of a lost fold must now name the version, or it waits. An admin can give up a version whose holders are only down, which took `nodes forget --disk-lost` before.
+
+**Found later:** After a recovery from a copy that was older than the giving up, `status` advised a rollback although the version's own pieces were gone, and that rollback waited for them. It now advises one only if it could be published.

@@ -419,6 +419,19 @@ def test_nothing_waits_for_a_fold_that_lacks_a_piece_of_its_own_version_and_no_r
     assert "rollback" not in simulate(waited_for_without_its_own_piece)
 
 
+def without_its_own_piece_and_an_upload(cluster):
+    model, _ = folding(cluster)
+    own = cluster.ledger.view().model(model.name).blob(model.manifest().shards[-1].blob, 2)
+    for blob in (own, next(iter(uploads(cluster)))):
+        lose(cluster, blob)
+    return model.status().waiting_for
+
+
+def test_nor_is_one_advised_if_an_upload_is_lost_as_well_since_it_could_not_be_published():
+    said = simulate(without_its_own_piece_and_an_upload)
+    assert "No node holds 1 upload" in said and "rollback" not in said
+
+
 def rolled_back_past_a_lost_manifest(cluster):
     model, free = folding(cluster, keep_versions=8)  # The sites last saw version 1.
     lose(cluster, cluster.ledger.view().model(model.name).version_blob(1))

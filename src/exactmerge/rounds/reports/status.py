@@ -37,6 +37,8 @@ def hindrances(view: View, model: Model, just_left: Set[str] = frozenset()) -> l
         )
     if unreachable := placement.unreachable_inputs(view, model):
         causes.append(_missing(view, unreachable))
+    can_give_up = model.awaits_fold and all(blob.round not in (0, model.version) for blob in unreachable)
+    way_out = f". {_how_to_give_up(model)}" if can_give_up else ""  # A rollback reads those two versions as well.
     if model.awaits_fold and (inputs := folding.unreachable_inputs(view, model)):
         if all(not just_left.isdisjoint(view.upload_copies(blob).holders) for blob in inputs):
             causes.append(
@@ -45,10 +47,9 @@ def hindrances(view: View, model: Model, just_left: Set[str] = frozenset()) -> l
         else:
             causes.append(
                 f"The fold of version {model.version} is stuck, unless the nodes still have its sums. "
-                f"{_missing(view, inputs)}. {_how_to_give_up(model)}"
+                f"{_missing(view, inputs)}{way_out}"
             )
     elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
-        way_out = f". {_how_to_give_up(model)}" if model.awaits_fold and not unreachable else ""
         causes.append(f"The fold of version {model.version} {troubles}{way_out}")
     if full := sorted(node for node in view.live if view.presence[node].full):
         causes.append(
