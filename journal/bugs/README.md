@@ -988,6 +988,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A merge that waited for a lost upload kept its node busy](waiting-merge-keeps-its-node-busy.md)
 - [Sums that waited for their fold outgrew a node's memory](sums-outgrow-the-plan-before-their-fold.md)
 - [Three faults of a fold on 16 servers](faults-of-a-wide-fold.md)
+- [The shared heads took a node's address space](heads-take-the-address-space.md)
+- [A replaced worker had a low priority, and a stopped one outlived its node](workers-and-their-parent-thread.md)
 
 ## Deployment and upgrades
 

@@ -44,9 +44,13 @@ def test_rounds_go_on_when_the_workers_are_killed(start_cluster, tmp_path):
 def test_workers_end_with_a_node_that_is_killed(start_cluster):
     node = psutil.Process(start_cluster(nodes=1).nodes[0].pid)
     workers = workers_of(node)
-    assert workers
+    workers[0].suspend()  # It cannot see that its link has ended.
     node.send_signal(signal.SIGKILL)
-    until(lambda: not any(map(is_running, workers)), "the workers to end")
+    try:
+        until(lambda: not any(map(is_running, workers)), "the workers to end")
+    finally:
+        for worker in filter(is_running, workers):
+            worker.kill()
 
 
 def test_status_outlives_a_worker_of_a_node_whose_parent_ignores_its_children(start_cluster, tmp_path):
@@ -74,9 +78,12 @@ def test_ctrl_c_ends_a_node_that_is_forking_its_workers(start_cluster, tmp_path)
     assert subprocess.run(command, capture_output=True, timeout=30).returncode == -signal.SIGINT
 
 
-def test_a_node_with_little_address_space_takes_uploads(start_cluster, tmp_path):
-    up = [sys.executable, "-m", "exactmerge", "up", "--dir", tmp_path / "c", "--nodes", "1"]
-    subprocess.run(["prlimit", f"--as={16 << 30}", *up], check=True, capture_output=True)
-    federation = Federation(start_cluster(tmp_path / "c"), tmp_path)
+@pytest.mark.parametrize("settings", [{}, {"memory_bytes": 7 << 30, "threads": 2}])
+def test_a_node_with_little_address_space_takes_uploads(start_cluster, tmp_path, settings):
+    """Twice 7 GiB could be mapped for the heads, and too little would be left for the work."""
+    up = f"from exactmerge.deploy.local import up; up({str(tmp_path / 'c')!r}, nodes=1, settings={settings})"
+    subprocess.run(["prlimit", f"--as={16 << 30}", sys.executable, "-c", up], check=True, capture_output=True)
+    federation = Federation(cluster := start_cluster(tmp_path / "c"), tmp_path)
+    assert (16 << 30) - psutil.Process(cluster.nodes[0].pid).memory_info().vms > settings.get("memory_bytes", 0)
     federation.advance()
     assert federation.admin.latest(federation.model).version == 1

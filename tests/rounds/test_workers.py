@@ -29,6 +29,7 @@ from exactmerge.formats.manifest import KINDS, Against, Piece
 from exactmerge.limits import MIB
 from exactmerge.server import parcels
 from exactmerge.server import workers as module
+from exactmerge.server.host import Threads
 from exactmerge.server.merger import deferring
 from exactmerge.server.merger.packing import Parent
 from exactmerge.server.merger.results import Earlier, RecordedHead, first_version, fold, make
@@ -246,6 +247,17 @@ def test_a_replacement_is_tuned_like_a_fork_and_makes_the_same_result():
         assert workers.call(work).result == work().result
         assert workers.call(os.getpid) == replacement
     assert not psutil.pid_exists(replacement)
+
+
+def test_a_replacement_takes_neither_the_priority_nor_the_fate_of_the_thread_that_lost_a_worker(workers):
+    def lose_one():
+        workers.call(partial(signal_if_a_worker, os.getpid(), signal.SIGKILL))
+        return another_worker(workers)
+
+    with Threads(1, "nice", os.nice(0) + 5) as threads:
+        replacement = threads.submit(lose_one).result()
+    assert psutil.Process(replacement).nice() == os.nice(0)
+    assert workers.call(os.getpid) == replacement
 
 
 def test_a_replacement_of_another_release_does_no_work_and_is_not_started_again_at_once(monkeypatch, caplog):

@@ -4,6 +4,7 @@ A worker is given copies of all that it needs and keeps nothing, so the node can
 journal/finishing.md has the figures.
 """
 
+import ctypes
 import logging
 import os
 import select
@@ -15,6 +16,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from importlib.metadata import version
@@ -32,6 +34,7 @@ REST_S = 30.0  # from a replacement's start until it may be replaced in turn, in
 BUFFER_BYTES = 4 << 20  # of a link, as far as the system allows. Each time that it fills costs two wake-ups.
 IDLE_S = 0.5  # after which it has no part in the node's memory plan, and so gives its memory back
 KEEP_S = 5.0  # It does so this often too, since a stream of small calls can keep it from idling after a large one.
+PR_SET_PDEATHSIG = 1  # from linux/prctl.h
 
 log = logging.getLogger(__name__)
 
@@ -112,6 +115,10 @@ class Workers:
             self._all.append(_Worker(psutil.Process(pid), ours, memory_of(pid).now))
         self._idle, self._lost = deque(self._all), list[_Worker]()
         self._lock, self._spent_s = threading.Lock(), 0.0
+        # A process has the priority of the thread that starts it, and ends with that thread. So this one begins now.
+        self._parent = ThreadPoolExecutor(1, "workers")
+        if count:
+            self._parent.submit(object)
 
     def call(self, work: Callable[[], T]) -> T:
         """Blocks. If no worker is free, or it fails, the calling thread does the work. `work` must pickle."""
@@ -151,9 +158,10 @@ class Workers:
             with theirs:
                 parcels.send(ours, self._habits)
                 command = [sys.executable, "-P", "-m", __name__, self._release]
-                pid = os.posix_spawn(
-                    command[0], command, os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
-                )
+                as_input = [(os.POSIX_SPAWN_DUP2, theirs.fileno(), 0)]
+                pid = self._parent.submit(
+                    os.posix_spawn, command[0], command, os.environ, file_actions=as_input
+                ).result()
         except OSError as error:
             log.warning("no worker process can be started: %r", error)
             return
@@ -179,11 +187,13 @@ class Workers:
         for worker in self._all:
             worker.process.wait()
             worker.link.close()
+        self._parent.shutdown()
 
 
 def _serve(link: socket.socket, give_memory_back: Callable[[], object]) -> None:
     """Until the node ends, however it does."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the node too.
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))  # A stopped one would not see the end.
     with suppress(ConnectionError):
         kept_until = 0.0
         while True:

@@ -1,6 +1,7 @@
 """What all of a node's jobs share."""
 
 import math
+import resource
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -55,9 +56,10 @@ class Tools:
         self.workers = workers or Workers()
         self.summers, self.finishers = Cores(pool, cores, "merge", NICENESS), Cores(pool, cores, "finish", 0)
         self.sums = SumMemory(memory.sums, memory.spare)
-        shared = None
-        with suppress(OSError):  # Under `ulimit -v` there is no room for the mapping, and threads do the checks.
-            shared = SharedHeads(2 * memory.total, store.disk.run) if self.workers.count else None
+        shared = None  # Threads then do the checks. Under `ulimit -v`, the mapping would take the room of all else.
+        if self.workers.count and resource.getrlimit(resource.RLIMIT_AS)[0] == resource.RLIM_INFINITY:
+            with suppress(OSError):  # as under `ulimit -f`
+                shared = SharedHeads(2 * memory.total, store.disk.run)
         self.kept, self.heads = Kept(self.sums), Heads(memory.heads, partial(self.sums.lend, Urgency.HEADS), shared)
         self.kept_sums = Loans[list[Accumulator]](self.sums, Urgency.KEPT_SUMS)  # of deferred shards
         self.baselines = Loans[Sequence[Baseline]](self.sums, Urgency.BASELINES)
