@@ -78,9 +78,27 @@ One node in each zone makes a shard's, so no byte crosses a zone for it. If that
 Our first key for that cache named no real blob, and so the end of a fold swept it away and each syndrome was made twice. It is now named after its version's blob, and goes when that does.
 Chunks that a node only passes on have no place in that cache, where they would push out what it has made.
 
+## On a fast link
+
+At first every shard took its syndrome, which made a pull on a fast link four times slower. A young model paid the same and gained nothing: the nodes made each syndrome, and the site read the header and took the whole grid.
+We timed `Site.fetch` for 151 million weights in 48 shards, 6 versions behind, with three nodes of 2 GiB and the site on the same 8 busy cores. Each cell has seconds and MB. The last column has the median of three runs, and the others one run.
+
+| Link | The whole grid | Every syndrome | **With a lane for the other way** |
+|---|---|---|---|
+| Loopback | 1.0, 99 | 3.9, 22 | 1.3, 85 |
+| 1 Gbit/s | 1.1, 99 | 4.3, 22 | 2.0, 82 |
+| 100 Mbit/s | 9.6, 99 | 5.1, 22 | 5.1, 37 |
+| 30 Mbit/s | 35.9, 99 | 8.1, 22 | 8.3, 24 |
+| Loopback, with a grid of under a bit a weight | 0.6, 18 | 2.3, 18 | 0.5, 18 |
+
+Shards now take the first lane that is free, and one lane fetches whole grids or patches. That needs no estimate of the link, which a crowd would make wrong a second later.
+A lane that stayed open cost 31 MB at 30 Mbit/s, so it closes once the catch-ups have overtaken it. While it is far ahead they get no further lanes, which spares the cores.
+The first four shards still wait for their syndromes, so the fastest links lose about one shard's making and decoding, and their share of the cores.
+
 ## What stands in the way
 
-Decoding takes 20 to 50 ns a weight on a busy Xeon, against 9 for a whole grid. Eight cores keep up with 100 Mbit/s, but on a link of 1 Gbit/s the whole grid may be ready sooner.
+Decoding takes 20 to 50 ns a weight on a busy Xeon, against 9 for a whole grid. Eight cores keep up with 100 Mbit/s, but on a link of 1 Gbit/s the whole grid is ready sooner.
 A pass over one plane of a tile takes 3 ns and is bound by memory, and a tile takes three to seven passes. Blocks that fit the cache, each with a check of its own, should halve that for 0.02 bits. We did not build them.
-We have not run a crowd of sites against the makers. Eight real sites that were 9 versions behind a model of 52 million weights pulled at once from three nodes, of which one was killed meanwhile.
+A node keeps syndromes in a thirty-sixth of its memory, at 0.55 bytes a weight. If its share is larger, each site that comes by itself has them all made again, at 22 ns a weight against 2 for serving the whole grid.
+That runs behind merges and uploads, and a site waits at most 6 s for it, but nothing limits how often. Eight real sites that were 9 versions behind a model of 52 million weights pulled at once from three nodes, of which one was killed meanwhile.
 Each fetched 6.9 MB. A client of 0.9.0 with the same absence fetched 23.7 MB, and all had the same start.

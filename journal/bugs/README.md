@@ -1018,3 +1018,4 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [The simulator read the real clock](simulator-read-the-real-clock.md)
 - [The independent check called the last round's uploads lost](stuck-run-calls-uploads-lost.md)
 - [The test of a worker's memory depended on the tests before it](worker-memory-test-depends-on-order.md)
+- [A pull failed while the nodes had no room to make a syndrome](waiting-for-a-syndrome.md)

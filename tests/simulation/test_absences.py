@@ -11,14 +11,17 @@ from types import SimpleNamespace
 
 import pytest
 
+from exactmerge import machine
 from exactmerge.client.site.pull import syndromes
 from exactmerge.server.gateway.routes import derived
+from exactmerge.server.store.peers import Peers
 from tests.client.federation import contents
 from tests.drivers import folded
 from tests.drivers.folded import USUAL, Folded
 from tests.faults import patches
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.runner import simulate
+from tests.simulation.timing import link
 
 SHARDS = 4  # that are large enough: two tiles, a matrix and a group
 EXPIRY_S = 10
@@ -26,12 +29,12 @@ TURNS = {"keep_versions": 8, "sample": 2, "round_every_s": 3600}
 SMALL = USUAL / 4  # moves the residual about as far as a short round of real training does
 
 
-def federation(cluster, zones=3, **policy):
+def federation(cluster, zones=3, cache_bytes=None, **policy):
     folded.SHAPES.update({folded.CUT: (640, 256), folded.WHOLE: (320, 256)} | dict.fromkeys(folded.GROUP, (200, 180)))
     folded.TILE_WEIGHTS = 320 * 256
     patches.fold_small_matrices()
     for number in range(3):
-        cluster.add_nodes(1, zone=f"zone{number % zones}")
+        cluster.add_nodes(1, zone=f"zone{number % zones}", cache_bytes=cache_bytes)
     model = Folded(cluster.urls, cluster.token, cluster.folder, **{"keep_versions": 2, "keep_uploads": 0} | policy)
     model.round(8 * USUAL)  # as far as many rounds would
     return model
@@ -147,6 +150,79 @@ def spoilt(cluster, how, policy):
 @pytest.mark.parametrize(("how", "policy"), [("an earlier release", {}), ("other counts", {}), ("noise", TURNS)])
 def test_a_site_takes_the_whole_grid_or_the_patches_if_the_nodes_give_no_right_syndrome(how, policy):
     simulate(spoilt, how, policy)
+
+
+def without_room(cluster):
+    model = federation(cluster, zones=1)
+    rounds(model, 1)
+    (site := model.site(folder="away")).pull(rank=0)
+    site.close()
+    rounds(model, 5)
+    avoided, made_here = counting(Peers, "avoid"), derived._made_here
+
+    def behind_an_upload(services, *arguments):
+        services.bulk.lent = 1 << 50
+        return made_here(services, *arguments)
+
+    derived._made_here = behind_an_upload
+    pulled(site, model)
+    assert not (kinds_held(site)["counts"] or avoided)
+
+
+def test_a_site_takes_the_whole_grid_while_large_uploads_leave_no_room_and_no_node_counts_as_silent():
+    simulate(without_room)
+
+
+def in_a_small_cache(cluster):
+    model, made = federation(cluster, zones=1, cache_bytes=1 << 15), counting(derived, "encode_syndrome")
+    rounds(model, 1)
+    sites = [model.site(folder=f"away{number}") for number in range(2)]
+    for site in sites:
+        site.pull(rank=0)
+        site.close()
+    rounds(model, 5)
+    for site in sites:
+        pulled(site, model)
+    return made["encode_syndrome"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each site has the syndromes made again")
+def test_each_syndrome_is_made_once_although_they_do_not_all_fit_the_cache():
+    assert simulate(in_a_small_cache) <= SHARDS
+
+
+def over_links(cluster, moved, speeds):
+    """For each speed in Mbit/s, how many of 40 shards come by a syndrome. Making one takes a second."""
+    folded.SHAPES.clear()
+    folded.SHAPES[folded.CUT], folded.TILE_WEIGHTS, machine.cores = (40 * 256, 256), 256 * 256, lambda: 8
+    cluster.add_nodes(2)
+    model = Folded(cluster.urls, cluster.token, cluster.folder, keep_versions=1, keep_uploads=0)
+    for _ in range(2):
+        model.round(moved)
+    sites = [model.site(folder=f"away{number}") for number in range(len(speeds))]
+    for site in sites:
+        site.pull(rank=0)
+        site.close()
+    encode, calls = derived.encode_syndrome, counting(syndromes, "decode_syndrome")
+    derived.encode_syndrome = lambda *arguments: time.sleep(1) or encode(*arguments)
+    rounds(model, 3)
+    start, tried = model.start(), []
+    for site, mbit in zip(sites, speeds, strict=True):
+        calls.clear()
+        cluster.world.running.machine.hardware = link(mbit, 100, 0.002)
+        assert contents(site.pull(rank=0).base) == start
+        site.close()
+        tried.append(calls["decode_syndrome"])
+    return tried
+
+
+def test_a_fast_link_does_not_wait_for_syndromes_and_a_slow_one_takes_few_whole_grids():
+    fast, slow = simulate(over_links, 8 * USUAL, [1000, 0.1])
+    assert fast <= syndromes.FIRST_AT_ONCE and slow >= 37
+
+
+def test_no_syndrome_is_made_while_the_whole_grid_is_small():
+    assert simulate(over_links, SMALL / 4, [0.1]) == [0]
 
 
 def any_absences(cluster, count):

@@ -7,9 +7,11 @@ from exactmerge.client.http.download import Span
 from exactmerge.client.http.versions import Version
 from exactmerge.client.site.pull.pieces import cells_name, counts_name, heads_name, name_of, trace_of
 from exactmerge.formats.manifest import Kind
+from exactmerge.formats.shards import Shard
 
 # From which a site that takes turns gives up its history. It has to buy that back if its turns come one after another.
 PATCHES_FOR_A_TURN = 4
+LEAST_BITS = 1  # a weight, of the other way. Below that, a link of 30 Mbit/s is done before a syndrome is decoded.
 
 
 class Way(NamedTuple):
@@ -97,18 +99,21 @@ def ways_of(shard: int, chain: Sequence[Version], have: Container[str], served: 
 
 
 def with_catch_up(
-    shard: int, ways: Ways, version: Version, held: Callable[[], list[list[Version]]], have: set[str], takes_turns: bool
+    own: Shard, ways: Ways, version: Version, held: Callable[[], list[list[Version]]], have: set[str], takes_turns: bool
 ) -> Ways:
     """`held` gives the chain of each version that the workspace may have grids of, the newest first."""
-    result = version.manifest.shards[shard]
-    lacking = [span.kind for span in (ways.grid.spans if ways.grid else ()) if name_of(span) not in have]
-    if not (ways.grid and ("grid" in lacking or (takes_turns and len(lacking) >= PATCHES_FOR_A_TURN))):
+    result = version.manifest.shards[shard := own.number]
+    lacking = [span for span in (ways.grid.spans if ways.grid else ()) if name_of(span) not in have]
+    is_far = any(span.kind == "grid" for span in lacking) or (takes_turns and len(lacking) >= PATCHES_FOR_A_TURN)
+    if not (ways.grid and is_far):
         return ways
     for chain in held():
         since, way = chain[0], ways_of(shard, chain, have, set())[0].grid
         if not (way and have.issuperset(way.names)):
             continue
         if since.digest != version.manifest.parent:
+            if 8 * sum(span.size for span in lacking) < LEAST_BITS * own.weights:
+                break
             return ways._replace(grid=Way(counts_name(shard, result)), catch_up=CatchUp(since, way, ways.grid))
         # The site follows the rounds again, and patches are the cheaper way for that.
         last = since.manifest.shards[shard]

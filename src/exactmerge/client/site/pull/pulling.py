@@ -16,7 +16,7 @@ from exactmerge.client.files import need_space
 from exactmerge.client.http.download import LANES, LANES_AHEAD, Progress, Span, download, together
 from exactmerge.client.http.transport import Transport, parse, route
 from exactmerge.client.http.versions import Version, fixed_spans, get_document, manifest_path
-from exactmerge.client.site.pull.catchup import Ways, plan, with_catch_up
+from exactmerge.client.site.pull.catchup import Way, Ways, plan, with_catch_up
 from exactmerge.client.site.pull.own_base import OwnBase
 from exactmerge.client.site.pull.pieces import (
     TRACE,
@@ -29,7 +29,7 @@ from exactmerge.client.site.pull.pieces import (
 )
 from exactmerge.client.site.pull.rebuilding import Rebuilder, Rebuilt
 from exactmerge.client.site.pull.space import grid_bytes, pull_bytes, round_bytes
-from exactmerge.client.site.pull.syndromes import CatchingUp, shards_at_once
+from exactmerge.client.site.pull.syndromes import CatchingUp, Lanes, shards_at_once
 from exactmerge.client.workers import Budget, shard_threads, workers
 from exactmerge.codec.syndrome import has_syndrome
 from exactmerge.errors import Damaged, ExactMergeError, Refused
@@ -164,7 +164,7 @@ class Pull:
         version = self._chain[0]
         held = cache(partial(self._pieces.chains, version.manifest.origin))
         return [
-            with_catch_up(shard.number, own, version, held, have, self._takes_turns)
+            with_catch_up(shard, own, version, held, have, self._takes_turns)
             if has_syndrome(shard, version.manifest.shards[shard.number])
             else own
             for shard, own in zip(self._layout.shards, ways, strict=True)
@@ -214,7 +214,7 @@ class Pull:
     async def _pass(
         self, pool: Executor, budget: Budget, ways: list[Ways], missing: Sequence[Span], bars: Bars
     ) -> None:
-        catching_up = asyncio.Semaphore(LANES_AHEAD if self._ahead else shards_at_once(self._layout))
+        lanes = Lanes(LANES_AHEAD if self._ahead else shards_at_once(self._layout), is_urgent=not self._ahead)
         loop, arrivals = asyncio.get_running_loop(), {span: asyncio.Event() for span in missing}
 
         async def receive(span: Span, buffers: list[Buffer]) -> None:
@@ -226,10 +226,12 @@ class Pull:
 
         async def catch_up(shard: Shard) -> None:
             if (own := ways[shard.number]).catch_up and own.grid:
-                async with catching_up:
-                    if not await self._catching_up.write(pool, shard, own.catch_up, own.grid.names[0]):
-                        await download(self._transport, self._pieces.lacking(own.catch_up.instead.spans), receive)
-                        ways[shard.number] = own._replace(grid=own.catch_up.instead)
+                step = partial(self._catching_up.write, pool, shard, own.catch_up, own.grid.names[0])
+                await lanes.take(step, partial(take_instead, shard.number, own.catch_up.instead))
+
+        async def take_instead(shard: int, way: Way) -> None:
+            await download(self._transport, self._pieces.lacking(way.spans), receive)
+            ways[shard] = ways[shard]._replace(grid=way)
 
         async def arrival(spans: Iterable[Span]) -> None:
             for span in spans:

@@ -1,7 +1,7 @@
 """Takes a shard from an older version's grids to a version's in one step. See journal/catching-up.md."""
 
 import asyncio
-from collections.abc import Generator
+from collections.abc import Awaitable, Callable, Generator
 from concurrent.futures import Executor
 
 from exactmerge.client.http.download import Span, download
@@ -17,12 +17,42 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard
 
-MOST_AT_ONCE = 12  # shards, each with a connection of its own
+FIRST_AT_ONCE, MOST_AT_ONCE = 4, 12  # shards, each with a connection of its own
 
 
 def shards_at_once(layout: Layout) -> int:
     """Each waits for the link and for a core by turns. Beside the rest of a pull, they take half as much memory."""
     return min(jobs_at_once(2 * WORK_BYTES * max(shard.weights for shard in layout.shards), per_core=2), MOST_AT_ONCE)
+
+
+class Lanes:
+    """Each shard takes the first lane that is free. One lane is for the other way, until the rest have overtaken it.
+
+    So on a link that outruns the decoding or the nodes most shards come whole, and on a slow link one or two do.
+    """
+
+    def __init__(self, most: int, is_urgent: bool) -> None:
+        self._free, self._unopened = asyncio.Queue[bool](), max(most - FIRST_AT_ONCE, 0)
+        self._lead = 0  # of the other way's lane, in shards
+        for catches_up in [True] * min(most, FIRST_AT_ONCE) + [False] * is_urgent:
+            self._free.put_nowait(catches_up)
+
+    async def take(self, catch_up: Callable[[], Awaitable[bool]], other_way: Callable[[], Awaitable[None]]) -> None:
+        """Each catch-up that succeeds opens a further lane, unless the other way is far ahead."""
+        if not await self._free.get():
+            await other_way()
+            self._lead += 1
+            if self._lead >= 0:
+                self._free.put_nowait(False)
+            return
+        if not await catch_up():
+            await other_way()
+        else:
+            self._lead -= 1
+            if self._unopened and self._lead < FIRST_AT_ONCE:
+                self._unopened -= 1
+                self._free.put_nowait(True)
+        self._free.put_nowait(True)
 
 
 def _path(version: Version, file: str) -> str:
@@ -56,7 +86,7 @@ class CatchingUp:
                 grids: Grids | None = await loop.run_in_executor(pool, with_history, old, data, shard)
             else:
                 grids = await self._by_syndrome(pool, shard, old, catch_up.instead)
-        except Refused as refusal:  # A node of an earlier release has no such file.
+        except Refused as refusal:  # A node of an earlier release has no such file, nor has a busy one.
             if refusal.code != "not_found":
                 raise
             return False

@@ -4,8 +4,8 @@ One node in each zone makes them, and the others read from it. They are only eve
 same bytes. See journal/catching-up.md.
 """
 
+import asyncio
 import re
-from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 
@@ -25,8 +25,9 @@ from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.catalog import ROOM_WAIT_S, Address, PieceCache, PieceFile
 
 FILE = re.compile(r"(syndrome|history)-(0|[1-9][0-9]{0,8})")
-CHUNK_BYTES = limits.MIB // 4  # of a syndrome, that another node reads at once. Sites want under half of them.
-MAKER_WAIT_S = 8.0  # Then a node makes the file itself, before the site gives up on it.
+CHUNK_BYTES = limits.MIB // 4  # of a syndrome, that are read at once. Sites want under half of them.
+MAKING_S = 6.0  # A site that would have to wait longer takes the grid another way.
+MAKER_WAIT_S = 8.0  # Then the maker counts as silent, and a node makes the file itself.
 
 routes = Routes()
 
@@ -63,27 +64,46 @@ def _made_here(services: Services, model: Model, number: int, file: str, shard: 
     return Address(model.version_blob(number), 0, size, file, make)
 
 
+async def _part(cache: PieceCache, address: Address, start: int, end: int) -> memoryview:
+    """A copy, so that a slow reader keeps no more than that in memory."""
+    try:
+        async with asyncio.timeout(MAKING_S), cache.hold(address) as data:
+            return memoryview(bytes(data[start:end]))
+    except TimeoutError:
+        raise Unavailable(f"the node has no time to make {address.name} just now", "busy") from None
+
+
 async def file_of(services: Services, model: Model, number: int, file: str) -> PieceFile:
     shard, grid = await _chosen(services, model, number, file)
     store, cache, own = services.store, services.catalog.bases, _made_here(services, model, number, file, shard, grid)
     near = frozenset(store.peers.in_own_zone(services.view.fit)) - store.peers.avoided() | {store.node}
     maker = placement.rendezvous_order(grid, near)[0]
 
-    async def read(start: int, end: int) -> memoryview:
-        if maker not in store.peers.avoided():
+    async def from_maker(start: int, end: int) -> memoryview:
+        if maker != store.node and maker not in store.peers.avoided():
             path = f"derived/{model.name}/{number}/{file}?grid={grid}&start={start}&end={end}"
-            with suppress(Unavailable):
+            try:
                 async with store.peers.call(maker, "GET", path, timeout=aiohttp.ClientTimeout(MAKER_WAIT_S)) as answer:
                     return memoryview(await answer.read())
-        async with cache.hold(own) as data:
-            return memoryview(bytes(data[start:end]))
+            except Unavailable as error:
+                if error.code == "busy":  # The other nodes must not all take on its work as well.
+                    raise
+        return await _part(cache, own, start, end)
+
+    async def read(start: int, end: int) -> memoryview:
+        try:
+            return await from_maker(start, end)
+        except Unavailable as error:
+            if error.code != "busy":
+                raise
+            raise Refused(f"version {number} has no file {file} just now, since {error}", "not_found") from None
 
     if file.startswith("history"):
+        if maker == store.node:
+            await read(0, 0)  # It is made in time, or refused.
         whole = own if maker == store.node else Address(own.blob, 1, own.size, file, partial(read, 0, 1 << 53))
         async with cache.hold(whole) as data:
             return PieceFile([whole], [0, len(data)], cache)
-    if maker == store.node:
-        return PieceFile([own], [0, own.size], cache)
     offsets = [*range(0, own.size, CHUNK_BYTES), own.size]
     chunks = [Address(own.blob, at, end - at, file, partial(read, at, end)) for at, end in pairwise(offsets)]
     # They pass through one at a time, and would otherwise push out what this node has made.
@@ -98,7 +118,8 @@ async def get_derived(call: Call) -> web.StreamResponse:
     shard, grid = await _chosen(services, call.model, number, file)
     if grid != asked.grid:
         raise Unavailable(f"version {number} has another grid here")
-    async with services.catalog.bases.hold(_made_here(services, call.model, number, file, shard, grid)) as data:
-        response = await call.start(len(wanted := data[asked.start : asked.end]))
-        await call.write(wanted)
+    own = _made_here(services, call.model, number, file, shard, grid)
+    wanted = await _part(services.catalog.bases, own, asked.start, asked.end)
+    response = await call.start(len(wanted))
+    await call.write(wanted)
     return response
