@@ -31,3 +31,9 @@ def test_a_capacity_takes_several_samples_and_an_intake_is_forgotten():
 
 def test_a_node_has_room_while_it_moves_little_and_no_upload_waits():
     assert has_room(50e6, 500e6, False) and not has_room(200e6, 500e6, False) and not has_room(0, 500e6, True)
+
+
+def test_a_node_that_seems_a_little_quicker_is_given_no_more():
+    speeds = {"a": 100, "b": 100, "c": 100, "lucky": 130, "larger": 150, "slower": 80, "slow": 50}
+    found = weights({node: Capacity(flops) for node, flops in speeds.items()})
+    assert found == {"larger": 1.5, "slower": 0.75, "slow": 0.5}

@@ -11,6 +11,7 @@ import pytest
 from exactmerge import Admin
 from exactmerge.client.http.transport import PATIENCE_S
 from exactmerge.flow.memory import MemoryPlan
+from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.overload.admission import Admission
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.merger import deferring, fold_job
@@ -364,8 +365,8 @@ def test_a_small_cluster_defers_a_dense_sum_only_if_it_needs_no_spill():
 
 def fetching_while_uploads_wait(cluster):
     """The seconds of a pull, of the fetch ahead after it, and of one while no upload waits."""
+    admission.AHEAD_STEPS_PER_S, downloads.TRICKLE_BYTES = 0, 256  # as if a crowd had taken all the steps
     model = federation(cluster)
-    downloads.TRICKLE_BYTES = 256
     model.round()
     model.check_export()
     seconds = []

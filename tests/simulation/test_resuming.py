@@ -14,10 +14,13 @@ from exactmerge.client.http import uploading
 from exactmerge.client.http.transport import Transport
 from exactmerge.formats.resumption import Sent
 from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.server.asyncio_tools import Budget
+from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.upload import starts
 from exactmerge.server.store import intake, writing
 from exactmerge.server.store.peers import Peers
 from tests.simulation.runner import simulate
+from tests.simulation.test_folds import federation
 
 NODES, RANK, STEP_BYTES = 12, 64, 16 << 10
 
@@ -81,3 +84,23 @@ def test_a_start_that_lies_elsewhere_is_still_found():
 @pytest.mark.parametrize("text", ["", "12", "-1 http://a", "1e3 http://a", "٣ http://a", f"{'9' * 5000} http://a"])
 def test_a_hint_that_makes_no_sense_is_none(text):
     assert Sent.parse(text) is None
+
+
+def with_lines_that_never_move(cluster):
+    """Each node sends on what it can, and checks only the uploads that go first."""
+    model, claim = federation(cluster), Budget.claim
+
+    def only_the_first(budget, amount, timeout_s, priority=0, party=""):
+        is_stuck = budget._what == "checks" and priority < 1e6 * admission.RESUMED_S
+        return claim(Budget(0, "nothing") if is_stuck else budget, amount, timeout_s, priority, party)
+
+    def fits(budget, claim, fits=Budget._fits):
+        return budget._what != "nothing" and fits(budget, claim)
+
+    Budget.claim, Budget._fits, admission.to_send_on = only_the_first, fits, lambda *figures: list(figures[-1])
+    model.push("a")
+    return model.status().accepted, cluster.world.errors
+
+
+def test_an_upload_that_was_sent_on_goes_first_at_its_next_node_and_its_site_does_not_give_up():
+    assert simulate(with_lines_that_never_move) == (1, [])

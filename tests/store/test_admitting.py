@@ -27,7 +27,7 @@ from exactmerge.server.store.meter import Meters
 def gate_for(nodes="abc", memory_bytes=1):
     """By default with room for one upload, and one core."""
     mirror, meters = SimpleNamespace(view=View(fit=frozenset(nodes))), Meters()
-    health = Health("a", mirror, None, None, meters)
+    health = Health("a", mirror, SimpleNamespace(awaited_bytes=0), None, meters)
     return admission.Admission(memory_bytes, mirror, meters, health, host.Threads(1, "check")), health
 
 
@@ -250,3 +250,14 @@ async def test_a_node_whose_downloads_fill_its_link_is_not_cut_off_by_lost_probe
         meters.tick()
         await health.probe()
     assert health.is_failing() == is_cut_off
+
+
+@pytest.mark.parametrize(("is_open", "is_finishing"), [(True, True), (False, False), (False, True)])
+def test_fetches_ahead_share_a_few_steps_while_a_publish_waits_for_the_node(monkeypatch, is_open, is_finishing):
+    monkeypatch.setattr(host, "now", lambda: 1.0)
+    gate, health = gate_for()
+    health._mirror.view.models["m"] = SimpleNamespace(round=SimpleNamespace(open=is_open), held=None)
+    health.is_finishing = lambda: is_finishing
+    health.judge()
+    steps = sum(gate.has_a_step_ahead() for _ in range(1000))
+    assert steps == (admission.AHEAD_STEPS_PER_S if is_finishing and not is_open else 1000)

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from exactmerge.flow.constants import FEWEST_SAMPLES, HEAVIEST, MEMORY_S, NEWS_SHARE, SAMPLES, WEIGHT_STEP
+from exactmerge.flow.constants import FEWEST_SAMPLES, HEAVIER_FROM, HEAVIEST, MEMORY_S, NEWS_SHARE, SAMPLES, WEIGHT_STEP
 
 
 class Capacity(Struct, frozen=True, omit_defaults=True):
@@ -56,7 +56,8 @@ def weights(capacities: Mapping[str, Capacity]) -> dict[str, float]:
             median = statistics.median(known.values())
             for node, value in known.items():
                 ratios.setdefault(node, []).append(value / median)
-    rounded = {node: WEIGHT_STEP * round(min(found) / WEIGHT_STEP) for node, found in ratios.items()}
+    uneven = {node: ratio for node, found in ratios.items() if not 1 <= (ratio := min(found)) < HEAVIER_FROM}
+    rounded = {node: WEIGHT_STEP * round(ratio / WEIGHT_STEP) for node, ratio in uneven.items()}
     return {node: min(HEAVIEST, max(WEIGHT_STEP, weight)) for node, weight in sorted(rounded.items()) if weight != 1}
 
 

@@ -13,6 +13,7 @@ LOOK_S = 0.25  # between looks at whether a transfer or a closed round is late; 
 # Capacity
 WEIGHT_STEP = 0.25  # Weights are multiples of this, so that noise moves no matrix. It is also the least weight.
 NEWS_SHARE = 0.125  # A capacity that changes by less is not worth a write to the ledger: it is half a step of weight.
+HEAVIER_FROM = 1.4  # times the median. Like machines differ by less, and the round ends with a node that has too much.
 HEAVIEST = 2.0  # A node that is faster still would take too much with it when it fails.
 PEERS_ASKED = 4  # for their load. The last to answer is not waited for, and the best of three is nearly the best.
 LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs little beside sending it.
@@ -118,7 +119,8 @@ SPARE_SHARE = 0.25  # Below this share of its peak rate, a node is as good as id
 IDLE_BYTES_PER_S = 8 * MIB  # So is it below this, since a peak says little until the node has been busy.
 TRIFLE_BYTES = MIB // 2  # Work that is yet to come holds nothing back if it is less, or small rounds could for good.
 DOWNLOADS_FIRST_S = 2.0  # after a publish, for sites to connect. Until then an idle link is no sign of room.
-TRICKLE_BYTES, TRICKLE_S = 16 << 10, 1.5  # of a fetch ahead while uploads wait. At 2.5 s its site would begin to probe.
+AHEAD_STEPS_PER_S = 64  # for each core, to sites that fetch ahead while a round waits. They take a twentieth of it.
+TRICKLE_BYTES, TRICKLE_S = 16 << 10, 1.5  # to each of the others. At 2.5 s its site would begin to probe.
 DEADLINE_S = 120.0  # the longest that a copy beyond a quorum waits for idle nodes
 
 # Repair

@@ -41,6 +41,7 @@ class Health:
         self._node, self._mirror, self._disk, self._peers, self._meters = node, mirror, disk, peers, meters
         self.has_queue = False  # of uploads
         self.unchecked_bytes = 0  # of those that were let in
+        self.holds_up_a_publish = False  # by its merge, at the last tick
         self.in_line: Callable[[], int] = int  # for a place in that queue
         self.merge_backlog: Callable[[], float] = float  # in bytes
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
@@ -240,6 +241,10 @@ class Health:
     def judge(self) -> None:
         """Once a tick, and apart from the probes: a slow node's take seconds."""
         view, poll = self._mirror.view, self._probes.poll
+        is_awaited = any(not (model.round.open or model.held) for model in view.models.values())
+        self.holds_up_a_publish = is_awaited and (
+            self.is_finishing() or bool(self.merge_backlog() and self._can_merge())
+        )
         own, standing = self.load() if poll and self._node not in view.draining else None, _standing(view, self._node)
         fitness = self._check.observe(host.now(), own, poll.loads.values() if poll else (), standing)
         was_aside, self._is_aside = self._is_aside, fitness is Fitness.DEGRADED

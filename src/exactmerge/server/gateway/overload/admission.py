@@ -19,7 +19,15 @@ from exactmerge.flow.admission import (
     self_paced,
     to_send_on,
 )
-from exactmerge.flow.constants import LATELY_S, LEAST_SLOT_BYTES, LONGEST_TURN_WAIT_S, MOST_QUEUED, TICK_S
+from exactmerge.flow.constants import (
+    AHEAD_STEPS_PER_S,
+    LATELY_S,
+    LEAST_SLOT_BYTES,
+    LONGEST_TURN_WAIT_S,
+    MOST_QUEUED,
+    TICK_S,
+)
+from exactmerge.flow.retrying import Allowance
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, Signal
 from exactmerge.server.host import Threads
@@ -30,7 +38,7 @@ from exactmerge.server.store.meter import Meters
 
 T = TypeVar("T")
 
-RESUMED_S = 3600.0  # A resumed upload goes first. It has lost time already, and its start hides its link's speed.
+RESUMED_S = 3600.0  # An upload's second try goes first. If that stood still too, its site would give up.
 
 
 @dataclass(eq=False)
@@ -56,7 +64,7 @@ class Admission:
         self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
         self._began, self._expected = Signal(), dict[Hashable, float]()
         self.moved = Signal()  # when an upload ends
-        self.ended = Signal()  # when a burst does
+        self._ahead = Allowance(AHEAD_STEPS_PER_S * checkers.count, 0, AHEAD_STEPS_PER_S * checkers.count)
         self._streams: dict[Stream, int] = {}  # with their buffers' bytes
         self._admitted: dict[object, _Admitted] = {}  # by their tasks
         self._sent_on = set[Hashable]()  # sites, in this burst. One that comes back has nowhere else to go.
@@ -71,8 +79,12 @@ class Admission:
 
     @property
     def is_behind(self) -> bool:
-        """Whether uploads have lately waited for a place or a core."""
-        return host.now() < self._behind_until
+        """Whether a round waits for this node: its uploads for a place or a core, or its publish for the merge."""
+        return host.now() < self._behind_until or self._health.holds_up_a_publish
+
+    def has_a_step_ahead(self) -> bool:
+        """For a site that fetches ahead. A few such sites are never held back, and a crowd always gets on."""
+        return not self.is_behind or self._ahead.spend(host.now())
 
     def expect(self, site: Hashable) -> None:
         """Counts an upload that is on its way to `slot`. Thousands can pass the shedder in one turn of the loop."""
@@ -195,6 +207,5 @@ class Admission:
             if sample.has_queue or not self._window.capacity:
                 health.learn_intake(self._window.capacity)
         self._sent_on, self._behind_until, self._begun_bytes, health.unchecked_bytes = set(), 0.0, 0, 0
-        self.ended.fire()
         self._window.settle(health.weight)
         self._budget.resize(self._window.size)

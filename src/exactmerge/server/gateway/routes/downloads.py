@@ -1,5 +1,6 @@
 """Telling sites of new versions, and serving their files."""
 
+import asyncio
 import re
 from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -185,15 +186,15 @@ def _tags(header: str) -> set[str]:
 
 
 async def _send_ahead(call: Call, parts: Sequence[Buffer]) -> None:
-    """While uploads wait, only a trickle. A refusal would cost a handshake at each try, and stop nothing under way."""
+    """It gives way to a round. A refusal would cost a handshake at each try, and stop nothing under way."""
     for left in (memoryview(part) for part in parts):
         while left:
-            is_trickle = call.services.admission.is_behind
+            is_trickle = not call.services.admission.has_a_step_ahead()
             step = TRICKLE_BYTES if is_trickle else WRITE_BYTES
             await call.write(left[:step])
             left = left[step:]
             if is_trickle:
-                await call.services.admission.ended.wait(TRICKLE_S)
+                await asyncio.sleep(TRICKLE_S)
 
 
 async def _send_pieces(

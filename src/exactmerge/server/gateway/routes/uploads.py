@@ -89,8 +89,9 @@ async def put_upload(call: Call) -> Receipt:
     size = offset + call.length(upload.largest_upload(layout))
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
+    is_resumed = offset > 0 or SENT_HEADER in call.request.headers  # One that was sent on begins again at 0.
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, offset > 0),
+        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed),
         aclosing(_resumed(call, blob, offset)) as chunks,
     ):
         try:
