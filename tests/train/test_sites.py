@@ -16,6 +16,7 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 from exactmerge.cli.main import run
 from exactmerge.deploy.ports import take_ports
 from exactmerge.train.command import steps
+from exactmerge.train.command.job import Job
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
 from tests.train.federation import TOKENS, Federation
 
@@ -147,8 +148,12 @@ def test_a_kept_trainer_in_two_processes_trains_on_after_it_has_cast_the_model(c
 
 
 def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model, tmp_path, capsys, monkeypatch):
-    monkeypatch.setattr("exactmerge.client.admin.admin.remarks", lambda _: [])  # As an earlier release would set them
-    settings = {"steps": 2, "rank": 2, "batch_size": "many", "for_another_program": 1}
+    def adjust(job, admins, real=Job._adjust):
+        real(job, {**admins, **stored})
+
+    stored = {"batch_size": "many"}  # A node refuses these, but an earlier release may have stored them.
+    monkeypatch.setattr(Job, "_adjust", adjust)
+    settings = {"steps": 2, "rank": 2, "for_another_program": 1}
     federation = Federation(cluster, tmp_path, tiny_model(), close_at=1, settings=settings)
     (tmp_path / "notes.txt").write_text("Triage: arrived by ambulance")
     command = ["train", str(tmp_path / "notes.txt"), "--dir", str(tmp_path / "work"), "--rounds", "1", "--json"]
@@ -160,6 +165,7 @@ def test_a_sites_own_options_come_before_the_admins_settings(cluster, tiny_model
         assert "batch_size of 'many' is not used" in err
         assert federation.admin.round_report(federation.model, round=number).sites[0].rank == 2
 
-    federation.admin.set_policy(federation.model, settings={"rank": "999", "targets": 7, "batch-size": 0})
+    federation.admin.set_policy(federation.model, settings={})
+    stored = {"rank": "999", "targets": 7, "batch-size": 0}
     assert run(command) == 0
     assert capsys.readouterr().err.count("is not used") >= 3
