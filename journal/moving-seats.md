@@ -59,6 +59,8 @@ Uniformly random paths never finished a move, since faults and plain writes used
 At first I let the disk of a host without a seat fail at no cost. One move survives that, but with two the model found a loss after 71,382 states: a member and the old host were both rolled back
 to a moment at which they were the only two voters. That is two old disks at once among three earlier seats, and the promises already exclude it. An old host's disk now counts as failed until it has heard of every move.
 
+An old host's empty disk is no failure, and random paths found no loss with it. [A search from the end of two moves did](bugs/empty-old-host-hides-moves.md).
+
 The model takes the learner's place for a lock, and does not check that. The argument is in `voters.py`.
 
 ## What real processes showed
@@ -84,7 +86,7 @@ Changing the leader alone would not help, since the old one must apply the remov
 | A lost host is replaced at once | 0.69 | 13 from its boot |
 | A standby steps in | 1.67, 1.42, 1.95, 0.61 | 16 to 20 after its wait |
 
-The benchmark's power cut was also made silent in both directions between the first runs and these, and no test provokes the hang. Most of the newcomer's time goes into calls to the dead host that run out.
+The benchmark's power cut was also made silent in both directions between the first runs and these. A test fills that socket, and checks that the write has ended before the removal. Most of the newcomer's time goes into calls to the dead host that run out.
 From the removal to the promotion took 0.10 s in etcd's log.
 
 ## Nodes

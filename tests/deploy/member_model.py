@@ -62,7 +62,7 @@ class State(NamedTuple):
         return log_of(self.ledger, *self.members[i][:3])
 
     def charter(self, edition=None):
-        return charter_of(self.count, self.moves[:edition])
+        return charter_of(self.count, self.moves[:edition], len(self.members))
 
     def with_pledges(self, change):
         """`change` is given each giver and its pledge."""
@@ -109,9 +109,10 @@ def log_of(ledger, member_id, length, ending):
 
 
 @cache
-def charter_of(count, moves=()):
+def charter_of(count, moves=(), hosts=0):
     seats = {f"m{i}": SEATS[i] for i in (moves[-1].seats if moves else range(count))}
-    return Charter("1", seats, edition=len(moves), moves=tuple(2 * move.length for move in moves))
+    standbys, indexes = {f"m{i}": SEATS[i] for i in range(hosts) if f"m{i}" not in seats}, [2 * m.length for m in moves]
+    return Charter("1", seats, edition=len(moves), moves=tuple(indexes), standbys=standbys)
 
 
 def standing(state, i):
@@ -323,6 +324,26 @@ def walked(scope, walks, length=40):
                 found = [each for each in rng.choices(scope.steps(state), (2, 2, 3, 3, 1))[0] if each != state]
                 if found:
                     yield (state := rng.choice(found))
+
+
+def after_unheard_moves(scope, seed):
+    """Each way for the disks to fail at the end of a calm path, and the starts that follow.
+
+    Each old host has heard nothing since it left, which is seldom so on a random path.
+    """
+    path = calm_path(scope, Random(seed))
+    last, hosts = path[-1], range(scope.count + scope.standbys)
+    for i in set(hosts) - set(last.seats):
+        voting = [each.members[i] for each in path if each.members[i].id in each.ledger[-1]]
+        last = last.put(i, voting[-1]) if voting else last
+    seen = {last}
+    for i in hosts:
+        seen |= {after for state in seen for after in faults(state, i)}
+    waiting = list(seen)
+    while waiting:
+        yield (state := waiting.pop())
+        waiting += (new := set(decisions(state)) - seen)
+        seen |= new
 
 
 def electors(state, i, voters):

@@ -10,7 +10,17 @@ from exactmerge.deploy.member.copies import Copy, Verdict, judge
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.pledges import Pledge
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing, Start
-from tests.deploy.member_model import SEATS, Scope, can_lose_a_write, charter_of, comes_back, decided, reachable, walked
+from tests.deploy.member_model import (
+    SEATS,
+    Scope,
+    after_unheard_moves,
+    can_lose_a_write,
+    charter_of,
+    comes_back,
+    decided,
+    reachable,
+    walked,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -101,6 +111,16 @@ def test_no_write_is_lost_through_a_move_and_then_the_old_host_is_not_awaited(sc
 def test_the_model_finds_the_loss_that_each_rule_for_a_move_prevents(monkeypatch, rule, broken):
     monkeypatch.setattr(rules, rule, broken)
     assert any(map(can_lose_a_write, walked(MOVE, 200)))
+
+
+def test_old_hosts_that_are_empty_or_unaware_lose_no_write_only_if_the_standbys_are_awaited(
+    monkeypatch,
+):
+    scope = Scope(3, 0, 3, moves=2, standbys=2)
+    assert not any(map(can_lose_a_write, after_unheard_moves(scope, seed=1)))
+    decided.cache_clear()
+    monkeypatch.setattr(rules, "standbys_to_hear", lambda *_: {})
+    assert any(map(can_lose_a_write, after_unheard_moves(scope, seed=1)))
 
 
 def member(i, index, term=2, committed=0, **state):

@@ -200,17 +200,64 @@ def test_hosts_are_replaced_and_a_standby_steps_in_while_no_other_host_gets_new_
     until(lambda: seats_of(hosts) == (["ma", "mb", "md"], ["ms"]), "the seats of the settings")
 
 
-def test_a_host_is_replaced_by_a_recovery_with_no_loss_while_another_is_dead(hosts):
+def step_in(hosts):
+    """The standby ms takes the seat of mc."""
+    bundle.add_standby(hosts.cluster.dir, *hosts.seats("ms"))
+    settings = hosts.cluster.dir / "hosts/ms/ledger.toml"
+    settings.write_text("replace_after_s = 1\n" + settings.read_text())
+    hosts.start("ms")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "mc"], ["ms"]), "the standby")
+    hosts.kill("mc")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "ms"], ["mc"]), "the standby's vote")
+
+
+def test_a_recovery_is_refused_while_a_silent_standby_may_have_a_quorum_with_a_silent_member(hosts):
+    """Of the hosts that answer, one has missed the move and the other has lost its disk."""
+    step_in(hosts)
     before = busy(hosts)
-    hosts.kill("ma", "mb")
+    hosts.lose("ma")
+    hosts.kill("mb", "ms")
+    hosts.start("ma", "mc")
+    hosts.wait_until_reachable(but=2)
+    message = hosts.recover("--from", choice := hosts.furthest(), code=3)["message"]
+    assert sorted(message.partition("--lost ")[2].split()) == ["mb", "ms"]
+    hosts.recover("--from", choice, "--lost", "mb", "ms")
+    hosts.unlock()
+    hosts.start("mb", "ms")
+    assert_whole(hosts, before)
+
+
+def test_a_standby_that_has_stepped_in_is_replaced_like_any_member(hosts):
+    step_in(hosts)
+    before = busy(hosts)
+    bundle.add(hosts.cluster.dir, *hosts.seats("mt"), replaces="ms")
+    hosts.start("mt")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "mt"], ["mc"]), "the successor's vote")
+    assert_whole(hosts, before)
+
+
+def reboot(hosts, *names):
+    hosts.kill(*names)
+    for name in names:
+        note_path(load_member_config(hosts.home(name) / "ledger.toml")).unlink()
+
+
+@pytest.mark.parametrize("dead", ["mc", "mb"])
+def test_a_host_is_replaced_by_a_recovery_with_no_loss_while_it_or_another_is_dead(hosts, dead):
+    before = busy(hosts)
+    if dead == "mc":  # The others must reboot, or its successor would need no recovery.
+        hosts.kill(dead)
+        reboot(hosts, "ma", "mb")
+    else:
+        hosts.kill("ma", "mb")
     bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc")
     hosts.install(*"abc")
-    hosts.start("ma", "md")
+    hosts.start(*{"ma", "mb", "md"} - {dead})
     hosts.wait_until_reachable(but=1)
-    assert "member mb" in hosts.recover(code=3)["message"]
+    assert f"member {dead}" in hosts.recover(code=3)["message"]
     assert hosts.recover("--from", hosts.candidate(1, uploads=1))["is_lossless"]
     hosts.wait_for('"ready"')
-    hosts.start("mb")
+    hosts.start(*{"mb"} & {dead})
     assert_whole(hosts, before)
 
 
@@ -220,9 +267,8 @@ def test_a_second_dead_host_is_replaced_though_the_first_ledger_is_kept_and_most
         ("mb", "md", ("ma", "mc"), ()),
         ("mc", "me", ("ma", "md"), ["after_retiring_members"]),
     ):
-        hosts.kill(old, *others)
-        for name in others:  # They reboot, and so wait for the dead host, or its successor would need no recovery.
-            note_path(load_member_config(hosts.home(name) / "ledger.toml")).unlink()
+        hosts.kill(old)
+        reboot(hosts, *others)  # They then wait for the dead host, or its successor would need no recovery.
         bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
         hosts.install(*"abc")
         hosts.start(new, *others)

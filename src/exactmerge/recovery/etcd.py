@@ -86,7 +86,7 @@ class EtcdHome:
     def check(self, survey: Survey, lost: Collection[str]) -> None:
         """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
         found, seats = self._found, self._config.members
-        known = {name: seat for copy in found.copies for name, seat in copy.seats.items()} | seats
+        known = {name: seat for copy in found.copies for name, seat in copy.hosts.items()} | self._config.hosts
         if found.reseated > self._config.reseated:
             raise Refused(
                 "these settings are from before the ledger's seats were last changed, and would move it back. "
@@ -108,8 +108,16 @@ class EtcdHome:
             raise Refused(doubt, "no_quorum")
         reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
         for old in (copy for copy in found.copies if copy.seats):
-            if not found.is_stopped_by(reached, old.ledger_id, old.seats) and (doubt := self._doubt(lost)):
+            is_stopped = found.is_stopped_by(reached, old.ledger_id, old.seats) and not self._may_have_moved(old)
+            if not is_stopped and (doubt := self._doubt(lost)):
                 raise Refused(doubt, "no_quorum")
+
+    def _may_have_moved(self, old: Copy) -> bool:
+        """Whether the silent hosts could have most of its seats, through moves that no host which answers recalls."""
+        if old.ledger_id in self._worked or not (self._config.standbys or old.hosts != old.seats):
+            return False
+        newcomers = {name for name, seat in self._config.members.items() if seat not in old.hosts.values()}
+        return len(set(self._found.silent) - newcomers) > len(old.seats) // 2
 
     def _doubt(self, lost: Collection[str]) -> str | None:
         if set(self._found.silent) <= set(lost) and lost:

@@ -53,6 +53,10 @@ class Copy(Struct, frozen=True):
     def seats(self) -> dict[str, Seat]:
         return self.charter.seats if self.charter else {}
 
+    @property
+    def hosts(self) -> dict[str, Seat]:
+        return self.charter.hosts if self.charter else {}
+
 
 class Holding(Struct, frozen=True):
     """What one seat has."""
@@ -103,7 +107,7 @@ class Seats:
         await self._calls.aclose()
 
     async def survey(self) -> Holdings:
-        """Asks the seats in the settings, the replaced machines, and the seats of each ledger that could start."""
+        """Asks the seats in the settings, the replaced machines, and the hosts of each ledger that could start."""
         holdings = await self._holdings()
         copies = [copy for holding in holdings.values() for copy in holding.copies]
         silent = [name for seat, name in self._names.items() if seat not in holdings]
@@ -128,10 +132,8 @@ class Seats:
             holdings |= {seat: holding for seat, holding in answers.items() if holding.seat == seat}
             holdings = _with_latest_charters(holdings)
             for copy in (copy for holding in holdings.values() for copy in holding.copies):
-                for name, seat in copy.seats.items():  # A replaced machine's name may be its successor's now.
-                    self._names.setdefault(
-                        seat, urlsplit(seat.peer_url).netloc if name in self._config.members else name
-                    )
+                for name, seat in copy.hosts.items():  # A replaced machine's name may be its successor's now.
+                    self._names.setdefault(seat, urlsplit(seat.peer_url).netloc if name in self._config.hosts else name)
         return holdings
 
     async def read(self, copy: Copy) -> Snapshot:

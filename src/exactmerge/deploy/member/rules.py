@@ -11,6 +11,7 @@ one thing true: for each committed write, the members that may run and lack it a
 
 A member that was shut down in order counts under rule 2 while the pledges of the others hold (pledges.py). A host that
 has lost its seat may still run, unheard, so it counts as behind beside each log that is from before the move.
+An empty disk may be that of such a host, and so hide a move. Rule 3 then waits for the standbys too.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -25,6 +26,7 @@ from exactmerge.deploy.member.log import Log
 
 RECOVER = "run `exactmerge recover`"
 RETIRED = f"its ledger is retired; if no other is being founded, {RECOVER}"
+FEWEST_AWARE = 2  # of the seats that know of each move, and have not failed
 NO_SEAT = "the ledger has no seat for it; unless this host was replaced or removed, give it its current ledger.toml"
 
 
@@ -134,6 +136,18 @@ def beside_quorum(own: Standing, quorum: Quorum, charter: Charter) -> Decision:
     return Decision(Start.RESUME, "the others hold every write without it")
 
 
+def standbys_to_hear(own: Standing, heard: Mapping[Seat, Standing]) -> dict[str, Seat]:
+    """The silent ones, if the ledger may have moved to them unknown to all that have answered."""
+    if not own.charter or own.vouched:
+        return {}
+    charter = own.charter.latest(each.charter for each in heard.values())
+    answers = [heard[seat].charter for seat in charter.seats.values() if seat in heard]
+    has_an_empty_seat = not all(each and each.id == charter.id for each in answers)
+    silent = {name: seat for name, seat in charter.standbys.items() if seat not in heard}
+    is_in_doubt = has_an_empty_seat and len(silent) + len(charter.seats) - len(answers) >= FEWEST_AWARE
+    return silent if is_in_doubt else {}
+
+
 def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     if not own.charter:
         return Decision(Start.WAIT, _without_charter(own, heard))
@@ -159,6 +173,9 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         advice = "start those members, and copy the current ledger.toml to every host"
         return Decision(Start.WAIT, f"no word from {awaited}, to which the ledger may have moved; {advice}")
     if ledger.is_complete and own in ledger.wanted() and ledger.admits(own, ledger.may_run):
+        if awaited := ", ".join(sorted(standbys_to_hear(own, heard))):
+            advice = f"start those standbys; if they are lost, {RECOVER}"
+            return Decision(Start.WAIT, f"no word from {awaited}, to which seats may have moved; {advice}")
         return Decision(Start.RESUME, "its log is among the newest")
     if silent:
         why = "which could elect a leader with it" if ledger.is_complete else "whose log may be the newest"

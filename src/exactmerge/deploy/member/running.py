@@ -217,6 +217,7 @@ class Member:
         heard = await self._calls.survey([seat, *self.others], may_start=own.has_seat)
         if seat in heard and heard[seat].supervisor != self._calls.asker.supervisor:
             return own, _wait(f"another machine answers at {seat.supervisor_url}, so this was replaced"), None, None
+        heard |= await self._calls.survey(rules.standbys_to_hear(own, heard).values(), may_start=own.has_seat)
         everyone = (*heard.values(), own)
         told = [each.charter for each in everyone]
         editions = {each.log.cluster_id: each.charter.latest(told) for each in everyone if each.charter}

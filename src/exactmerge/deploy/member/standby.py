@@ -38,7 +38,9 @@ def seat_to_take(charter: Charter, config: MemberConfig, heard: Mapping[Seat, St
         reports = ((each.silent_s or {}).get(name, -1.0) for each in answers.values())
         return name not in answers and sum(each >= config.replace_after_s for each in reports) > len(seats) // 2
 
-    is_successor = own in config.members and config.reseated >= charter.ordered
+    # The settings do not know which standbys have stepped in, so the successor of such a host is a standby in them.
+    awaits_another = not {*config.members.values()} <= {*charter.hosts.values()}
+    is_successor = (own in config.members or not awaits_another) and config.reseated >= charter.ordered
     ordered = [name for name, seat in seats.items() if is_successor and seat in charter.retired]
     # A successor that has kept its predecessor's name can have no other seat.
     due = [name for name in seats if (name in ordered or is_lost(name)) and (own == name or own not in seats)]
@@ -49,7 +51,7 @@ def seat_to_take(charter: Charter, config: MemberConfig, heard: Mapping[Seat, St
         elif len(running - {name}) <= len(seats) // 2:
             away = ", ".join(sorted(seats.keys() - running - {name}))
             hindrance = f"it cannot take the seat of {name}, since the others have no quorum without {away}"
-        elif name not in ordered and _crowds_a_zone(charter, own, name):
+        elif not (name in ordered and own in config.members) and _crowds_a_zone(charter, own, name):
             hindrance = f"it leaves the seat of {name} alone, since its own zone would then hold most of the seats"
         else:
             return name, ""
