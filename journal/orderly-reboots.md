@@ -36,6 +36,7 @@ A leader that has lost its quorum still logs requests for a second or two, which
 The second mutant passed at first, when only the first seat could shut down: ties between equal logs go to the first seat, so c never took its place.
 A pledge first listed the absent seats, as the leaver knew them. A random path with a move, on which the model let a newcomer give, showed that the leaver's seats may be old ones.
 A newcomer's start would then not have ended the pledge. It now lists the givers.
+For the same reason a giver may have lost its seat, and a quorum of five could then include no giver. So only the pledges of the latest seats count. That was found by reading, and has a test of the rule.
 
 Five seats are covered by random paths, together with [moves](moving-seats.md), and by real processes in `tests/ledger/test_pledges.py`.
 

@@ -12,6 +12,7 @@ from exactmerge.deploy.member.pledges import Pledge
 from exactmerge.deploy.member.rules import Enrolled, Quorum, Standing, Start
 from tests.deploy.member_model import (
     SEATS,
+    Move,
     Scope,
     after_unheard_moves,
     can_lose_a_write,
@@ -146,6 +147,20 @@ def test_logs_of_different_terms_start_a_majority_in_any_order_and_none_that_lac
                     heard[seat] = replace(heard[seat], vouched=True, running=True)
             started = [each.log.position for each in heard.values() if each.running]
             assert len(started) > count // 2 >= sum(end < max(ends) for end in started)
+
+
+@pytest.mark.parametrize("second_giver, start", [(2, "resume"), (4, "wait")])
+def test_a_host_that_has_lost_its_seat_vouches_for_no_disk(second_giver, start):
+    """The leaver had not heard of that move. A quorum may since have let it run, and included neither giver."""
+    voters, moved = frozenset({1, 2, 3, 4, 6}), charter_of(5, (Move(1, (0, 1, 2, 3, 5)),))
+
+    def standing(i, charter, **state):
+        return Standing(SEATS[i], charter, Log(i + 1, 1, (2, 9), 2, 9, voters, voters), **state)
+
+    leaver = standing(0, charter_of(5), tokens=frozenset("xy"))
+    one = standing(1, moved, vouched=True, pledge="x")
+    other = standing(second_giver, charter_of(5), vouched=True, pledge="y")
+    assert starts(leaver, one, other)[0] == start
 
 
 def test_of_two_that_are_behind_one_starts_even_if_the_other_was_about_to():

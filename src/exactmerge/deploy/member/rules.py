@@ -154,7 +154,7 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     charter = own.charter.latest(each.charter for each in heard.values())
     if not own.has_seat or own.seat not in charter.seats.values():
         return Decision(Start.WAIT, NO_SEAT)
-    if own.tokens and own.tokens <= {each.pledge for each in heard.values()}:
+    if own.tokens and own.tokens <= {heard[seat].pledge for seat in charter.seats.values() if seat in heard}:
         own = replace(own, vouched=True)
     heard = {**heard, own.seat: own}
     # It may have used this ledger's terms for entries of its own. No etcd, and no rule below, could tell those apart.
