@@ -96,6 +96,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [Rounds could wait with no cause in `status`](status-misses-causes.md)
 - [`status` did not say what a rollback waited for](stuck-rollback-not-explained.md)
 - [A rollback that had to wait starved other models](stuck-rollback-starves-other-models.md)
+- [An export waited two minutes for a fold that had not begun](export-waits-for-a-crowd.md)
+- [Quick rounds showed no bytes](quick-rounds-show-no-bytes.md)
 
 ## Receipts and repeated pushes
 

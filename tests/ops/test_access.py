@@ -6,6 +6,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.server.gateway.app import ROUTES
@@ -118,6 +119,7 @@ class World:
         }
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
         values |= {"key": "none", "ticket": "00", "which": "current", "ledgers": "none", "admin": "rotated"}
+        values |= {"manifest": "none"}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)
@@ -125,7 +127,9 @@ class World:
     def state(self):
         admin, model = self.federation.admin, self.federation.model
         changes = [line for line in admin.log() if line.action not in NO_CHANGES]
-        return changes, recorded_sites(admin, model), admin.model_status(model)
+        status = admin.model_status(model)  # The nodes add to a round's bytes by themselves.
+        versions = [replace(version, site_bytes=0, cross_zone_bytes=0) for version in status.versions]
+        return changes, recorded_sites(admin, model), replace(status, versions=versions)
 
 
 @pytest.fixture(scope="module")

@@ -27,11 +27,12 @@ from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.review.exposure import fingerprint
 from exactmerge.server.merger import deferring, folder, results
 from exactmerge.server.merger.fold_job import FoldJob
+from exactmerge.server.store.health import Health
 from tests.client.roles import auditor
 from tests.drivers.folded import DEFERRABLE, SHAPES, USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
 from tests.simulation.nemesis import BLOBS
-from tests.simulation.runner import simulate
+from tests.simulation.runner import Run, simulate, simulate_each
 from tests.simulation.test_folds import DEADLINE_S, deferred, federation, hold_folds, names, uploads
 
 PATIENCE_S, LONG_S = 2, 60  # The second is more than such a client gives a cluster that is busy.
@@ -446,3 +447,32 @@ def rolled_back_past_a_lost_manifest(cluster):
 
 def test_sites_go_on_after_a_rollback_although_the_manifest_that_they_last_saw_is_lost():
     assert simulate(rolled_back_past_a_lost_manifest) == []
+
+
+WAITING_FOR_A_FOLD = {
+    "export": lambda cluster, model: model.check_export(),
+    "audit": lambda cluster, model: audit(auditor(model.admin), model.name),
+    "backup": lambda cluster, model: back_up(auditor(model.admin), cluster.folder / "backup"),
+    "erasure": lambda cluster, model: model.admin.erase_site(model.name, "b"),
+    "rollback": lambda cluster, model: model.admin.rollback(model.name, 1, wait=True),
+    "fetch ahead": lambda cluster, model: model._kept_site().fetch_ahead(),
+}
+
+
+def beside_a_crowds_downloads(cluster, action):
+    """The seconds that the action takes, when those have no end."""
+    model = federation(cluster, keep_versions=3, keep_uploads=2)
+    model.round()
+    model.check_export()
+    folder.SENT_BYTES_PER_S, Health.has_room = 1.0, lambda _: False
+    model.round()
+    began = time.monotonic()
+    model.start()
+    WAITING_FOR_A_FOLD[action](cluster, model)
+    return time.monotonic() - began
+
+
+def test_a_fold_gives_a_crowd_longer_only_while_no_admin_waits_for_it():
+    runs = [Run(beside_a_crowds_downloads, (action,)) for action in WAITING_FOR_A_FOLD]
+    took_s = dict(zip(WAITING_FOR_A_FOLD, simulate_each(runs, 2), strict=True))
+    assert took_s.pop("fetch ahead") > 110 and max(took_s.values()) < 45, took_s

@@ -13,7 +13,7 @@ from exactmerge.bench.plan import Access, Moment, Plan
 from exactmerge.bench.records import Reading, VersionId
 from exactmerge.client.admin.changing import change
 from exactmerge.client.http.transport import Transport, route
-from exactmerge.client.http.versions import get_exact, get_latest, get_origin, get_version, wait_for_version
+from exactmerge.client.http.versions import get_latest, get_origin, get_version, wait_for_fold, wait_for_version
 from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats import api
 from exactmerge.formats.manifest import Receipts
@@ -64,7 +64,7 @@ class Model:
                 version = await get_version(self._admin, self.name, round, (await self.latest(seen=round)).manifest)
                 if not version.manifest.deferred:
                     return None
-                await get_exact(self._admin, version)
+                await wait_for_fold(self._admin, self.name, round, is_urgent=False)
                 return time.time()
 
     async def latest(self, seen: int | None = None) -> VersionId:

@@ -163,10 +163,11 @@ async def get_version(transport: Transport, model: str, version: int, manifest_d
     return Version.of(await get_document(transport, manifest_path(model, version, manifest_digest), manifest_digest))
 
 
-async def wait_for_fold(transport: Transport, model: str, number: int, log_level: int = logging.INFO) -> Latest:
-    """For as long as that version's fold can go on."""
-    clock = asyncio.get_running_loop().time
-    path, went_on_at = route("models", model, "latest", after=number, folded="true", wait=POLL_S), clock()
+async def wait_for_fold(transport: Transport, model: str, number: int, is_urgent: bool = True) -> Latest:
+    """For as long as that version's fold can go on. It `is_urgent` if the caller can do nothing else meanwhile."""
+    clock, log_level = asyncio.get_running_loop().time, logging.INFO if is_urgent else logging.DEBUG
+    urgent, went_on_at = "true" if is_urgent else None, clock()
+    path = route("models", model, "latest", after=number, folded="true", urgent=urgent, wait=POLL_S)
     while True:
         latest = _heeded(transport, await transport.get(path, Latest, hold_s=POLL_S, probes=False))
         if latest.fold or latest.version != number:
@@ -196,7 +197,7 @@ async def get_expected(transport: Transport, version: Version) -> Version | None
     """
     if not version.manifest.deferred:
         return None
-    latest = await wait_for_fold(transport, version.manifest.model, version.number, logging.DEBUG)
+    latest = await wait_for_fold(transport, version.manifest.model, version.number, is_urgent=False)
     if latest.manifest != version.digest or latest.ended:
         return None
     exact = await get_version(transport, version.manifest.model, version.number, latest.fold)

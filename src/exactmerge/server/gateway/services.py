@@ -17,11 +17,12 @@ from exactmerge.formats.api import Usage
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.names import SiteName
 from exactmerge.formats.renewals import Renewal
+from exactmerge.rounds import folding
 from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.state import key_of
-from exactmerge.rounds.state.view import View
+from exactmerge.rounds.state.view import Model, View
 from exactmerge.server import host
-from exactmerge.server.asyncio_tools import Budget
+from exactmerge.server.asyncio_tools import Budget, spawn
 from exactmerge.server.gateway.audit_writer import AuditWriter
 from exactmerge.server.gateway.clock import Clock
 from exactmerge.server.gateway.overload.admission import Admission
@@ -158,6 +159,12 @@ class Services:
         """The URLs that sites should keep away from."""
         view = self.view
         return tuple(view.members[node].url for node in view.members if node not in view.live or view.is_degraded(node))
+
+    def hurry_fold(self, model: Model) -> None:
+        """Tells every node, once, that an admin waits for the fold under way. One that misses it only begins later."""
+        if (manifest := folding.under_way(model)) and self.catalog.urgent_folds.get(model.name) != manifest:
+            self.catalog.urgent_folds[model.name] = manifest
+            spawn(self.store.peers.ask_all("PUT", f"urgent/{model.name}/{manifest}", bool))
 
     def just_left(self) -> set[str]:
         """The nodes that are down, and for so short a time that they may be back in a moment."""

@@ -27,8 +27,8 @@ from exactmerge.server.merger.publishing import PUBLISH_TURN_S
 from exactmerge.server.merger.scheduler import groups
 from exactmerge.server.merger.tools import Tools
 
-# A fold waits for the sites' downloads to end: so long at most, and for a node's share of them at a modest rate.
-# Beside them it would take their cores, and keep even a lease's renewal waiting for the interpreter.
+# A fold waits for the sites' downloads to end: so long at most, and unless an admin waits for it, for a node's share of
+# them at a modest rate. Beside them it would take their cores, and keep even a lease's renewal from the interpreter.
 FOLD_DEADLINE_S, SENT_BYTES_PER_S = 30.0, 250e6
 FOLD_QUIET_S = 30.0  # for which a node has recorded none, after which an idle one repeats some. No round waits yet.
 
@@ -51,6 +51,7 @@ class Folder:
         published, nodes = self._model.versions[self._model.version], max(1, len(self._mirror.view.fit))
         sending_s = published.download_bytes * published.sites / nodes / SENT_BYTES_PER_S
         self._due_at = host.now() + min(DEADLINE_S, FOLD_DEADLINE_S + sending_s)
+        self._urgent_due_at = host.now() + FOLD_DEADLINE_S
         self._moved_at: dict[str, tuple[int, float]] = {}  # by node: how many shards it has left, and since when
 
     @property
@@ -85,6 +86,8 @@ class Folder:
             return False
         if model.accepted or not model.round.open or self._store.health.has_room():
             self._due_at = 0.0
+        elif self._tools.catalog.urgent_folds.get(self._name) == self._version.digest:
+            self._due_at = min(self._due_at, self._urgent_due_at)
         return host.now() >= self._due_at
 
     def _arrange(self) -> None:

@@ -149,6 +149,7 @@ class Catalog:
         self.bases = PieceCache(store, cache_bytes // 2, largest_bytes)
         self._documents = Recent[tuple[BlobId, int], asyncio.Task[tuple[memoryview, Any]]](document_bytes * 3 // 4)
         self._files = Recent[tuple[BlobId, str, bool, str | None], PieceFile](document_bytes // 4)
+        self.urgent_folds: dict[str, str] = {}  # by model: the manifest of a version whose fold an admin waits for
 
     async def document(self, blob: BlobId, part: int, kind: type[T]) -> tuple[memoryview, T]:
         """Its bytes, and what they say."""

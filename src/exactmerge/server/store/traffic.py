@@ -3,9 +3,9 @@
 import re
 from collections import Counter
 
-from exactmerge.rounds.reports.history import Traffic
+from exactmerge.rounds.reports.history import ROUNDS, Traffic
 
-ROUNDS = 4  # of each model. The repair of an older one counts only in the totals.
+KEPT_ROUNDS = 4  # of each model, once they have been reported. The older ones have ended.
 BLOB = re.compile(r"[/=]([0-9A-Za-z]+)\.([0-9]+)\.")  # in the path of a call to a peer: its model's id and its round
 
 
@@ -23,6 +23,12 @@ class TrafficMeter:
         self.cross_zone_bytes[method, path.partition("?")[0].partition("/")[0]] += size
         if blob := BLOB.search(path):
             self._add(blob[1], int(blob[2]), Traffic(cross_zone_bytes=size))
+
+    def report(self) -> dict[str, dict[int, Traffic]]:
+        """The newest rounds, and all that have passed since the last report."""
+        reported = self.by_round
+        self.by_round = {model_id: dict(sorted(rounds.items())[-KEPT_ROUNDS:]) for model_id, rounds in reported.items()}
+        return reported
 
     def _add(self, model_id: str, number: int, more: Traffic) -> None:
         rounds = self.by_round.setdefault(model_id, {})

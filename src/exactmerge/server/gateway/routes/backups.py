@@ -69,6 +69,8 @@ async def fold_of_a_snapshot(call: Call) -> SavedFold:
     view, number = call.services.view, call.number("version")
     model = view.model(call.path("model"), unfinished=True)
     version, pieces = model.kept(number), backup.pieces_of(view, model, number)
+    if version.unfolded:
+        call.services.hurry_fold(model)
     return SavedFold(version, pieces, folding.left(view, model), status.fold_lacks(view, model))
 
 

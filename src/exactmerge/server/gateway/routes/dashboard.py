@@ -223,12 +223,12 @@ async def peer_timings(call: Call) -> history.Steps:
 @routes.add("GET", "/peer/traffic", Access.PEER)
 async def peer_traffic(call: Call) -> TrafficByModel:
     """This node's bytes to sites and between zones, by a model's id and round."""
-    return call.services.store.peers.traffic.by_round
+    return call.services.store.peers.traffic.report()
 
 
 async def _gather_traffic(services: Services) -> TrafficByModel:
     peers, total = services.store.peers, TrafficByModel()
-    for report in (*(await peers.ask_all("GET", "traffic", TrafficByModel)).values(), peers.traffic.by_round):
+    for report in (*(await peers.ask_all("GET", "traffic", TrafficByModel)).values(), peers.traffic.report()):
         for model_id, rounds in report.items():
             known = total.setdefault(model_id, {})
             known.update({number: known.get(number, history.Traffic()) + sent for number, sent in rounds.items()})

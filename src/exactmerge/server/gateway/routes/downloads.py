@@ -55,6 +55,7 @@ class LatestQuery(Struct):
     deadline: float | None = None  # that the caller knows of, or 0 for none. Any other ends the wait.
     ranked: bool = False  # `best` must go by every score so far. A poll for versions need not wait for that.
     folded: bool = False  # the wait also ends once the newest version has no fold under way
+    urgent: bool = False  # an admin needs that fold, which then gives way to the sites' downloads only for a while
 
 
 class FreshQuery(Struct):
@@ -79,6 +80,8 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         await mirror.sync()
     await mirror.check(lambda _: call.model)
     renew(call)
+    if asked.urgent and call.site is None:
+        services.hurry_fold(call.model)
 
     def resend() -> bool:
         if call.site is None or not rules.wanted_again(services.view, call.model, call.site):

@@ -143,6 +143,7 @@ async def _wait_for_fold(call: Call, number: int) -> None:
     while erasure.waits_for_fold(call.model, number):
         if lacks := status.fold_lacks(mirror.view, call.model):
             raise Unavailable(f"the erasure waits for the fold of version {number}, which is stuck. {lacks}", "folding")
+        call.services.hurry_fold(call.model)
         await mirror.signals(name).milestone.wait(LOOK_S)
 
 

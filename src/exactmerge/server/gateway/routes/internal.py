@@ -170,6 +170,13 @@ async def examine_blob(call: Call) -> Finding:
     return await asyncio.shield(call.services.store.holdings.check(blob_in_path(call)))
 
 
+@routes.add("PUT", "/peer/urgent/{model}/{manifest}", Access.PEER)
+async def note_urgent_fold(call: Call) -> bool:
+    """An admin waits for this version's fold."""
+    call.services.catalog.urgent_folds[call.path("model")] = call.path("manifest")
+    return True
+
+
 @routes.add("GET", "/peer/aside", Access.PEER)
 async def list_set_aside(call: Call) -> list[str]:
     """The blobs of which this node has a file that does not count."""
