@@ -9,7 +9,7 @@ from itertools import accumulate
 import numpy as np
 
 from tests.faults import admin_checker, excuse_checker
-from tests.faults.record import Record, Violation, Weights
+from tests.faults.record import NEWCOMER, Record, Start, Violation, Weights
 
 TOLERANCE = 1e-6
 BFLOAT16_FRACTION_BITS = 7
@@ -179,6 +179,16 @@ def _folds(record: Record) -> Iterator[Violation]:
             ended.setdefault(seen.version, seen.end)
             if seen.fold != record.versions[seen.version].exact[0]:
                 yield Violation("two folds", f"{seen.client} got another exact manifest for version {seen.version}")
+    again = {start.version for start in record.starts if start.client == NEWCOMER}
+    for number in sorted({start.version for start in _early_starts(record)} - again):
+        if number < len(record.versions):
+            yield Violation("start not compared", f"version {number} was pulled in its fold, and never after it")
+
+
+def _early_starts(record: Record) -> list[Start]:
+    """A start is *early* if a node later said that its fold was still under way."""
+    under_way = {seen.version: seen.start for seen in record.newest if seen.fold is None}
+    return [start for start in record.starts if start.end < under_way.get(start.version, -np.inf)]
 
 
 def _downloads(record: Record) -> Iterator[Violation]:
@@ -250,14 +260,13 @@ def _traffic(record: Record, least: Traffic) -> Iterator[Violation]:
 
 
 def folds(record: Record) -> dict[str, int]:
-    """How much of a run bore on folds. A start is *early* if a node later said that its fold was still under way."""
-    under_way = {seen.version: seen.start for seen in record.newest if seen.fold is None}
+    """How much of a run bore on folds."""
     shards = [result for version in record.versions for result in version.manifest.shards]
     return {
         "folds": sum(version.manifest.deferred for version in record.versions),
         "deferred shards": sum(result.deferred for result in shards),
         "spills": sum(result.deferred and result.spill.size > 0 for result in shards),
-        "early starts": sum(start.end < under_way.get(start.version, -np.inf) for start in record.starts),
+        "early starts": len(_early_starts(record)),
     }
 
 

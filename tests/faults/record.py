@@ -15,6 +15,7 @@ from exactmerge.formats.manifest import Manifest, Receipt
 
 Outcome = Literal["done", "refused", "unknown"]
 Weights = dict[str, np.ndarray]  # by module
+NEWCOMER = "newcomer"  # the client that pulls a start again, once its fold has ended
 
 
 @dataclass(frozen=True)

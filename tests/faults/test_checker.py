@@ -8,6 +8,7 @@ import pytest
 from exactmerge.formats.manifest import Manifest, Piece, Receipt, Result
 from tests.faults.checker import Traffic, check
 from tests.faults.record import (
+    NEWCOMER,
     Backup,
     Call,
     Change,
@@ -82,6 +83,13 @@ def download_by_the_other_manifest(kind):
         change(record.downloads, 1, kind=kind, manifest="digest2" if kind == "residual" else "exact2")
 
     return flaw
+
+
+def pull_in_a_fold(record, again=None):
+    change(record.starts, 1, end=23.5)
+    record.newest.append(Newest("b", 24.0, 24.1, 2, "digest2", None))
+    if again:
+        record.starts.append(replace(record.starts[1], client=NEWCOMER, digest=again, end=25.0))
 
 
 def shrink_a_delta(record):
@@ -225,6 +233,8 @@ SPOILT = [
     ("two histories", download_by_the_other_manifest("residual")),
     ("two folds", lambda r: change(r.newest, 1, fold="other")),
     ("fold undone", lambda r: r.newest.extend(Newest("b", t, t, 3, None, f) for t, f in ((40, "digest3"), (41, None)))),
+    ("start not compared", pull_in_a_fold),
+    ("sites differ", lambda r: pull_in_a_fold(r, again="other")),
     ("stale version", lambda r: r.newest.append(Newest("b", 23.5, 24.0, 1, "digest1"))),
     ("wrong download", lambda r: change(r.downloads, 1, hashes=("patch1",))),
     ("wrong download", lambda r: change(r.starts, 1, shared={"w": "base1"})),
@@ -273,6 +283,11 @@ def test_true_excuses_pass(record):
     record.healed.append(Healed(14.0, 40.0, frozenset("ab")))
     record.storms.append(Span(21.0, 21.4))
     back_up_without_b(record, lost="b")
+    assert check(record, LEAST) == []
+
+
+def test_a_start_that_its_fold_leaves_alone_passes(record):
+    pull_in_a_fold(record, again="bytes")
     assert check(record, LEAST) == []
 
 

@@ -28,6 +28,7 @@ from tests.faults import model, stewards
 from tests.faults.archivist import Archivist
 from tests.faults.model import Adapter
 from tests.faults.record import (
+    NEWCOMER,
     Call,
     Change,
     Download,
@@ -315,13 +316,15 @@ class Workload:
         return version is not None
 
     def _pull_again(self, number: int) -> None:
-        """After the fold, and with nothing at hand, as the first site to pull this version did."""
+        """After the fold, and with nothing at hand, as the first site to pull it did. The export fails with it."""
         if first := next((start for start in self.record.starts if start.version == number), None):
-            target, folder, settings = self.target, self.folder / "newcomer", ast.literal_eval(first.settings)
+            target, folder, settings = self.target, self.folder / NEWCOMER, ast.literal_eval(first.settings)
             shutil.rmtree(folder, ignore_errors=True)
             with Site(target.urls, self.tokens["site0"], folder, ca=target.ca, patience_s=PATIENCE_S) as site:
-                if start := self.call("newcomer", "pull", site.pull, version=number, **settings)[1]:
-                    self.note_start("newcomer", start, settings)
+                call, start = self.call(NEWCOMER, "pull", site.pull, version=number, **settings)
+                if not start:
+                    raise Unavailable(f"the newcomer's pull: {call.detail}")
+                self.note_start(NEWCOMER, start, settings)
 
     def note_start(self, client: str, start, settings: dict) -> Adapter:
         base = model.read_matrices(start.base, self.record.base)

@@ -12,6 +12,7 @@ from tests.independent.tensors import DTYPES
 
 RECOVERY_S = 90
 MIN_SITES = 3
+COPIES = 3
 
 
 class Evidence:
@@ -92,6 +93,12 @@ def disagreements(pairs):
     for key, value in pairs:
         values[key].add(value)
     return [f"{key} was given as {sorted(seen)}" for key, seen in values.items() if len(seen) > 1]
+
+
+def short_of_copies(copies):
+    """The blobs that too few nodes hold whole."""
+    good = Counter(blob for blob, _ in {(each["blob"], each["node"]) for each in copies if each["state"] == "good"})
+    return sorted({each["blob"] for each in copies if good[each["blob"]] < COPIES})
 
 
 def unanswered(workers, events):

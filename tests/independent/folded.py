@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 
 from tests.independent import tensors
+from tests.independent.evidence import short_of_copies
 from tests.independent.governed import Governed
 from tests.independent.large import Large
 from tests.independent.load import Load
@@ -31,6 +32,21 @@ class Folded(Large):
             yield
         finally:
             self.is_resting = False
+
+    def watch_repair(self, seconds):
+        """With no rest. The blobs that stay, those of version 0 and of a pinned one, must get all their copies."""
+        pinned, began, copies = self.newest, self.now(), []
+        self.insist("pin", lambda _: self.admin.pin(self.model, pinned))
+
+        def check(_):
+            found = [self.admin.check_copies(self.model, version) for version in (0, pinned)]
+            copies[:] = [{"blob": each.blob, "node": each.node, "state": each.state} for own in found for each in own]
+
+        self.insist("check", check)
+        while short_of_copies(copies) and self.now() < began + seconds and not self.stopped.wait(2):
+            self.insist("check", check)
+        self.note("repair", began=began, copies=copies)
+        self.insist("unpin", lambda _: self.admin.unpin(self.model, pinned))
 
     def create(self):
         super().create(tile_weights=1 << 20, keep_uploads=0)

@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 
 from tests.independent import decisions, oracle, overlap, rounding
-from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements, unanswered
+from tests.independent.evidence import MIN_SITES, RECOVERY_S, Evidence, disagreements, short_of_copies, unanswered
 from tests.independent.tensors import FIXED
 
 CLOSES = ("close", "conditional", "rollback")
@@ -129,6 +129,13 @@ def identical(seen):
     return disagreements(files + pulls), repeats, "comparisons"
 
 
+def early_pulls(seen):
+    """Those that had ended when a node still said that their version's fold was under way."""
+    unfolded = sorted((e["began"], e["version"]) for e in seen.sightings if e.get("fold", "") is None)
+    under_way = {version: began for began, version in unfolded}
+    return [e for e in seen.done("pull") if e["ended"] < under_way.get(e["version"], 0)]
+
+
 def folds(seen):
     """6 A version has one fold, which stays ended, and its start has the same bytes before and after that"""
     told = [e for e in seen.sightings if "fold" in e]
@@ -141,13 +148,15 @@ def folds(seen):
             under_way[version] = max(event["began"], under_way.get(version, 0))
     faults += [f"version {v} was unfolded again" for v, began in under_way.items() if began > ended.get(v, np.inf)]
     after = {(e["version"], e["settings"]): e["digest"] for e in seen.done("pull again")}
-    early = [e for e in seen.done("pull") if e["ended"] < under_way.get(e["version"], 0)]
-    pairs = [(e, after[key]) for e in early if (key := (e["version"], e["settings"])) in after]
+    pairs = [(e, after[key]) for e in early_pulls(seen) if (key := (e["version"], e["settings"])) in after]
     faults += [f"the fold of version {e['version']} changed the start" for e, later in pairs if e["digest"] != later]
     manifests = [e for e in seen.done("file") if "spills" in e]
     deferred, spills = (sum(bool(e[key]) for e in manifests) for key in ("deferred", "spills"))
     if manifests and not spills:
         faults.append("no version had a spill")
+    spilt = {e["version"] for e in manifests if e["spills"]}
+    if spilt and not any(e["version"] in spilt for e, _ in pairs):
+        faults.append("no start with a spill was read both before and after its fold")
     return faults, len(pairs), f"starts from before a fold; {deferred} versions deferred, {spills} with spills"
 
 
@@ -228,9 +237,23 @@ def repaired(seen):
     return faults, copies, "copies read"
 
 
+def repaired_under_load(seen):
+    """6 Blobs that are kept get all their copies while rounds go on"""
+    faults, versions = [], 0
+    for repair in (repairs := seen.done("repair")):
+        faults += [f"blob {blob} stayed short of copies" for blob in short_of_copies(repair["copies"])]
+        versions += (published := seen.newest_by(repair["ended"]) - seen.newest_by(repair["began"]))
+        if not repair["copies"]:
+            faults.append("no copy was read")
+        if published < 2 and repair["ended"] - repair["began"] > RECOVERY_S:
+            faults.append("no whole round during a repair")
+    seconds = sum(repair["ended"] - repair["began"] for repair in repairs)
+    return faults, len(repairs), f"repairs, of {seconds:.0f} s and beside {versions} versions"
+
+
 PROMISES = [
     *(durable, once, refusals, forward, not_early, one_chain, exact, closed, quorum, identical, whole_start, repaired),
-    *(folds, guarded, honest_errors, live),
+    *(repaired_under_load, folds, guarded, honest_errors, live),
     *rounding.PROMISES,
     *decisions.PROMISES,
     *overlap.PROMISES,

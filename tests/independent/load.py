@@ -93,6 +93,9 @@ class Load:
         """For third copies, which wait until the sites' transfers do. A small model always leaves it."""
         return contextlib.nullcontext()
 
+    def watch_repair(self, seconds):
+        """Only a load that rests to leave room has to, since all other repairs run beside its rounds."""
+
     def create(self, dtype="BF16", **options):
         folder, rng = self.folder / "base", np.random.default_rng(self.seed)
         base = tensors.make_base(folder, rng, tensors.DTYPES[dtype], "extras" in options, self.modules)

@@ -35,13 +35,14 @@ class Trial:
     def run(self, names):
         self.load.start()
         try:
-            self.settle()
             for name in self.plan(names):
+                self.settle()
                 self.fault = name
                 getattr(self, name)()
                 self.rounds("healed")
                 self.load.note("fault", name=name, outage=False, tolerated=False)
-                self.settle()
+            self.load.watch_repair(REPAIR_S)
+            self.settle()
         except Stuck as stuck:
             self.say(f"STUCK: {stuck}")
             self.load.stuck(f"{self.fault}: {stuck}")
@@ -77,13 +78,13 @@ class Trial:
     def at_each_step(self, fault, prepare=lambda: None):
         """`fault` is given that file, and has healed once it returns. It needs a model that folds."""
         for step in STEPS:
+            self.await_repair()
             prepare()
             config = self.node_at(step)
             self.say(f"{config} is at {step}")
             self.counts[self.fault] += 1
             fault(config)
             self.load.note("fault", name=f"{self.fault}: {step}", outage=False, tolerated=False)
-            self.await_repair()
 
     def rounds(self, state):
         began, goal = self.load.now(), self.load.newest + 2
