@@ -21,7 +21,7 @@ class Folded(Large):
     name, sites, modules, max_rank, pulls = "folded", 5, tensors.SMALL | tensors.DEFERRED, 16, PULLS
     files = ("manifest", "spill", "patch", "head", "grid")
     phases = ("folding", "folding", "folding", "uploading", "merging")
-    tolerances = (0,)
+    tolerances, lags = (0,), (7, 1, 1)
     unexamined, is_resting = (), False
 
     @contextmanager
@@ -79,6 +79,7 @@ class Folded(Large):
             if name == "manifest":
                 deferred = [shard for shard in json.loads(body)["matrices"] if shard["deferred"]]
                 event.update(deferred=len(deferred), spills=sum(shard["spill"][0] > 0 for shard in deferred))
+                event["guides"] = sum(shard.get("has_guide", False) for shard in deferred)
 
         def pull(settings, event):
             shutil.rmtree(self.folder / "newcomer", ignore_errors=True)
@@ -92,8 +93,10 @@ class Folded(Large):
             self.insist("pull again", partial(pull, settings), version=number, settings=str(settings))
 
     def jobs(self):
-        self.newcomer = self.admin.add_sites(self.model, ["newcomer"])["newcomer"]
-        return super().jobs()
+        """The lagging site outlasts the kept patches, catches up by a syndrome, and then needs the history."""
+        tokens = self.admin.add_sites(self.model, ["newcomer", "lagging"])
+        self.newcomer = tokens["newcomer"]
+        return [*super().jobs(), (self.lagging_site, "lagging", tokens["lagging"])]
 
 
 class FoldedWhole(Folded):

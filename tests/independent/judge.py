@@ -151,13 +151,14 @@ def folds(seen):
     pairs = [(e, after[key]) for e in early_pulls(seen) if (key := (e["version"], e["settings"])) in after]
     faults += [f"the fold of version {e['version']} changed the start" for e, later in pairs if e["digest"] != later]
     manifests = [e for e in seen.done("file") if "spills" in e]
-    deferred, spills = (sum(bool(e[key]) for e in manifests) for key in ("deferred", "spills"))
+    deferred, spills, guides = (sum(bool(e[key]) for e in manifests) for key in ("deferred", "spills", "guides"))
     if manifests and not spills:
         faults.append("no version had a spill")
     spilt = {e["version"] for e in manifests if e["spills"]}
     if spilt and not any(e["version"] in spilt for e, _ in pairs):
         faults.append("no start with a spill was read both before and after its fold")
-    return faults, len(pairs), f"starts from before a fold; {deferred} versions deferred, {spills} with spills"
+    versions = f"{deferred} versions deferred, {spills} with spills, {guides} with guided patches"
+    return faults, len(pairs), f"starts from before a fold; {versions}"
 
 
 def whole_start(seen):

@@ -40,6 +40,7 @@ class Load:
 
     name, sites, modules, max_rank, pulls, files = "plain", 12, tensors.SMALL, 32, PULLS, VERSION_FILES
     phases = ("uploading", "half uploaded", "merging", "published")  # from which a ledger's faults draw theirs
+    lags = (2, 3, 5, 11)  # the rounds from one pull of the lagging site to its next
 
     def __init__(self, folder, urls, token, ca, sites=None, seed=0, given=None):
         """The sites and the admin get the `given` URLs, by default all. The observers ask each of `urls` by itself."""
@@ -212,7 +213,7 @@ class Load:
     def lagging_site(self, name, token):
         """Misses ever more rounds, until the patches that it would need have expired."""
         rng, site = np.random.default_rng([self.seed, 99]), self.connect(name, token)
-        for lag in itertools.cycle((2, 3, 5, 11)):
+        for lag in itertools.cycle(self.lags):
             start, pulled = self.pull(name, site, {"rank": 8})
             if start:
                 self.take_part(name, name, site, start, pulled, rng)

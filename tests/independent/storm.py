@@ -165,7 +165,7 @@ def plan(hosts, load, rng):
             one("power cut of", power, phase="sending"),
             one("pause of", pause, phase="sending"),
             one("two-way partition of", cut_off, phase="sending"),
-            ("kill of all workers", "merging", kill_workers(hosts), 0),
+            *(("kill of all workers", phase, kill_workers(hosts), 0) for phase in ("sending", "uploading", "merging")),
         ]
         losses = [worst]
     else:
