@@ -1,4 +1,4 @@
-"""Changes that the launcher can make to a node as it starts. All but the last four are planted bugs."""
+"""Changes that the launcher can make to a node as it starts. Those before `one_merger` are planted bugs."""
 
 import asyncio
 import math
@@ -11,6 +11,8 @@ from msgspec.structs import replace
 
 from exactmerge.codec import patch
 from exactmerge.errors import Refused, Unavailable
+from exactmerge.flow.admission import Unchecked
+from exactmerge.flow.constants import TICK_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.speculation import Pace
 from exactmerge.formats.review import Obstacle
@@ -21,7 +23,9 @@ from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import fencing
 from exactmerge.rounds.state.ledger import Is, Put, Transaction
 from exactmerge.rounds.state.view import Model, View
+from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget, spawn
+from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.gateway.upload import upload_batches
 from exactmerge.server.merger import deferring, fold_job, job, keeping, results, summing
@@ -240,6 +244,20 @@ def guide_small_patches() -> None:
 def every_upload_in_a_batch() -> None:
     """Even a lone one goes the way of a crowd's."""
     upload_batches.CROWD_PER_S = 1
+
+
+def send_uploads_on() -> None:
+    """Some uploads wait for their check as on a full node, and each that a tick finds waiting goes to another."""
+    compute, random = admission.Admission.compute, Random(secrets.token_hex())
+
+    async def after_a_wait(self, left_s, work):
+        upload = self._admitted.get(asyncio.current_task())
+        if upload and upload.may_move and not upload.has_begun and random.random() < 0.3:
+            upload.waits = Unchecked(upload.size, host.now(), left_s)
+            await asyncio.sleep(TICK_S)
+        return await compute(self, left_s, work)
+
+    admission.Admission.compute, admission.to_send_on = after_a_wait, lambda *arguments: list(arguments[-1])
 
 
 def every_rare_path_of_a_merge() -> None:
