@@ -137,3 +137,18 @@ These are of the same commit and VM. One of three runs of `benchmarks.goals pilo
 - **24 sites need 101 CPU s after the close,** or 12.7 s of eight cores, so even busy ones would give about 73 s. Gram matrices grow with the square of the sites, and all the uploads end at once. That goal needs work on uploads that are not yet accepted.
 - **A long round's site needs 81 CPU s** to make every weight with its spill, and ends 3.8 s after its link could.
 - **`pilot` is bound by its work.** The node's 10 CPU s take 1.7 s of six cores. Beside NVFlare, the node's 5 CPU s and the eight sites' pulls take about 1.3 s of the shared cores, and the pushes the rest.
+
+## The small pilot, in turns with the release
+
+`python -m benchmarks.goals pilot --rounds 3 --seed 1` ran three times in turns with `54fc1d94`, on an idle VM of 32 cores, at `dfe28fd4`. Every merge was within 7e-8.
+
+| | `54fc1d94` | `dfe28fd4` |
+|---|---|---|
+| Ready p99 in round 2 | 18.0, 17.4, 17.5 s | 4.1, 4.3, 3.7 s |
+| In round 3 | 18.8, 14.9, 14.6 s | 2.6, 3.5, 3.2 s |
+| Round 3's uploads; merge | 1.1 to 1.8; 9.0 to 11.7 s | 0.5 to 1.2; 1.4 to 1.7 s |
+| Its downloads; decoding | 0.6 to 0.9; 3.6 to 4.3 s | 0.1 to 0.2; 0.5 to 0.6 s |
+| The node's CPU s on the clock; in all | 45 to 53; the same | 8 to 10; 52 to 61 |
+| A site's MB on the clock; in all | 49.7; the same | 5.9; 28.0 |
+
+One run of three meets the goal of 3 s. The merge is 8 to 10 CPU s on six cores, so it can only gain from less work.
