@@ -1,10 +1,13 @@
 """A model's settings and safeguards reach its successor, and no target is dropped in silence."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from safetensors.numpy import save_file
 
 from exactmerge import Refused
+from exactmerge.client.admin.creating import policy_like
 from exactmerge.formats.api import Policy
 from exactmerge.rounds.identity import differences
 from exactmerge.train.command.options import follow
@@ -43,6 +46,13 @@ def test_spelling_timing_and_a_pause_are_no_differences():
     old = Policy(close_at=4, round_every_s=60, paused=True, ended=True, settings={"batch-size": 4, "length": 64})
     new = Policy(allow_unverified=False, settings={"length": 64.0, "batch_size": 4})
     assert not list(differences.between(old, new))
+
+
+def test_a_bad_value_that_an_earlier_release_stored_is_traced_to_the_model_in_like():
+    old = SimpleNamespace(name="notes", policy=Policy(settings={"steps": -1}))
+    with pytest.raises(Refused, match=r"steps cannot be -1.*--like.*model set notes"):
+        policy_like(old, {})
+    assert policy_like(old, {"settings": {"steps": 3}}).settings == {"steps": 3}
 
 
 def test_sites_move_to_other_settings_only_if_the_admin_says_so(cluster, tmp_path, command):

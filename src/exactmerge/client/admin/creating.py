@@ -26,7 +26,7 @@ from exactmerge.formats.api import Draft, ModelStatus, NewModel, NewPolicy
 from exactmerge.formats.layout import Chunk, Layout, runs_within
 from exactmerge.formats.pack import Buffer, digest
 from exactmerge.limits import MIB
-from exactmerge.rounds import settings
+from exactmerge.rounds import recipe, settings
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +85,11 @@ def policy_like(model: ModelStatus, given: Mapping[str, Any]) -> NewPolicy:
     if given.get("settings"):
         fields["settings"] = settings.changed(model.policy.settings, given["settings"])
         settings.check_count(fields["settings"])
+    try:
+        recipe.check(fields["settings"])  # An earlier release stored any value.
+    except Refused as refusal:
+        way_out = f"give another with --settings, or change it with `exactmerge model set {model.name}`"
+        raise Refused(f"{refusal}. That value comes from the model in --like; {way_out}") from None
     return NewPolicy(**fields)
 
 
