@@ -195,11 +195,14 @@ def test_a_proof_does_not_show_what_the_records_reach_if_a_step_adds_noise(noise
     assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
 
 
-@pytest.mark.parametrize("count", [3, 12])
-def test_nor_if_the_momentum_of_earlier_rounds_is_a_hundred_times_the_noise(count):
+TOO_FAINT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such noise cannot be told from rounding")
+
+
+@pytest.mark.parametrize(("count", "noise"), [(3, 0.01), (12, 0.01), pytest.param(12, 1e-4, marks=TOO_FAINT)])
+def test_nor_if_the_momentum_of_earlier_rounds_is_far_larger_than_the_noise(count, noise):
     def add_noise(optimizer, *_):
         for each in optimizer.param_groups[0]["params"]:
-            each.grad.add_(torch.randn_like(each), alpha=0.01)
+            each.grad.add_(torch.randn_like(each), alpha=noise)
 
     optimizer = kept(with_a_hook, model := (pull := Pulled(LLAMA)).load())
     optimizer.register_step_pre_hook(add_noise)
