@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+from safetensors.torch import load_file, save_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from exactmerge.cli.main import run
@@ -73,6 +74,19 @@ def test_an_admin_scores_a_version_and_each_kind_of_export(cluster, tmp_path, ti
     assert "--base" in evaluate(file, "--export", folder, code=3)
     assert "is no export" in evaluate(file, "--export", tmp_path / "room", code=3)
     assert served(tmp_path, "text-generation", NOTES[0][0], monkeypatch)[0]["generated_text"] > NOTES[0][0]
+
+
+@pytest.mark.parametrize("key", ["model.layers.0.mlp.up_proj.weight", "model.embed_tokens.weight"])
+def test_a_base_of_the_same_shape_is_refused_if_its_weights_differ(cluster, tmp_path, tiny_model, evaluate, key):
+    federation = Federation(cluster, tmp_path, base := tiny_model(dtype="bfloat16"))
+    adapter = federation.admin.export(federation.model, tmp_path / "adapter", lora=2).folder
+    other, file = shutil.copytree(base, tmp_path / "other"), saved(tmp_path / "test.jsonl", "prompt", "completion")
+    tensors = {name: each.float() for name, each in load_file(base / "model.safetensors").items()}
+    save_file(tensors, other / "model.safetensors", {"format": "pt"})
+    assert evaluate(file, "--export", adapter, "--base", other) == evaluate(file, "--export", adapter, "--base", base)
+    tensors[key][0, 0] += 0.01
+    save_file(tensors, other / "model.safetensors", {"format": "pt"})
+    assert key in evaluate(file, "--export", adapter, "--base", other, code=3)
 
 
 def test_a_classifiers_adapter_is_scored_with_its_own_head(cluster, tmp_path, tiny_model, evaluate, monkeypatch):

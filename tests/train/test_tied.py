@@ -11,6 +11,9 @@ from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.peft.adapter import read_adapter
 from exactmerge.cli.main import run
+from exactmerge.client.admin.fingerprint import FINGERPRINT, first_difference
+from exactmerge.formats.documents import decode
+from exactmerge.formats.manifest import Origin
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import TOKENS, apart, outputs, tiny
 from tests.train.federation import Federation, as_the_card_says
@@ -93,6 +96,7 @@ def test_a_lora_export_brings_the_half_of_the_pair_that_the_original_lacks(clust
     federation.close()
     lora = federation.admin.export(federation.model, tmp_path / "lora", lora=4).folder
     assert apart(outputs(as_the_card_says(lora, base)), outputs(trained)) < 1e-5
+    assert first_difference(decode((lora / FINGERPRINT).read_bytes(), Origin, FINGERPRINT), base) is None
 
 
 def test_a_learner_trains_the_pair_apart(cluster, tmp_path, real_default):

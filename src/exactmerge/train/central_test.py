@@ -12,9 +12,12 @@ from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.creating import base_folder
+from exactmerge.client.admin.fingerprint import FINGERPRINT, first_difference
 from exactmerge.client.admin.lora import CONFIGS
 from exactmerge.client.site.pull.folding import ADAPTER, BASE
-from exactmerge.errors import Refused
+from exactmerge.errors import Refused, quote
+from exactmerge.formats.documents import decode
+from exactmerge.formats.manifest import Origin
 from exactmerge.train import metrics
 from exactmerge.train.data.source import Source
 from exactmerge.train.evaluator import Recipe
@@ -23,12 +26,20 @@ from exactmerge.train.model.loading import LanguageLoader, load_tokenizer, witho
 SHAPE = ("model_type", "hidden_size", "num_hidden_layers", "vocab_size")
 
 
-def _check_base(weights: Path, configs: Path) -> None:
-    """transformers would draw whatever another model lacks at random, and that would be scored."""
+def _check_base(adapter: Path, weights: Path, configs: Path) -> None:
+    """Another model would be scored, with whatever it lacks drawn at random. An older export has no fingerprint."""
     given, wanted = (without_code(AutoConfig, folder).get_text_config() for folder in (weights, configs))
     for name in SHAPE:
         if (has := getattr(given, name, None)) != (needs := getattr(wanted, name, None)):
             raise Refused(f"--base is not this adapter's base: its {name} is {has}, not {needs}")
+    if (adapter / FINGERPRINT).is_file():
+        with files.disk_errors(weights, "the base"):
+            key = first_difference(decode((adapter / FINGERPRINT).read_bytes(), Origin, FINGERPRINT), weights)
+        if key:
+            raise Refused(
+                f"--base is not this adapter's base: {quote(key)} is missing from its safetensors files, or has other "
+                "values there. Give the checkpoint that the model was created from"
+            )
 
 
 def of_export(
@@ -41,7 +52,7 @@ def of_export(
             raise Refused(f"{folder} is an adapter for the original base; name that with --base")
         weights = base_folder(base)
         configs, adapter = folder / CONFIGS if (folder / CONFIGS).is_dir() else weights, folder
-        _check_base(weights, configs)
+        _check_base(adapter, weights, configs)
     elif (folder / ADAPTER / ADAPTER_CONFIG).is_file():
         configs, weights, adapter = folder / BASE, folder / BASE, folder / ADAPTER
     elif (folder / "config.json").is_file():

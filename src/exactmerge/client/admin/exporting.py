@@ -18,6 +18,7 @@ from exactmerge.checkpoints.writer import WIDER, dtype_name, plan
 from exactmerge.client import files
 from exactmerge.client.admin.card import model_card
 from exactmerge.client.admin.exported import Exported
+from exactmerge.client.admin.fingerprint import FINGERPRINT
 from exactmerge.client.admin.lora import CONFIGS, MOST_RANK, LoraWriter
 from exactmerge.client.admin.reading import Exact, Spread, pulled_spans, read_into, shard_spans
 from exactmerge.client.admin.stopping import add_missing_stops
@@ -138,6 +139,8 @@ def export(
             job = Export(origin, first, exact, code, adapter)
         with replacing(folder, wanted) as draft, client.progress_bar("export", job.download_bytes) as bar:
             client.run(job.write(client.transport, draft, folder, bar))
+            if writer:
+                (draft / FINGERPRINT).write_bytes(encode(origin))
             configs = draft / (CONFIGS if writer else BASE if adapter else "")
             if generates := origin.layout.task_type == "CAUSAL_LM":
                 add_missing_stops(configs)

@@ -42,7 +42,7 @@ class LoraWriter:
         self._keys = starting.factor_keys(layout, select(layout, None))
         self._tensors = [self._tensors_of(spec, layout.stack(at)) for at, spec in enumerate(sparing(layout).matrices)]
         self._added = {
-            tensor.key: replace(tensor, key=self._whole_key(tensor.names[0])) for tensor in _added_by_untying(layout)
+            tensor.key: replace(tensor, key=self._whole_key(tensor.names[0])) for tensor in added_by_untying(layout)
         }
         # Widest first keeps every tensor aligned.
         tensors = dict.fromkeys(chain(*self._tensors, self._added.values()))
@@ -185,7 +185,7 @@ class LoraWriter:
         )
 
 
-def _added_by_untying(layout: Layout) -> list[Tensor]:
+def added_by_untying(layout: Layout) -> list[Tensor]:
     """The frozen twin of an extra, which the original base lacks. Untying puts it last, and like that extra.
 
     If the base does have such a tensor, the adapter only brings the same values again.
