@@ -60,6 +60,15 @@ By that measure the busiest node had 1.08 times the mean with 16 nodes, and 1.10
 An heir of a lost node must read and decode a matrix's whole records for one or two tiles. For a gate matrix that is 950 MB and 2.2 G values, or about 17 CPU s beside 14 for the products.
 With the lease's 3 s and the finishing, a loss at the close therefore costs 15 s or more. Only records that can be read by rows would change that.
 
+### A fault that sending on made
+
+On 16 servers, eleven pushes in two rounds ended with "gave up after 57 s without progress". Each had been sent on, and then stood at the end of another line. Its second try sent no byte that the first had not, so its client saw no progress.
+A second try now goes first, like a resume. The next round had no such failure. The price is that small uploads which have moved pass middling ones: of those whose links need 20 s, 90% were in at 73 s, where it had been 52 to 57.
+
+We also tried both rules for sending on together, by unchecked bytes and by the whole backlog. That round took 145 s, against 136, on hosts that took 9% where they had taken 5%. It showed no gain, and the second rule was dropped.
+
+The ledger showed a weight of 1.25 for one of those sixteen equal servers, which gave it a quarter more sums. A weight above 1 now takes 1.4 times the median. Too low a weight costs little, since the others share that work.
+
 ## Downloads
 
 Our guess was that the network dropped packets. It did not: a dozen of 835 connections had bytes in flight. The event loop was the limit.
@@ -87,14 +96,24 @@ Its interface dropped 2 packets with the slow downloads, and 200,000 with the qu
 - A fold waited 30 s for downloads that took 57. It now also waits for as long as the node's share takes at 250 MB/s, and at most 120 s.
 - `status` calls a fold stuck only once the nodes that it lacks have been down for 10 s.
 
-No node lost its lease on this cluster, before or after, so these follow from the trace and are not shown to be enough. We did not try to bound the bytes in flight. The full queue may be peculiar to tunnels with packets of 60 kB.
+No node lost its lease on this cluster, before or after, so these follow from the trace and are not shown to be enough. On 16 servers `status` never called a fold stuck afterwards, in the four rounds whose logs we searched. We did not try to bound the bytes in flight. The full queue may be peculiar to tunnels with packets of 60 kB.
 
 ## A crowd that fetches ahead
 
 [Refusing such requests](where-the-time-goes.md#what-is-open) had gained nothing. A refusal stops no answer that is under way, and each return costs a handshake.
-While uploads wait for a place or a core, a fetch ahead now gets 16 KiB every 1.5 s. That is enough to keep its client from probing or giving up.
+A fetch ahead that must give way now gets 16 KiB every 1.5 s, which keeps its client from probing or giving up.
 
-On one machine, 400 uploads to a node of one core took 14.2 s. While every site fetched 32 MB ahead they took 19.0 s, and 14.9 s with the trickle.
+These are 1,000 uploads to a node of one core, on a busy machine, while every site fetches 28 MB ahead. Each figure is one round, and the load's processes were behind in all.
+
+| | The close | The publish |
+|---|---|---|
+| No site fetches ahead | 17.5 and 14.8 s | 27.7 and 23.7 s |
+| All do, and none gives way | 35.3 and 30.3 s | 53.9 and 42.8 s |
+| They give way to the uploads | 25.9 s | 61.5 s |
+| **And to the merge, beyond 32 MiB/s for each core** | **21.7 s** | **31.7 s** |
+
+The first way only moved the bytes into the merge. The share is there so that a pilot's few sites are never held back, and so that a cluster which is always merging some model still serves them.
+What remains is each site's handshake and its three requests. With 2 MB to fetch, giving way gained nothing: 17.3 s against 16.6, where the uploads alone took 9.8.
 
 ## What a long round sends
 
@@ -119,3 +138,8 @@ These are GB over a model's creation, a warm-up and one long round of the half s
 | Sites send the third copy themselves | The uploads' third copies | It doubles what their uplinks carry |
 
 None was built. What does help is to store less, since every byte of a result crosses twice.
+
+## What a programme costs
+
+Ten layers sent 108 to 120 GB between zones in a short round, which makes 0.75 TB for 62. That was with no uploads kept, so some never got a third copy.
+The slice's one timed round cannot show a site's bytes in all, since the grid's margin is still empty in it. So [the manual](../docs/sizing.md#cost) takes 0.9.0's 756 and 2,846 MB, and applies [the margin's and the guides' measured gains](renewing-the-grid.md). That gives 545 and 2,250 MB.

@@ -208,3 +208,57 @@ The pilot was later [run whole](whole-pilot.md), with its node's folder in memor
 ## After the nodes' work was evened out
 
 One question is left for 16 servers: what do [the changes to the uploads and downloads](evening-out.md) and [the checks in workers](checks-in-workers.md) gain together in ten layers, beside 0.9.0 on the same machines?
+
+A third cluster of the same sizes ran them, on AMD EPYC with VNNI. Each column is one round, after a warm-up of its own. Every matrix was within 6e-8 by the probes.
+
+- **A** has the new order of checks, sending on, the quicker downloads and the checks in workers.
+- **B** also sent uploads on by the whole backlog, which was dropped, and has the stricter weights. Four of its pushes gave up and were repeated.
+- **The lost node** is today's code, in which an upload's second try goes first.
+
+| | 0.9.0, short | A, short | B, short | A node lost at the close |
+|---|---|---|---|---|
+| **Ready p99** | **161** | **136** | **145** | **160** |
+| The goal | | 125 | 125 | 140 |
+| **The limit** | **97** | **97** | **97** | **97** |
+| Until the publish: the most of the sites' links, the wire, the disks and the products | **84**, 21, 1, 32 | The same | The same | The same |
+| After it: the more of the sites' links and the nodes' | **14**, 9 | The same | The same | The same |
+| Uploads, merge, downloads, decoding | 105, 32, 22, 2 | 88, 21, 22, 5 | 96, 21, 26, 3 | 105, 29, 25, 2 |
+| Sites have their receipts | 50, 76, 105 | 46, 67, 88 | 51, 82, 96 | 46, 77, 105 |
+| Nodes have their sums, with repeats | 113, 132, 136 | 103, 108, 109 | 110, 115, 116 | 126, 129, 133 |
+| Nodes have their results | 118, 136, 137 | 103, 109, 109 | 110, 116, 116 | 129, 131, 134 |
+| Sites are ready: half, 90% | 157, 158 | 131, 131 | 134, 135 | 151, 153 |
+| The fold has ended | 171 | 175 | 151 | 170 |
+| One upload: typical, slowest 1% | 50, 87 | 46, 82 | 50, 89 | 45, 91 |
+| One download: the same | 15, 20 | 15, 20 | 15, 23 | 15, 22 |
+| **Sites, until 90% are ready** | | | | |
+| Computing | 3% | 4% | 3% | 2% |
+| Sending and receiving | 17% | 21% | 20% | 18% |
+| Waiting for nodes to take or give bytes | 24% | 23% | 28% | 21% |
+| Waiting for other sites' uploads | **37%** | **35%** | **33%** | **40%** |
+| Waiting for the merge | 20% | 17% | 15% | 19% |
+| **The nodes' cores, until then** | | | | |
+| Computing | 39% | 46% | 45% | 44% |
+| In the kernel | 21% | 24% | 24% | 24% |
+| Taken by the host | 7% | 6% | 8% | 9% |
+| Idle | 33% | 23% | 22% | 23% |
+| A node's CPU s until the publish, for which the goal is 240 | 273 | 263 | 273 | 304 |
+| GB on the clock: to sites, between zones | | 135, 73 | 135, 78 | 135, 89 |
+
+0.9.0's sites fetched nothing ahead, to save the machines' time. A third round of A, with a node lost, took 159 s, but one disk was full in it.
+
+**All three goals are missed, and today's code has no short round of its own.** The machines' time ran out.
+
+### The long round got slower
+
+It closed at 109 s and was published at 129. Its sites then held the bytes at about 220 to 235 s, where the earlier cluster had taken 177. Those times are from the load's connections, since the run gave no report and **no check**.
+That was our mistake: we had skipped the fetch ahead, so a site of the warm-up was still fetching a whole grid when we had to stop.
+
+The delay was the product's. Two of the 70 matrices were not deferred, and their 14 tiles had no patch, so every site took their whole grids. That made 162 MB on the clock in place of 62. All had been deferred on 0.9.0. We have not traced why these were not.
+
+### What stands in the way now
+
+- **The nodes' cores.** They are 82 to 84% busy or stolen in the uploads. A node's 263 CPU s, with the tunnel's and the host's share, fill four cores for about 90 s by themselves.
+- **Late sums, by about 15 s.** The sums ended up to 20 s apart, and the cores were 37 to 39% idle in the merge. A node that loses time to its host still has all its sums to make, and a repeat takes 15 s.
+- **A few late uploads.** In both rounds of today's code, the last two to five came after 103 s, though 97% or more were in by 85. The one that we looked at needed 20 s on its link, so it had begun again late.
+  Second tries that go first may hold such uploads back. A rule that moves no upload near the round's end is the next thing to try.
+- **The slowest hundredth of the downloads, by 6 to 9 s.** The typical site is within 1 s of its link, and a node sends 700 to 1,000 MB/s while there is demand, where plain TCP gave 942.
