@@ -253,7 +253,9 @@ A third cluster of the same sizes ran them, on AMD EPYC with VNNI. Each column i
 It closed at 109 s and was published at 129. Its sites then held the bytes at about 220 to 235 s, where the earlier cluster had taken 177. Those times are from the load's connections, since the run gave no report and **no check**.
 That was our mistake: we had skipped the fetch ahead, so a site of the warm-up was still fetching a whole grid when we had to stop.
 
-The delay was the product's. Two of the 70 matrices were not deferred, and their 14 tiles had no patch, so every site took their whole grids. That made 162 MB on the clock in place of 62. All had been deferred on 0.9.0. We have not traced why these were not.
+The delay was the product's. Two of the 70 matrices were not deferred, and their 14 tiles had no patch, so every site took their whole grids. That made 162 MB on the clock in place of 62. All had been deferred on 0.9.0. Their heads had no basis for a spill.
+By the code, a node makes none if it has summed a head without any of its tiles, as a repeat or an heir may. That is as old as the fold, but heads now count for more in the assignment, which leaves one alone more often.
+We have not reproduced it. Keeping each head with its first tile should mend it.
 
 ### What stands in the way now
 
