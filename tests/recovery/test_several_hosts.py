@@ -306,6 +306,7 @@ def test_a_majority_that_was_given_up_and_comes_back_serves_no_node(hosts):
     hosts.start("ma", "md", "me")
     given_up = [hosts.programs[name] for name in ("mb", "mc")]
     programs.stop(given_up)
+    hosts.wait_until_reachable(but=2)
     (choice, *_) = (("--from", name) for name, each in hosts.candidates().items() if each["is_furthest"])
     assert "still accepts connections" in hosts.recover(*choice, "--lost", "mb", "mc", code=3)["message"]
     programs.kill(given_up)
