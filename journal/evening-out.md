@@ -143,3 +143,18 @@ None was built. What does help is to store less, since every byte of a result cr
 
 Ten layers sent 108 to 120 GB between zones in a short round, which makes 0.75 TB for 62. That was with no uploads kept, so some never got a third copy.
 The slice's one timed round cannot show a site's bytes in all, since the grid's margin is still empty in it. So [the manual](../docs/sizing.md#cost) takes 0.9.0's 756 and 2,846 MB, and applies [the margin's and the guides' measured gains](renewing-the-grid.md). That gives 545 and 2,250 MB.
+
+## Heads that were summed without a tile
+
+In the long round, two heads had no spill, so their matrices were not deferred. The basis of a dense sum is found in the tiles that the head's job holds, and nothing kept a head with any.
+The first guess was the higher `HEAD_COST`. Assigning the national layout showed otherwise. These are the heads without a tile, and the fullest node's load over the mean, with equal weights:
+
+| | All 16 nodes | One of them lost | One of 96 lost |
+|---|---|---|---|
+| `HEAD_COST` 256 | 0, 1.02 | 0, 1.03 | 3, 1.04 |
+| 1456 | 0, 1.01 | 3, 1.02 | 3, 1.07 |
+| 1456, and no cut after a head | 0, 1.01 | 0, 1.06 | 0, 1.12 |
+
+No node was lost in that round, which leaves uneven weights and repeats. A head is now assigned with its first tile, and repeated with it.
+**Neither change has been timed, and the round was not run again.** A head is still alone if its tile was being repeated before, since jobs share no sums. Its test is expected to fail.
+The whole fix is to take the basis from the update itself, or to let a tile's node find one.

@@ -61,3 +61,19 @@ async def test_repeated_tiles_that_wait_for_their_head_do_not_keep_it_from_being
     assert 0 < len(node._repeated()) < len(tiles)
     node._arrange(behind=[head])
     assert head in node._repeated()
+
+
+@pytest.mark.parametrize(
+    "tile_first", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="jobs share no sums"))]
+)
+async def test_a_head_is_repeated_in_one_job_with_its_first_tile(planner, tile_first):
+    """The spill's basis is found in a tile's sums."""
+    toy, layout = Toy(), WIDE.sharded(tile_weights=4)
+    assert toy.commit(toy.accepting("x", "upload")) and toy.commit(toy.closing())
+    node = planner(toy, layout)
+    node._arrange()
+    head = next(shard.number for shard in layout.shards if shard.heads and shard.number not in node._assigned.own)
+    node._arrange(behind=[head + 1] if tile_first else [])
+    node._arrange(behind=[head])
+    node._arrange()
+    assert {head, head + 1} in [job.shards for job in node._jobs]

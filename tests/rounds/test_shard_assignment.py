@@ -112,3 +112,12 @@ def test_a_node_that_steps_aside_in_an_outage_moves_only_its_own_shards():
     for node in live:
         after = Assignment("m", work, Table(members, live - {node}, {}, frozenset({node}))).owners
         assert {old for old, new in zip(before, after, strict=True) if old != new} == {node}
+
+
+@pytest.mark.parametrize("lost", [(), ("node3",), ("node3", "node7")])
+def test_the_head_of_a_cut_matrix_goes_with_its_first_tile(lost):
+    """The spill's basis is found in a tile's sums."""
+    layout = Layout((), (), tuple(Matrix("key", "module", "linear", "BF16", *shape) for shape in GEMMA_27B * 10))
+    owners = assignment(tiled(GEMMA_27B * 10), nodes(16), lost).owners
+    heads = [shard.number for shard in layout.sharded().shards if not shard.tiles]
+    assert heads and [head for head in heads if owners[head] != owners[head + 1]] == []

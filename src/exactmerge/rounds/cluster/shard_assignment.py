@@ -28,6 +28,7 @@ class Work(NamedTuple):
 
     part: int  # of an upload. Neighbours that read the same part cost less on one node than on several.
     cost: int
+    is_head: bool = False  # of a cut matrix. It needs the next shard, a tile, to find the spill's basis in.
 
 
 class Table(NamedTuple):
@@ -112,7 +113,8 @@ class Assignment:
         while runs:
             (_, run), (fullness, at) = heappop(runs), takers[0]
             for taken, shard in enumerate(run):
-                if taken and fullness + self._work[shard].cost / 2 > 0:
+                may_cut = taken and not self._work[run[taken - 1]].is_head
+                if may_cut and fullness + self._cost(run[taken : taken + 1 + self._work[shard].is_head]) / 2 > 0:
                     heappush(runs, (-self._cost(run[taken:]), run[taken:]))
                     break
                 fullness += self._work[shard].cost
@@ -125,7 +127,7 @@ class Assignment:
 
 def work_of(layout: Layout, shard: Shard) -> Work:
     sides = sum(layout.matrices[matrix].rows + layout.matrices[matrix].columns for matrix in shard.heads)
-    return Work(shard.part, shard.weights + HEAD_COST * sides)
+    return Work(shard.part, shard.weights + HEAD_COST * sides, not shard.tiles)
 
 
 class Assigner:

@@ -143,6 +143,7 @@ class Scheduler:
                 tools.kept_sums.forget(self._name)
         self._lookout.take(assigned)
         own = gaps.missing(view, model, assigned.own)
+        behind = self._with_first_tiles(behind)
         repeats = [*self._repeated(), *behind] if not model.round.open or (assigned.seats and model.accepted) else []
         needed = gaps.missing(view, model, set(repeats)).difference(own, caught_up)
         repeats = self._within_bounds([shard for shard in repeats if shard in needed])
@@ -157,7 +158,13 @@ class Scheduler:
         """Heads have a bound of their own, or tiles that wait for one could keep it out."""
         most = most_repeats(len(self._assigned.own), self._tools.cores, self._model.round.open)
         heads = [shard for shard in repeats if not self._layout.shards[shard].tiles]
-        return heads[:most] + [shard for shard in repeats if self._layout.shards[shard].tiles][:most]
+        tiles = [shard for shard in repeats if self._layout.shards[shard].tiles]
+        return [shard for shard in self._with_first_tiles(heads[:most]) if shard in repeats] + tiles[:most]
+
+    def _with_first_tiles(self, shards: Sequence[int]) -> list[int]:
+        """A head that is summed without a tile has no spill, so sites would wait for its matrix's dense part."""
+        pairs = (range(shard, shard + 1 + (not self._layout.shards[shard].tiles)) for shard in shards)
+        return list(dict.fromkeys(shard for pair in pairs for shard in pair))
 
     def _keep(self, shards: set[int]) -> None:
         for job, task in list(self._jobs.items()):
