@@ -121,6 +121,8 @@ class Trial:
         process = self.start_recovery(*options)
         output, errors = process.communicate()
         if process.returncode:
+            if "--list" not in options:  # The disks go with the run, and with them the cause.
+                self.say(f"the candidates: {self.start_recovery('--list').communicate()[0]}")
             raise Stuck(f"recover {' '.join(options)} exited with {process.returncode}: {output}{errors}")
         self.load.note("recover", options=options, answer=(answer := json.loads(output)))
         return answer
