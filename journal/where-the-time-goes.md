@@ -264,3 +264,7 @@ We have not reproduced it. Keeping each head with its first tile should mend it.
 - **A few late uploads.** In both rounds of today's code, the last two to five came after 103 s, though 97% or more were in by 85. The one that we looked at needed 20 s on its link, so it had begun again late.
   Second tries that go first may hold such uploads back. A rule that moves no upload near the round's end is the next thing to try.
 - **The slowest hundredth of the downloads, by 6 to 9 s.** The typical site is within 1 s of its link, and a node sends 700 to 1,000 MB/s while there is demand, where plain TCP gave 942.
+
+## With heads kept beside a tile
+
+The last long round had no check, and two of its matrices were not deferred. Only many nodes make repeats like those. Is a long round on 16 servers exact, and wholly deferred, now that a head goes with its first tile?
