@@ -65,7 +65,9 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     name: str
     cluster: str  # tells this cluster's members from those of any other
     members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
-    standbys: dict[str, Seat] = {}  # hosts that take the seat of a member that is lost
+    # Hosts that take the seat of a lost member, with no operator. None by default, since each is one more machine, and
+    # the seat has no vote for a moment. Add one if a member may stay dead for days. See journal/moving-seats.md.
+    standbys: dict[str, Seat] = {}
     replace_after_s: Annotated[float, Meta(ge=0)] = 300.0  # of silence, before this host as a standby does so
     zones: dict[str, str] = {}  # by name
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
