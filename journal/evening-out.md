@@ -156,5 +156,5 @@ The first guess was the higher `HEAD_COST`. Assigning the national layout showed
 | 1456, and no cut after a head | 0, 1.01 | 0, 1.06 | 0, 1.12 |
 
 No node was lost in that round, which leaves uneven weights and repeats. A head is now assigned with its first tile, and repeated with it.
-**Neither change has been timed, and the round was not run again.** A head is still alone if its tile was being repeated before, since jobs share no sums. Its test is expected to fail.
-The whole fix is to take the basis from the update itself, or to let a tile's node find one.
+That left a head alone if its tile was being repeated before, since jobs share no sums. [The next long round](where-the-time-goes.md#with-heads-kept-beside-a-tile) met just that case, so the tile now begins again in its head's job.
+**None of these changes has been timed.** A sturdier design is to take the basis from the update itself, or to let a tile's node find one.

@@ -63,9 +63,7 @@ async def test_repeated_tiles_that_wait_for_their_head_do_not_keep_it_from_being
     assert head in node._repeated()
 
 
-@pytest.mark.parametrize(
-    "tile_first", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="jobs share no sums"))]
-)
+@pytest.mark.parametrize("tile_first", [False, True])
 async def test_a_head_is_repeated_in_one_job_with_its_first_tile(planner, tile_first):
     """The spill's basis is found in a tile's sums."""
     toy, layout = Toy(), WIDE.sharded(tile_weights=4)
