@@ -268,3 +268,9 @@ We have not reproduced it. Keeping each head with its first tile should mend it.
 ## With heads kept beside a tile
 
 The last long round had no check, and two of its matrices were not deferred. Only many nodes make repeats like those. Is a long round on 16 servers exact, and wholly deferred, now that a head goes with its first tile?
+
+A fourth cluster ran one, on more crowded hosts: two nodes lost a quarter or more of their cores in the warm-up, and one stood aside as slow. The uploads ended at 131 s, and the version was published at 226 s, after many repeats.
+
+- **69 of the 70 matrices were deferred.** For the other, the logs show a node that repeated the first tile, and 12 s later the head, in another job. That case [is now mended too](evening-out.md#heads-that-were-summed-without-a-tile).
+- **Again there was no check and no report.** We had left the real sites in, and one stopped for want of disk, as in an earlier long round. Give a long round `--pulls 0` on disks of 25 GB.
+- **Repeats are slow to rescue a round on such hosts.** Each begins one to three shards, and takes 15 to 20 s over them. The merge took 95 s.
