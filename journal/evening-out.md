@@ -157,4 +157,4 @@ The first guess was the higher `HEAD_COST`. Assigning the national layout showed
 
 No node was lost in that round, which leaves uneven weights and repeats. A head is now assigned with its first tile, and repeated with it.
 That left a head alone if its tile was being repeated before, since jobs share no sums. [The next long round](where-the-time-goes.md#with-heads-kept-beside-a-tile) met just that case, so the tile now begins again in its head's job.
-**None of these changes has been timed.** A sturdier design is to take the basis from the update itself, or to let a tile's node find one.
+The round after that was wholly deferred. **None of these changes has been timed by itself.** A sturdier design is to take the basis from the update itself, or to let a tile's node find one.

@@ -274,3 +274,21 @@ A fourth cluster ran one, on more crowded hosts: two nodes lost a quarter or mor
 - **69 of the 70 matrices were deferred.** For the other, the logs show a node that repeated the first tile, and 12 s later the head, in another job. That case [is now mended too](evening-out.md#heads-that-were-summed-without-a-tile).
 - **Again there was no check and no report.** We had left the real sites in, and one stopped for want of disk, as in an earlier long round. Give a long round `--pulls 0` on disks of 25 GB.
 - **Repeats are slow to rescue a round on such hosts.** Each begins one to three shards, and takes 15 to 20 s over them. The merge took 95 s.
+
+The same machines then ran a long round with that case mended, and with no real site. **All 70 matrices were deferred, and within 7.2e-8 by the probes. Turnaround p99 was 269 s,** for a goal of 160.
+
+| | Seconds from the end of training |
+|---|---|
+| The limit | 112: the sites' links need 84 up and 28 down. The products need 36 |
+| Uploads, merge, downloads | 141, 83, 45 |
+| Sites have their receipts: half, 90%, the last | 55, 93, 142 |
+| Nodes have their sums | 199, 222, 224 |
+| Sites hold the bytes | 256, 262, 339 |
+| The fold has ended; the last fetch ahead | 291; 483 |
+| Sites, until 90% hold the bytes | 14% on their links. They wait 20% for nodes, 33% for other sites and 32% for the merge |
+| The nodes' cores, until then | 50% computing, 21% in the kernel, 10% taken by the host, 18% idle |
+| A node's CPU s on the clock | 632 |
+| A site's MB for ten layers: on the clock, in all | 55, 290 |
+
+The last nodes were mostly those that their hosts held back, by up to 292 core-seconds. A node's 632 CPU s are far more than the 364 of 0.9.0's long round, on other machines.
+0.9.0 did not run on these, so **we cannot tell how much of that is the hosts and the repeats, and how much is a regression.** That comparison is the next thing to run.
