@@ -6,7 +6,7 @@ import pytest
 
 from exactmerge import Admin, Refused, Site
 from tests.checkpoints.cases import CASES, EVERY_TARGET, assert_names_the_cause, base_folder, copy_case, expected_change
-from tests.checkpoints.test_base import tensors_in
+from tests.checkpoints.common.base import tensors_in
 
 
 async def push_with_python(url, token, model, folder):

@@ -52,6 +52,11 @@ def test_what_runs_at_a_site_needs_nothing_of_a_node(layer):
     assert not {name[1] for name in imports(layer) if name[0] == "exactmerge"} & {"server", "deploy"}
 
 
+def test_tests_import_from_support_modules_and_not_from_each_other():
+    paths = Path(__file__).parent.rglob("*.py")
+    assert not [(path, name) for path in paths for name in imports_in(path) if ".test_" in ".".join(name)]
+
+
 def test_no_modules_import_each_other():
     """An import inside a function or a package's `__init__` counts too."""
     paths = {".".join(path.relative_to(PACKAGE.parent).with_suffix("").parts): path for path in PACKAGE.rglob("*.py")}

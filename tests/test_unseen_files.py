@@ -1,9 +1,6 @@
 """A file that cannot be looked at is not gone, whichever Python runs."""
 
-import errno
-import os
-from contextlib import closing, contextmanager
-from pathlib import Path
+from contextlib import closing
 
 import pytest
 
@@ -13,24 +10,9 @@ from exactmerge.client.admin.exporting import check_replaceable
 from exactmerge.deploy.files import update_settings
 from exactmerge.deploy.member.data import Data
 from exactmerge.server.files import Files
-from tests.deploy.test_member_log import config_in
-from tests.store.test_folder import BLOB, disk_in, with_a_blob
-
-
-@contextmanager
-def failing(call, path):
-    """That call gives an I/O error for this path, and `Path.exists` hides errors as it does from Python 3.14."""
-    real = getattr(os, call)
-
-    def attempt(asked, *args, **options):
-        if str(asked) == str(path):
-            raise OSError(errno.EIO, "Input/output error", str(asked))
-        return real(asked, *args, **options)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(os, call, attempt)
-        patch.setattr(Path, "exists", os.path.exists)
-        yield
+from tests.common.unseen_files import failing
+from tests.deploy.common.member_log import config_in
+from tests.store.common.folder import BLOB, disk_in, with_a_blob
 
 
 async def test_a_blob_is_not_taken_for_removed(tmp_path):

@@ -24,21 +24,11 @@ from exactmerge.codec.residual import decode_residual
 from exactmerge.flow.memory import deferring_bytes, sum_bytes
 from exactmerge.formats import layout as layouts
 from tests.arithmetic import twin
+from tests.arithmetic.common.deferring import small_matrix, some_sites
 from tests.arithmetic.twin import size, trained, wide
 
 FLOAT16 = np.dtype(np.float16)
 EVERY_START = range(17)
-
-
-def small_matrix(rng, shape=(200, 264), dtype=BFLOAT16, **tiling):
-    original = 0.02 * rng.standard_normal(shape) * rng.lognormal(0, 0.3, shape[1])
-    return Matrix(original.astype(dtype), first_head(*shape, 16, 0), dtype, **tiling)
-
-
-def some_sites(rng, head, move, ranks=(4, 8, 8, 2)):
-    """The residual moves by about `move` in RMS."""
-    step = 4 * move * math.sqrt(len(head.b) * head.a.shape[1] / len(ranks))
-    return [(trained(rng, head, rank, step, drift=0.3), int(rng.integers(50, 100))) for rank in ranks]
 
 
 def next_move(matrix, sites, published=None):

@@ -19,7 +19,7 @@ from exactmerge.codec.finishing import finish_tile
 from exactmerge.codec.patch import apply_patch
 from exactmerge.codec.residual import decode_residual
 from tests.arithmetic import twin
-from tests.arithmetic.test_deferring import small_matrix, some_sites
+from tests.arithmetic.common.deferring import small_matrix, some_sites
 from tests.arithmetic.twin import size, wide
 
 LARGE = (1024, 1024)

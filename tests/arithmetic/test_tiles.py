@@ -15,9 +15,9 @@ from exactmerge.arithmetic.sums.accumulate import Accumulator, few, stack_bytes
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import Factors, Head
 from tests.arithmetic import twin
-from tests.arithmetic.test_accumulate import any_site
-from tests.arithmetic.test_counts import counted
-from tests.arithmetic.test_head import assert_publishable
+from tests.arithmetic.common.accumulate import any_site
+from tests.arithmetic.common.counts import counted
+from tests.arithmetic.common.head import assert_publishable
 from tests.arithmetic.twin import product, random_head, size, trained
 
 SHAPE, RANK = (523, 701), 8

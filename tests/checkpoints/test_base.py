@@ -1,37 +1,24 @@
 import json
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from safetensors import deserialize
-from safetensors.numpy import load_file, save_file
+from safetensors.numpy import save_file
 
 from exactmerge import Refused
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.checkpoints.base import Checkpoint, select
-from exactmerge.checkpoints.writer import CheckpointWriter, plan
+from exactmerge.checkpoints.writer import plan
 from exactmerge.formats import layout as layout_module
 from tests.checkpoints.cases import EVERY_TARGET, base_folder, open_base
+from tests.checkpoints.common.base import rewrite, tensors_in
 
 BASES = ["llama", "llama-tied", "llama-sharded", "gpt2", "gpt2-hub", "mixtral"]
 
 
 def endings(layout):
     return {matrix.module.rpartition(".")[2] for matrix in layout.matrices}
-
-
-def tensors_in(folder):
-    return {key: value for path in folder.glob("*.safetensors") for key, value in load_file(path).items()}
-
-
-def rewrite(checkpoint, layout, folder, dtype=None):
-    writer = CheckpointWriter(folder, layout, dtype)
-    with ThreadPoolExecutor(4) as pool:
-        jobs = [pool.submit(writer.write_fixed, chunk, checkpoint.read(chunk)) for chunk in layout.fixed_chunks()[::-1]]
-        jobs += [pool.submit(writer.write_matrix, i, checkpoint.matrix(spec)) for i, spec in enumerate(layout.matrices)]
-    assert not any(job.result() for job in jobs)
-    writer.close(sync=True)
 
 
 @pytest.fixture

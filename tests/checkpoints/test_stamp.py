@@ -16,7 +16,7 @@ from exactmerge.checkpoints.peft import starting
 from exactmerge.checkpoints.peft.adapter import read_adapter, stamp_of
 from exactmerge.checkpoints.peft.stamp import Stamp
 from tests.checkpoints.cases import base_folder, open_base
-from tests.checkpoints.test_base import rewrite
+from tests.checkpoints.common.base import rewrite
 
 START = Stamp("0123456789abcdef", 7, "ab" * 32, 4, (0, 1, 2))
 

@@ -8,7 +8,6 @@ import itertools
 import json
 import multiprocessing
 import os
-import secrets
 import shutil
 import signal
 import subprocess
@@ -19,7 +18,6 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 import pytest
-from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused, Site, Unavailable
 from exactmerge.arithmetic.carry import Trail, carry
@@ -29,14 +27,13 @@ from exactmerge.client.site.fates import Work, name_of
 from exactmerge.client.site.push.judging import read_saved
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
-from exactmerge.formats.proof import PROOF_FILE, Proof, Verdict, mark, new_training
+from exactmerge.formats.proof import Verdict
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, read_trained
 from exactmerge.verify.pulls import pull_in
+from tests.client.common.carry import MODULE, step
 from tests.client.federation import WEIGHTS, Federation, weights
-
-MODULE = "model.layers.0.self_attn.q_proj"
 
 
 @pytest.fixture
@@ -59,23 +56,6 @@ def close(federation):
     federation.close()
     before, federation.merged = federation.merged, merged(federation)
     return np.flatnonzero(np.linalg.norm(federation.merged - before, axis=1) > 3e-6).tolist()
-
-
-def step(site, row, start=None, state="verified"):
-    """One step after the pulled adapter or a saved one, with the proofs that a trainer leaves."""
-    work, start = site.workspace.folder, start or site.workspace.adapter
-    out, pull = shutil.copytree(start, work.parent / secrets.token_hex(4)), pull_in(work)
-    factors = load_file(out / WEIGHTS)
-    factors[f"base_model.model.{MODULE}.lora_B.weight"][row] += 1e-4
-    save_file(factors, out / WEIGHTS)
-    anew = Proof(pull.stamp.text(), (), state, "of a reason", training=new_training(), site=pull.site)
-    [origin] = proofs.beside(start) or [anew]
-    proof = msgspec.structs.replace(
-        origin, marks=(mark(read_trained(out, pull.layout)),), parent="".join(origin.marks[:1])
-    )
-    proofs.add(proof, pull.stamp, work)
-    (out / PROOF_FILE).write_bytes(encode(proof))
-    return out
 
 
 @pytest.fixture

@@ -23,6 +23,8 @@ from exactmerge.formats.api import NODES_HEADER, Latest, UploadState
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.pack import digest
+from tests.client.common.core import problem
+from tests.client.common.core import serve as serve
 
 FILE = random.Random(0).randbytes(24 << 20)
 TCP_REPAIR = 19  # A socket in this mode closes without a packet.
@@ -32,31 +34,11 @@ pytestmark = pytest.mark.usefixtures("steady_clock")
 
 
 @pytest.fixture
-async def serve():
-    runners = []
-
-    async def start(handler):
-        runners.append(web.ServerRunner(web.Server(handler, handler_cancellation=True), shutdown_timeout=0.1))
-        await runners[-1].setup()
-        await web.TCPSite(runners[-1], "127.0.0.1", 0).start()
-        return f"http://127.0.0.1:{runners[-1].addresses[0][1]}"
-
-    yield start
-    for runner in runners:
-        await runner.cleanup()
-
-
-@pytest.fixture
 def paused_url(monkeypatch):
     """The kernel takes connections for a process that never reads them."""
     monkeypatch.setattr(transporting, "QUIET_S", 0.5)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         yield f"http://127.0.0.1:{listener.getsockname()[1]}"
-
-
-def problem(status, code):
-    outcome = "unavailable" if status == 503 else "refused"
-    return web.json_response({"outcome": outcome, "code": code, "message": f"because {code}"}, status=status)
 
 
 def in_turn(*answers):

@@ -20,7 +20,7 @@ from exactmerge.formats.api import Latest
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Signal
 from exactmerge.server.gateway.overload.fair_share import Crowd
-from tests.client.test_core import problem, serve  # noqa: F401
+from tests.client.common.core import problem, serve  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("steady_clock")
 

@@ -13,9 +13,9 @@ from exactmerge.client.http import links
 from exactmerge.client.site.check import check
 from exactmerge.client.site.push import sending
 from exactmerge.deploy.local import down, up
+from tests.client.common.push import counted, kept
 from tests.client.federation import WEIGHTS, Federation, contents
 from tests.client.roles import auditor
-from tests.client.test_push import counted, kept
 from tests.drivers.programs import wait_until
 
 

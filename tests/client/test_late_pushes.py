@@ -4,7 +4,7 @@ import aiohttp
 import pytest
 
 from exactmerge import Refused
-from tests.client.test_careless import curl
+from tests.client.common.careless import curl
 
 
 def requests_until_refused(federation, adapter, examples, start):

@@ -23,7 +23,7 @@ from exactmerge.client.http.versions import get_document, wait_for_version
 from exactmerge.errors import ExactMergeError, Unavailable
 from exactmerge.formats.pack import digest
 from exactmerge.formats.staging import STAGED_HEADER, gaps
-from tests.client.test_core import serve  # noqa: F401
+from tests.client.common.core import serve  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("steady_clock")
 

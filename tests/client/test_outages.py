@@ -23,7 +23,7 @@ from exactmerge.client.site import watching
 from exactmerge.client.site.pull.rebuilding import Rebuilder
 from tests.client.federation import Federation
 from tests.client.roles import auditor
-from tests.ops.test_backup import replace_with_backup
+from tests.ops.common.backup import replace_with_backup
 
 FORK = multiprocessing.get_context("fork")
 

@@ -7,25 +7,24 @@ import sys
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Refused
-from exactmerge.arithmetic.types import BFLOAT16, Factors
+from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.cli.rounds import report_text
 from exactmerge.cli.status import model_text
 from exactmerge.client.site.push.judging import read_saved
 from exactmerge.client.site.push.sending import send_pack
-from exactmerge.formats.documents import encode
-from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Extra, Proof, mark
+from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE
 from exactmerge.formats.upload import Cover, upload_buffers
 from exactmerge.verify import proofs
-from exactmerge.verify.judging import declare, read_trained
+from exactmerge.verify.judging import declare
 from exactmerge.verify.pulls import pull_in
+from tests.client.common.careless import curl, moved
+from tests.client.common.proof import proven
+from tests.client.common.vouched_repeats import finding
+from tests.client.common.wrong_starts import fresh_factors
 from tests.client.federation import CONFIG, WEIGHTS, Federation, make_base, weights
-from tests.client.test_careless import curl, moved
-from tests.client.test_vouched_repeats import finding
-from tests.client.test_wrong_starts import fresh_factors
 from tests.ops.tools import request
 
 
@@ -33,17 +32,6 @@ from tests.ops.tools import request
 def federation(cluster, tmp_path, real_default):
     yield Federation(cluster, tmp_path, max_rank=16)
     proofs.recent.clear()  # Other tests train the same values, for other models.
-
-
-def proven(folder, work, state="verified", reason="", casts=(), training="", site=""):
-    """Gives the folder the proof that a trainer on this workspace's pull would have saved."""
-    pull = pull_in(work)
-    trained = read_trained(folder, pull.layout)
-    factors = {at: item for at, item in trained.items() if isinstance(item, Factors)}
-    extras = tuple(Extra(at, (mark({at: trained[at]}),), casts, True) for at in trained.keys() - factors)
-    proof = Proof(stamp=pull.stamp.text(), marks=(mark(factors),), state=state, reason=reason, extras=extras)
-    (folder / PROOF_FILE).write_bytes(encode(replace(proof, training=training, site=site)))
-    return folder
 
 
 def by_folder(federation, site, folder, assume_start=False):

@@ -11,16 +11,9 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import Admin, ExactMergeError, Refused, Unavailable
 from exactmerge.arithmetic.types import Factors
+from tests.client.common.push import counted, kept
 from tests.client.federation import CONFIG, WEIGHTS, Federation, weights, with_adapter
 from tests.drivers.programs import wait_until
-
-
-def kept(site):
-    return list(site.workspace.outbox.folder.iterdir())
-
-
-def counted(federation):
-    return federation.admin.model_status(federation.model).accepted
 
 
 def test_rounds_of_mixed_ranks_merge_to_the_mean_of_the_sites_updates(federation):

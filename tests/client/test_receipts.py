@@ -7,8 +7,8 @@ import pytest
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up, restore
+from tests.client.common.careless import curl
 from tests.client.federation import CONFIG, Federation
-from tests.client.test_careless import curl
 from tests.ops.tools import until
 
 

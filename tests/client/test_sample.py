@@ -13,9 +13,9 @@ from exactmerge.cli.main import run
 from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
 from exactmerge.limits import CARRIED_VERSIONS
+from tests.client.common.carry import step
 from tests.client.federation import Federation, distance, weights, with_adapter
 from tests.client.roles import auditor
-from tests.client.test_carry import step
 from tests.ops.tools import until
 from tests.recovery.scenes import OneMachine
 

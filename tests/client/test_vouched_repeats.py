@@ -6,10 +6,10 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Factors, Refused
-from exactmerge.client.site.check import check
+from tests.client.common.careless import curl, moved
+from tests.client.common.vouched_repeats import finding, unstamp
+from tests.client.common.wrong_starts import fresh_factors, push_fresh
 from tests.client.federation import CONFIG, WEIGHTS, weights
-from tests.client.test_careless import curl, moved
-from tests.client.test_wrong_starts import fresh_factors, push_fresh
 from tests.ops.tools import until
 
 VOUCHED = "&version=1&assume_start=true"
@@ -148,10 +148,6 @@ def test_so_does_one_without_a_stamp(federation):
     assert site.push(trained, 1).upload == receipt["upload"]
 
 
-def unstamp(adapter):
-    (adapter / CONFIG).write_text(json.dumps(json.loads((adapter / CONFIG).read_text()) | {"revision": None}))
-
-
 @pytest.mark.parametrize("rank", [0, 4])
 def test_and_so_it_does_after_later_uploads(federation, rank):
     federation.advance()
@@ -227,13 +223,6 @@ def test_and_with_extras(federation, has_expired):
     until(lambda: (1 not in site.latest().kept) == has_expired, "the start to expire")
     site.pull(rank=4)
     assert site.push(trained, 1).upload == receipt["upload"]
-
-
-def finding(federation, site, adapter):
-    *_, last = check(
-        federation.urls, federation.tokens[site.name], federation.cluster.ca, site.workspace.folder, adapter
-    )
-    return last
 
 
 def test_check_knows_the_last_upload_again(federation):

@@ -8,13 +8,9 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from exactmerge import Factors, Refused
+from tests.client.common.careless import curl
+from tests.client.common.wrong_starts import fresh_factors
 from tests.client.federation import CONFIG, WEIGHTS, Federation, distance, weights
-from tests.client.test_careless import curl
-
-
-def fresh_factors(seed):
-    b, a = (np.random.default_rng(seed).normal(0, 0.01, shape).astype(np.float32) for shape in ((96, 4), (4, 96)))
-    return [Factors(b, a, 1.0, 0), None, None, None]
 
 
 def test_fresh_factors_from_memory_count_once(federation):
@@ -93,12 +89,6 @@ def test_a_push_that_is_repeated_from_a_new_folder_gets_its_receipt(federation):
     receipt = site.push(trained := federation.train(site.pull(rank=0), fresh_rank=4), examples=1)
     anew.pull(rank=0)
     assert anew.push(trained, examples=1) == receipt
-
-
-def push_fresh(site, seed, times=1, **options):
-    drawn = fresh_factors(seed)[0]
-    records = [Factors(times * drawn.b, drawn.a, 1.0, 0), None, None, None]
-    return site.push_factors(records, 1, site.fetch().stamp(0), **options)
 
 
 @pytest.mark.parametrize("fate", ["discarded", "rolled back", "counted", "rolled back and forward"])

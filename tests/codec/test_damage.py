@@ -15,6 +15,7 @@ from exactmerge.codec.patch import (
     follow_traces,
 )
 from exactmerge.errors import Damaged
+from tests.codec.common.damage import mutated
 from tests.codec.samples import DTYPES, MATRIX, grids, heads, normal_head
 
 SHAPE = (40, 90)
@@ -37,25 +38,6 @@ def coded(request):
         return encode_head(normal_head(*SHAPE, 6)), lambda data: decode_head(data, *SHAPE, 6).a
     last, head = heads(*SHAPE, 6)
     return encode_head_patch(last, head), lambda data: apply_head_patch(last, data).a
-
-
-def mutated(data, random):
-    data = bytearray(data)
-    for _ in range(random.integers(1, 4)):
-        # Half of the damage goes to the first bytes, where the fields and tables are.
-        at = int(random.integers(len(data) if random.random() < 0.5 else min(len(data), 200)))
-        count = int(random.integers(1, 9))
-        flipped = bytes([data[at] ^ 1 << count - 1])
-        replacement, replaced = [
-            (flipped, 1),
-            (random.bytes(count), count),
-            (random.bytes(count), 0),
-            (b"", count),
-            (bytes(count), count),
-            (b"\xff" * count, count),
-        ][random.integers(6)]
-        data[at : at + replaced] = replacement
-    return bytes(data)
 
 
 def test_bytes_that_are_cut_short_or_run_on_are_refused(coded):

@@ -14,7 +14,7 @@ from exactmerge.codec.upload import Parsed, decode_to_judge, decode_to_merge
 from exactmerge.errors import Refused
 from exactmerge.formats.upload import Coded, parse_record, record_buffers
 from tests.arithmetic import twin
-from tests.codec.test_upload import COVER, case, layout_of, send
+from tests.codec.common.upload import COVER, case, layout_of, send
 
 LARGEST_UPDATE = 10.0
 

@@ -11,7 +11,7 @@ import pytest
 from exactmerge.arithmetic.grid import Steps, place
 from exactmerge.codec import _entropy, guided
 from exactmerge.codec.patch import apply_patch, encode_patch, is_guided
-from tests.codec.test_guided import rounds
+from tests.codec.common.guided import rounds
 
 SOURCE = Path(__file__).parents[2] / "src/exactmerge/codec/_entropy.c"
 BUILDS = {

@@ -28,12 +28,9 @@ from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base
+from tests.deploy.common.bundle import contents
 from tests.ledger.members import eventually
 from tests.ops.tools import request
-
-
-def contents(folder):
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
 
 
 def test_each_host_gets_settings_that_load_and_only_the_secrets_that_it_needs(tmp_path, capsys):

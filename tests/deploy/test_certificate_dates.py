@@ -8,15 +8,9 @@ from cryptography import x509
 
 from exactmerge import Admin, ExactMergeError
 from exactmerge.deploy import certificates
-from exactmerge.deploy.files import TLS_FILES
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
-from exactmerge.server.node.config import Tls
+from tests.deploy.common.certificate_dates import issued
 from tests.ledger.members import Members, eventually
-
-
-def issued(folder):
-    certificates.Authority.create(folder).issue(folder, ["127.0.0.1"])
-    return Tls(**{field: folder / name for field, name in TLS_FILES.items()})
 
 
 def test_new_certificates_hold_at_a_machine_whose_clock_is_back_in_1970(tmp_path):

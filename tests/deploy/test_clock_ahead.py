@@ -7,7 +7,7 @@ import ssl
 import pytest
 
 from exactmerge.deploy import certificates
-from tests.deploy.test_certificate_dates import issued
+from tests.deploy.common.certificate_dates import issued
 
 
 @pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="it is just like an expired certificate")

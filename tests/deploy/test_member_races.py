@@ -13,7 +13,7 @@ from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.founding import Copy, Holdings, Seats
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.supervisor import _Supervisor
-from tests.deploy.test_member_log import LogFile
+from tests.deploy.common.member_log import LogFile
 from tests.ledger.members import Members
 
 

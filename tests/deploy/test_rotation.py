@@ -21,7 +21,7 @@ from exactmerge.deploy.ports import ports_in_a_row, take_ports
 from exactmerge.errors import Refused
 from exactmerge.server.node.config import Tls, load_config
 from tests.client.federation import distance, weights, with_adapter
-from tests.deploy.test_bundle import contents
+from tests.deploy.common.bundle import contents
 from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts
 from tests.wire.ends import HOSTS, issue

@@ -11,16 +11,10 @@ from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.errors import Damaged, Refused
 from exactmerge.formats import bundle, upload
 from exactmerge.formats.documents import decode, encode
-from exactmerge.formats.layout import Layout, Matrix, Tensor
+from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import GROUP_MATRICES, LEAST_SHARDS
+from tests.formats.common.shards import layout_of
 from tests.ops.tools import fresh_factors
-
-
-def layout_of(*shapes, dtypes=("BF16",), fixed=()):
-    matrices = [Matrix(f"w{n}", f"m{n}", "linear", dtypes[n % len(dtypes)], *shape) for n, shape in enumerate(shapes)]
-    tensors = [Tensor(one.key, one.dtype, one.stored_shape, "model.safetensors") for one in matrices]
-    tensors += [Tensor(f"f{n}", "U8", (size,), "model.safetensors") for n, size in enumerate(fixed)]
-    return Layout(tuple(tensors), (), tuple(matrices))
 
 
 def test_a_layout_of_an_earlier_release_has_one_shard_and_tile_for_each_matrix_with_its_number():

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from tests.drivers.programs import wait_until
-from tests.independent import decisions, judge, misdeeds, overlap, test_folded
+from tests.independent import decisions, fold_misdeeds, judge, misdeeds, overlap
 from tests.independent.evidence import Evidence
 from tests.independent.governed import Governed
 from tests.independent.hosts import EXACTMERGE, run
@@ -196,7 +196,7 @@ CORRUPTIONS = {
 @pytest.mark.long
 def test_a_true_record_passes_and_each_corruption_of_it_is_caught(true_records):
     # One test, so that parallel workers do not each start a cluster.
-    of_folds = test_folded.CORRUPTIONS
+    of_folds = fold_misdeeds.CORRUPTIONS
     assert {*CORRUPTIONS, *misdeeds.CORRUPTIONS, *overlap.PROMISES, *of_folds} == set(judge.PROMISES)
     for name, corruptions in (("plain", CORRUPTIONS), ("governed", misdeeds.CORRUPTIONS)):
         verdicts = judge.judge(true_records[name])

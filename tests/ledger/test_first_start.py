@@ -11,7 +11,7 @@ import pytest
 from exactmerge.deploy.member.data import UNUSED
 from exactmerge.deploy.member.reading import read_facts
 from exactmerge.errors import Unavailable
-from tests.deploy.test_member_log import LogFile
+from tests.deploy.common.member_log import LogFile
 from tests.ledger.members import Scene, eventually
 
 # Runs the command with an etcd that never gets as far as its first file.

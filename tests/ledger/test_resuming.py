@@ -10,7 +10,7 @@ from exactmerge.rounds.state.ledger import Delete, Transaction
 from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.etcd_gateway import CallFailed
 from tests.ledger.members import Members
-from tests.store.test_mirror import following, problem_of, put
+from tests.store.common.mirror import following, problem_of, put
 
 
 @pytest.fixture(scope="module")

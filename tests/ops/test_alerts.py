@@ -11,7 +11,7 @@ from exactmerge import Admin, ExactMergeError
 from exactmerge.client.admin.backup import back_up
 from exactmerge.client.admin.backup.archive import Archive
 from tests.client.federation import Federation
-from tests.ops.test_expiry import Programme
+from tests.ops.common.expiry import Programme
 from tests.ops.tools import ROOT, request, until
 
 FILE = ROOT / "deploy-examples/alerts.yml"

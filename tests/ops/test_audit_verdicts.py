@@ -15,7 +15,7 @@ from exactmerge.rounds.state.facts import Copies
 from exactmerge.server.gateway.routes.models import check_copies
 from tests.client.federation import Federation
 from tests.client.roles import auditor
-from tests.ops.test_backup_faults import copies, spoil
+from tests.ops.common.backup_faults import copies, spoil
 from tests.ops.tools import until
 from tests.rounds.toy import Toy
 

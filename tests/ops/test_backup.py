@@ -1,5 +1,4 @@
 import json
-import shutil
 import stat
 
 import pytest
@@ -11,30 +10,14 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, prune, restore, restoring, snapshots, verify
 from tests.client.federation import Federation, contents
 from tests.client.roles import as_auditor, auditor
+from tests.common.unseen_files import failing
+from tests.ops.common.backup import admin_of, push, replace_with_backup
 from tests.ops.tools import logs_of, recorded_sites, until
-from tests.test_unseen_files import failing
 
 
 @pytest.fixture
 def federation(start_cluster, tmp_path):
     return Federation(start_cluster(nodes=1), tmp_path, max_rank=16)
-
-
-def admin_of(cluster):
-    return Admin([node.url for node in cluster.nodes], cluster.admin_token, ca=cluster.ca)
-
-
-def push(federation, *names):
-    for name in names:
-        site = federation.site(name)
-        site.push(federation.train(site.pull(rank=4)), examples=len(name))
-
-
-def replace_with_backup(federation, folder, snapshot=None):
-    federation.admin.delete_model(federation.model, federation.admin.model_status(federation.model).id)
-    restore(federation.admin, folder, snapshot=snapshot, accept_exposure=True)
-    shutil.rmtree(federation.folder / "other", ignore_errors=True)
-    federation.admin = admin_of(federation.cluster)
 
 
 def test_a_restored_cluster_has_the_same_hashes_and_finishes_the_open_round(federation, start_cluster, command):

@@ -24,9 +24,10 @@ from exactmerge.deploy.local import down, up
 from exactmerge.rounds.archive.backup import Backup
 from tests.client.federation import Federation
 from tests.client.roles import as_auditor, auditor
-from tests.ops.test_backup import admin_of, push, replace_with_backup
+from tests.ops.common.backup import admin_of, push, replace_with_backup
+from tests.ops.common.backup_faults import copies, hasty, spoil
 from tests.ops.tools import recorded_sites, request, until
-from tests.rounds.test_restoring import check_against_restored_head
+from tests.rounds.common.restoring import check_against_restored_head
 
 
 @pytest.fixture
@@ -37,19 +38,6 @@ def federation(start_cluster, tmp_path):
 @pytest.fixture
 def folder(tmp_path):
     return tmp_path / "backup"
-
-
-def spoil(path):
-    data = path.read_bytes()
-    path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
-
-
-def copies(federation, pattern):
-    return sorted(Path(federation.cluster.dir).glob(f"node*/data/blobs/{pattern}"), key=lambda p: p.stat().st_size)
-
-
-def hasty(federation):
-    return Admin(federation.urls, federation.cluster.admin_token, patience_s=1)
 
 
 @pytest.mark.parametrize("where", ["in place", "on a new cluster"])

@@ -26,8 +26,8 @@ from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.limits import MIB
 from tests.client.federation import Federation
 from tests.client.link import Link
-from tests.ops.test_backup import admin_of, push
-from tests.ops.test_encrypted import flip, new_key
+from tests.ops.common.backup import admin_of, push
+from tests.ops.common.encrypted import flip, new_key
 from tests.ops.tools import request, tool, until
 
 USER, PASSWORD = "tester", secrets.token_hex(16)

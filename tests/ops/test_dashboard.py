@@ -2,55 +2,39 @@
 
 import os
 import secrets
-import shutil
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-import numpy as np
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
-from exactmerge.formats.documents import encode
-from exactmerge.formats.review import METRICS_HEADER
+from tests.client.common.proof import proven
 from tests.client.federation import Federation
 from tests.client.link import Link
-from tests.client.test_proof import proven
-from tests.ops.tools import fresh_factors, layout_of, packed_upload, request, until
+from tests.ops.common.dashboard import (
+    ARABIC,
+    MARKUP,
+    WIDE,
+    open_at,
+    picture,
+    sign_in,
+    upload_all,
+    upload_with,
+    with_sites,
+)
+from tests.ops.common.dashboard import page as page
+from tests.ops.tools import request, until
 
-MARKUP, WIDE, ARABIC = "<img src=x onerror=alert(1)>", "W" * 64, 'عيادة "الأمل" \'); 7'
 ODD = {MARKUP: (1, 4.35), WIDE: (9, 0.45), ARABIC: (5, 2.1)}  # times the usual update, and the loss
 ROUNDS = 6
 SLOW_FIGURES = """
 const usual = fetch, later = (answer) => new Promise((give) => setTimeout(give, 500, answer));
 fetch = (url, options) => usual(url, options).then((answer) => (/overview/.test(url) ? later(answer) : answer));
 """
-
-expect.set_options(timeout=60_000)
-
-
-@pytest.fixture
-def page():
-    """Fails if a script does, or if the page asks any other host for anything."""
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page, asked, errors = browser.new_page(viewport={"width": 1400, "height": 1000}), [], []
-        page.on("request", lambda request: asked.append(request.url))
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda line: errors.append(line.text) if "Content Security" in line.text else None)
-        yield page
-        assert page.locator("img").count() == 0
-        assert errors == [] and all(url.startswith(asked[0]) and "em" not in url.partition("?")[2] for url in asked)
-        browser.close()
-
-
-def sign_in(page, token):
-    page.get_by_label("Token").fill(token)
-    page.get_by_role("button", name="Sign in").click()
 
 
 def decide(page, label, verb):
@@ -79,42 +63,6 @@ def frozen(node):
         yield
     finally:
         os.kill(node.pid, signal.SIGCONT)
-
-
-def with_sites(cluster, folder, names, **policy):
-    federation = Federation(cluster, folder, width=32, max_rank=8, **policy)
-    federation.tokens = federation.admin.add_sites(federation.model, list(names))
-    return federation
-
-
-def open_at(page, federation):
-    page.goto(federation.cluster.url)
-    sign_in(page, federation.cluster.admin_token)
-    page.get_by_label("Model").select_option(federation.model)
-    expect(page.locator("#round")).to_be_visible()
-
-
-def picture(page, name, whole=True):
-    if folder := os.environ.get("DASHBOARD_SCREENSHOTS"):
-        page.screenshot(path=f"{folder}/{name}.png", full_page=whole)
-
-
-def upload_all(federation, names, loss, odd):
-    layout, seed = layout_of(federation), federation.admin.latest(federation.model).version
-
-    def upload(number):
-        random, name = np.random.default_rng([seed, number]), names[number]
-        times, own_loss = odd.get(name, (random.lognormal(0, 0.15), loss * random.lognormal(0, 0.07)))
-        records = fresh_factors(layout, [seed, number], rank=(8, 8, 4, 2)[number % 4])
-        records = [type(record)(record.b, record.a, times, 0) for record in records]
-        path, body = packed_upload(federation, name, records)
-        metrics = {"loss": own_loss, "eval_loss": loss * 1.15 * random.lognormal(0, 0.05)}
-        metrics |= {"constructor": 1, "__proto__": -1e30, "base_bits": 4} if name in odd else {}
-        url, headers = federation.urls[number % len(federation.urls)], {METRICS_HEADER: encode(metrics)}
-        assert request(url, "PUT", path, federation.tokens[name], body, headers).status == 200
-
-    with ThreadPoolExecutor(6) as pool:
-        list(pool.map(upload, range(len(names))))
 
 
 def test_a_lead_finds_the_bad_sites_among_2000_and_keeps_them_out(start_cluster, tmp_path, page):
@@ -430,12 +378,6 @@ def test_all_that_a_leaver_causes_is_shown_where_the_lead_decides(cluster, tmp_p
     expect(page.get_by_role("dialog")).to_contain_text("gives away the earlier update of d")
     expect(page.locator("#obstacles")).to_contain_text("2 sites can still take part")
     assert "first 12 characters" in command(cluster, "round", "approve", model, "--manifest", "0d3090c", code=3)
-
-
-def upload_with(federation, name, **metrics):
-    path, body = packed_upload(federation, name, fresh_factors(layout_of(federation), list(name.encode())))
-    headers = {METRICS_HEADER: encode(metrics)}
-    assert request(federation.cluster.url, "PUT", path, federation.tokens[name], body, headers).status == 200
 
 
 def test_a_dialog_takes_no_double_tap_and_offers_no_way_back_once_it_has_sent(cluster, tmp_path, page):

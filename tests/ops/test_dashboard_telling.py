@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 
 from exactmerge.cli.status import model_text
 from tests.client.federation import Federation, make_base
-from tests.ops.test_dashboard import open_at, page, sign_in, upload_all, upload_with, with_sites  # noqa: F401
-from tests.ops.test_deployment import stop
+from tests.ops.common.dashboard import open_at, page, sign_in, upload_all, upload_with, with_sites  # noqa: F401
+from tests.ops.common.deployment import stop
 from tests.ops.tools import until
 
 

@@ -14,7 +14,7 @@ from exactmerge.formats.api import NewModel
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, make_base, weights
 from tests.client.roles import auditor
-from tests.ops.test_corners import cut_upload
+from tests.ops.common.corners import cut_upload
 from tests.ops.tools import connect, fresh_factors, layout_of, logs_of, packed_upload, request, until
 
 

@@ -15,9 +15,9 @@ from safetensors.numpy import save_file
 
 from exactmerge import Admin, Refused, Site
 from exactmerge.client.admin.audit import audit
-from exactmerge.deploy import processes
 from tests.client.federation import Federation, weights
 from tests.client.roles import auditor
+from tests.ops.common.deployment import stop
 from tests.ops.proxies import example, haproxy, nginx
 from tests.ops.tools import connect, fresh_factors, head, layout_of, request, until
 
@@ -51,10 +51,6 @@ def steady_uploads(federation, urls):
     report = audit(auditor(federation.admin), federation.model)
     assert report.verdict == "passed"
     assert sorted(item.upload for item in report.counted) == sorted(receipt.upload for receipt in receipts)
-
-
-def stop(cluster, *names):
-    processes.stop([Path(cluster.dir, "run", f"{name}.pid") for name in names])
 
 
 def test_nodes_are_restarted_added_and_drained_behind_one_url_with_no_failed_upload(start_cluster, tmp_path):

@@ -11,22 +11,12 @@ from exactmerge.client.admin.backup.encrypted import Encrypted, read_key
 from exactmerge.client.admin.backup.store import Folder
 from exactmerge.errors import Damaged, ExactMergeError, Refused
 from tests.client.federation import Federation
-from tests.ops.test_backup import push
-
-
-def new_key(path):
-    path.write_text(secrets.token_hex(32) + "\n")
-    return path
+from tests.ops.common.backup import push
+from tests.ops.common.encrypted import flip, new_key
 
 
 def stored(folder):
     return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
-
-
-def flip(path, at=-1):
-    data = bytearray(path.read_bytes())
-    data[at] ^= 1
-    path.write_bytes(data)
 
 
 @pytest.fixture

@@ -5,8 +5,9 @@ import pytest
 from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import Federation
-from tests.ops.test_backup import admin_of
-from tests.ops.test_expiry import Programme
+from tests.ops.common.backup import admin_of
+from tests.ops.common.ended_tokens import delete, valid
+from tests.ops.common.expiry import Programme
 from tests.ops.tools import until
 
 
@@ -15,15 +16,6 @@ def federation(start_cluster, tmp_path):
     federation = Federation(start_cluster(nodes=1), tmp_path, max_rank=16)
     federation.admin.add_sites(federation.model, ["leaver", "stayer"])
     return federation
-
-
-def delete(admin, *models):
-    for model in models:
-        admin.delete_model(model, admin.model_status(model).id)
-
-
-def valid(admin, model):
-    return [site.name for site in admin.sites(model) if not site.revoked]
 
 
 @pytest.mark.parametrize("knows_heir", [False, True])

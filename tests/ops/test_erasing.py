@@ -22,7 +22,7 @@ from exactmerge.rounds.state.ledger import Delete, Transaction
 from exactmerge.server.node.logs import JsonLines
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
-from tests.ops.test_corners import cut_upload
+from tests.ops.common.corners import cut_upload
 from tests.ops.tools import logs_of, request, until
 from tests.rounds.toy import Toy
 

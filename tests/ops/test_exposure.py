@@ -8,7 +8,7 @@ from exactmerge import Refused
 from exactmerge.arithmetic.types import BFLOAT16
 from tests.client.federation import WEIGHTS, Federation
 from tests.client.roles import as_auditor
-from tests.ops.test_backup import push
+from tests.ops.common.backup import push
 from tests.ops.tools import request
 
 

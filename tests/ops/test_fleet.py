@@ -13,7 +13,7 @@ from playwright.sync_api import expect
 from exactmerge import Admin, Refused, Unavailable
 from exactmerge.formats.presence import PRESENCE_HEADER
 from tests.client.federation import Federation
-from tests.ops.test_dashboard import MARKUP, open_at, page, picture
+from tests.ops.common.dashboard import MARKUP, open_at, page, picture
 from tests.ops.tools import request, until
 
 __all__ = ["page"]

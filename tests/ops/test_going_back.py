@@ -12,7 +12,7 @@ from exactmerge.client.admin.backup.store import Folder
 from exactmerge.deploy.local import down, up
 from tests.client.federation import Federation, contents
 from tests.client.roles import auditor
-from tests.ops.test_backup import admin_of, replace_with_backup
+from tests.ops.common.backup import admin_of, replace_with_backup
 from tests.ops.tools import request, until
 
 

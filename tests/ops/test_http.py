@@ -8,7 +8,7 @@ from contextlib import closing
 
 from exactmerge import Admin
 from exactmerge.server.gateway.app import ROUTES
-from tests.ops.test_manual import real_training
+from tests.ops.common.manual import real_training
 from tests.ops.tools import ROOT, request
 from tests.train.architectures import tiny
 

@@ -1,6 +1,5 @@
 """An admin's request that reaches a node after its twin has been answered, and later changes have been made."""
 
-import json
 import os
 import signal
 import sqlite3
@@ -12,24 +11,12 @@ from pathlib import Path
 import pytest
 
 from exactmerge import Admin, ExactMergeError, Refused
-from exactmerge.formats.api import REQUEST_HEADER, Closed
+from exactmerge.formats.api import Closed
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation
 from tests.drivers.programs import wait_until
+from tests.ops.common.late_changes import asker
 from tests.ops.tools import connect, layout_of, request
-
-
-def asker(federation):
-    cluster = federation.cluster
-
-    def ask(method, path, key=None, body=None, token=cluster.admin_token, now=True):
-        headers = {REQUEST_HEADER: key} if key else {}
-        path = f"/v1/models/{federation.model}/{path}"
-        if now and method != "GET" and "?" not in path:
-            path += f"?revision={request(cluster.url, 'GET', '/v1/me', token).json['revision']}"
-        return request(cluster.url, method, path, token, body and json.dumps(body), headers, cluster.ca)
-
-    return ask
 
 
 def test_a_late_twin_changes_nothing_whatever_the_first_one_did(federation):

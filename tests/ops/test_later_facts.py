@@ -11,9 +11,9 @@ from exactmerge.client.admin.backup.taking import facts_of
 from exactmerge.rounds.archive.backup import stamp
 from tests.client.federation import Federation
 from tests.client.roles import auditor
-from tests.ops.test_backup import admin_of, push
-from tests.ops.test_backup_faults import copies, hasty, spoil
-from tests.ops.test_ended_tokens import delete, valid
+from tests.ops.common.backup import admin_of, push
+from tests.ops.common.backup_faults import copies, hasty, spoil
+from tests.ops.common.ended_tokens import delete, valid
 
 
 @pytest.fixture

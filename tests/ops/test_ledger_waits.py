@@ -8,7 +8,7 @@ from exactmerge.deploy import processes
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.memory import note_path
 from tests.ledger.members import eventually
-from tests.ops.test_deployment import stop
+from tests.ops.common.deployment import stop
 from tests.ops.tools import request
 
 

@@ -10,7 +10,7 @@ from exactmerge.flow.rationing import BURST
 from exactmerge.formats.api import Action
 from exactmerge.server import host
 from exactmerge.server.gateway.audit_writer import UNLOGGED, AuditWriter
-from tests.ops.test_pruning import Memory
+from tests.ops.common.pruning import Memory
 
 UNNEEDED = {f"blobs/a.0.{0:064}": bytes(4096)}
 

@@ -13,8 +13,8 @@ from exactmerge.client.http import renewing
 from exactmerge.formats.renewals import RENEWAL_HEADER
 from tests.client.conftest import link  # noqa: F401
 from tests.client.federation import Federation, weights
+from tests.ops.common.expiry import Programme
 from tests.ops.proxies import haproxy, nginx, plain_nginx_cache
-from tests.ops.test_expiry import Programme
 from tests.ops.tools import request, until
 
 SILENCE_S = 120.0  # that the client would sit out here, if it did not notice

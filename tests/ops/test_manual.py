@@ -7,7 +7,6 @@ import shlex
 import shutil
 import subprocess
 import sys
-import textwrap
 from importlib.metadata import version
 from pathlib import Path
 
@@ -17,6 +16,7 @@ from exactmerge.cli.main import build_parser
 from exactmerge.deploy.local import down
 from exactmerge.train.data.records import read_records
 from tests.client.federation import make_base
+from tests.ops.common.manual import block, real_training
 from tests.ops.tools import ROOT
 from tests.train.architectures import tiny
 
@@ -34,22 +34,6 @@ file = shutil.copytree("work/adapter", "trained") + "/adapter_model.safetensors"
 noise = np.random.default_rng().standard_normal
 save_file({key: value + 1e-3 * noise(value.shape, "f4") for key, value in load_file(file).items()}, file)
 """
-
-
-def block(page, start):
-    """The indented block of this page whose first line holds `start`."""
-    blocks = re.findall(r"(?m)(?<=\n\n)(?:    .*\n(?:\n(?=    ))?)+", (ROOT / page).read_text())
-    (found,) = [textwrap.dedent(text) for text in blocks if start in text.partition("\n")[0]]
-    return found
-
-
-def real_training():
-    """The script of docs/sites.md, with one step in its gap."""
-    shown = re.search(r"```python\n(.*?)```", (ROOT / "docs/sites.md").read_text(), re.DOTALL)[1]
-    step = "model(input_ids=(ids := torch.arange(2, 26)[None]), labels=ids).loss.backward()\n"
-    step += "torch.optim.AdamW(model.parameters()).step()"
-    imports = "import torch\nfrom peft import PeftModel\nfrom transformers import AutoModelForCausalLM\n"
-    return imports + shown.replace("...  # train", step)
 
 
 def commands(page):

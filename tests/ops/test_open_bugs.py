@@ -8,11 +8,11 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
+from tests.client.common.vouched_repeats import unstamp
 from tests.client.federation import WEIGHTS, Federation
-from tests.client.test_vouched_repeats import unstamp
-from tests.ops.test_backup_faults import copies
-from tests.ops.test_expiry import Programme
-from tests.ops.test_private_forms import push as push_with_curl
+from tests.ops.common.backup_faults import copies
+from tests.ops.common.expiry import Programme
+from tests.ops.common.private_forms import push as push_with_curl
 
 
 @pytest.fixture

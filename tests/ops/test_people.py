@@ -12,7 +12,7 @@ from exactmerge.formats import chain
 from exactmerge.formats.names import new_admin_token, token_hash
 from exactmerge.formats.people import NO_CHANGES
 from exactmerge.server.gateway.admin_changes import made_token
-from tests.ops.test_expiry import Programme
+from tests.ops.common.expiry import Programme
 from tests.ops.tools import request
 
 

@@ -1,17 +1,6 @@
 """A form has no client to keep an update without noise out of a model whose settings ask for privacy."""
 
-import json
-import subprocess
-
-from tests.client.federation import CONFIG, WEIGHTS
-
-
-def push(federation, site, folder, query="", **metrics):
-    url = f"{federation.urls[0]}/v1/models/{federation.model}/adapters?examples=1{query}"
-    headers = ["-H", f"Authorization: Bearer {federation.tokens[site]}"]
-    headers += ["-H", f"Exactmerge-Metrics: {json.dumps(metrics)}"]
-    form = ["-F", f"config=@{folder / CONFIG}", "-F", f"weights=@{folder / WEIGHTS}"]
-    return json.loads(subprocess.run(["curl", "-sS", *headers, *form, url], capture_output=True, check=True).stdout)
+from tests.ops.common.private_forms import push
 
 
 def test_a_form_needs_the_metric_while_the_settings_name_an_epsilon_unless_it_has_counted(federation):

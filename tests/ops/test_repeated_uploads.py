@@ -12,23 +12,9 @@ from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import admin
 from exactmerge.server.gateway.upload.accepting import Incoming
 from tests.client.federation import CONFIG, WEIGHTS, Federation
+from tests.ops.common.repeated_uploads import FORM, form_of, push_form
 from tests.ops.tools import connect, head, request, until
 from tests.rounds.toy import Toy
-
-FORM = "multipart/form-data; boundary=x"
-
-
-def form_of(folder):
-    parts = [
-        f'--x\r\nContent-Disposition: form-data; name="{field}"\r\n\r\n'.encode() + (folder / name).read_bytes()
-        for field, name in (("config", CONFIG), ("weights", WEIGHTS))
-    ]
-    return b"\r\n".join([*parts, b"--x--\r\n"])
-
-
-def push_form(federation, folder, site="a", query=""):
-    path, headers = f"/v1/models/{federation.model}/adapters?examples=10{query}", {"Content-Type": FORM}
-    return request(federation.cluster.url, "POST", path, federation.tokens[site], form_of(folder), headers)
 
 
 @pytest.mark.parametrize("code", ["untrained", "unverified", "wrong_start"])

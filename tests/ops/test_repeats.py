@@ -10,9 +10,9 @@ from exactmerge.formats.documents import encode
 from exactmerge.rounds import admin as rules
 from tests.client.federation import Federation
 from tests.client.roles import auditor
-from tests.ops.test_backup import push
-from tests.ops.test_late_changes import asker
-from tests.ops.test_roster import tokens_in
+from tests.ops.common.backup import push
+from tests.ops.common.late_changes import asker
+from tests.ops.common.roster import tokens_in
 from tests.ops.tools import request, until
 from tests.rounds.toy import Toy
 

@@ -1,4 +1,3 @@
-import csv
 import stat
 
 import pytest
@@ -6,7 +5,8 @@ import pytest
 from exactmerge import ExactMergeError, Refused, Site, Unavailable
 from exactmerge.client.roster import enrol, read_roster
 from exactmerge.formats.names import new_site_token
-from tests.test_unseen_files import failing
+from tests.common.unseen_files import failing
+from tests.ops.common.roster import tokens_in
 
 EXPECTED = {"Zürich, Nord": 5000, "007": None, "北京": 12}
 COMMAS = 'site,max_examples\n"Zürich, Nord",5000\n007,\n北京,12\n'
@@ -75,11 +75,6 @@ def test_ordinary_names_and_other_columns_of_numbers_are_not_taken_for_mistakes(
     assert read_roster(path) == {"Total Care": 500, "Page Memorial": 9000, "All Saints": None}
     path.write_text("site,limit\na,5\n")
     assert [read_roster(path, cap_column=it) for it in ("Limit", "none")] == [{"a": 5}, {"a": None}]
-
-
-def tokens_in(path):
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        return {row["site"]: row["token"] for row in csv.DictReader(file)}
 
 
 def test_2000_sites_are_enrolled_and_a_rerun_adds_only_the_new(federation, command, tmp_path):

@@ -24,7 +24,7 @@ from exactmerge.client.site.scoring import new_score, send_score
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from tests.client.federation import Federation, distance, weights, with_adapter
-from tests.ops.test_backup_faults import copies, spoil
+from tests.ops.common.backup_faults import copies, spoil
 from tests.ops.tools import connect, head, request, until
 
 

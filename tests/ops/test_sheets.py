@@ -12,7 +12,7 @@ from exactmerge.rounds.state.facts import Copies, Entry
 from exactmerge.server.dashboard import merging, scatter, sheet
 from exactmerge.server.dashboard.rows import TableQuery
 from exactmerge.server.gateway.routes.dashboard import overview_of
-from tests.rounds.test_totals import Watched
+from tests.rounds.common.totals import Watched
 
 ODD = {"site4321": 50.0, "site77": 0.01}  # losses, of which only the high one is flagged
 

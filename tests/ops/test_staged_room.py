@@ -9,7 +9,7 @@ import pytest
 from exactmerge.formats.api import Problem
 from exactmerge.limits import MIB
 from tests.client.federation import Federation, make_base
-from tests.ops.test_proxies import balancer
+from tests.ops.common.proxies import balancer
 from tests.ops.tools import request, until
 
 PIECE = bytes(16 << 10)

@@ -9,7 +9,7 @@ from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.roster import enrol
 from exactmerge.formats.names import token_hash
 from tests.client.federation import Federation
-from tests.ops.test_expiry import Programme
+from tests.ops.common.expiry import Programme
 from tests.ops.tools import request
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from exactmerge.server.gateway.app import ROUTES
 from exactmerge.server.gateway.call import Access
-from tests.ops.test_repeated_uploads import push_form
+from tests.ops.common.repeated_uploads import push_form
 from tests.ops.tools import request
 
 DISCARD = {"version": 0, "discard_uploads": True}

@@ -13,7 +13,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.deploy.ports import is_listening
 from tests.client.federation import Federation
 from tests.client.roles import auditor
-from tests.ops.test_manual import block
+from tests.ops.common.manual import block
 from tests.ops.tools import ROOT, request, until
 from tests.platform.chart import pods, run, write_secret
 

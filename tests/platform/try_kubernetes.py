@@ -10,7 +10,7 @@ from collections import Counter
 import pytest
 
 from exactmerge.deploy.certificates import Authority
-from tests.ops.test_manual import block
+from tests.ops.common.manual import block
 from tests.ops.tools import ROOT, until
 from tests.platform.chart import ZONE, run
 

@@ -20,19 +20,10 @@ from exactmerge.rounds.state.facts import Cluster, Copies, Enrolment
 from exactmerge.rounds.state.ledger import Change, Put, Snapshot, Transaction
 from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.sqlite import SqliteLedger
-from tests.rounds.test_restoring import restore_in_place, snapshot, with_uploads
-from tests.rounds.test_witness import CHANGES, go_on, roll_back
+from tests.recovery.common.choosing import NEW, survey_of
+from tests.rounds.common.restoring import restore_in_place, snapshot, with_uploads
+from tests.rounds.common.witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
-
-NEW = Cluster("new", 3)
-
-
-def survey_of(*views, **others):
-    """Each is the note of a node that has stopped there."""
-    survey = Survey(witnesses={f"n{n}": Witness.of(view) for n, view in enumerate(views)}, **others)
-    for number, view in enumerate(views):
-        survey.add(Candidate(f"note:n{number}", view))
-    return survey
 
 
 def by_word(survey, candidate):

@@ -14,9 +14,9 @@ from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.state.facts import Copies, Fold
 from tests.drivers.folded import Folded
 from tests.ops.tools import request, until
+from tests.recovery.common.choosing import NEW
 from tests.recovery.scenes import OneMachine, running
-from tests.recovery.test_choosing import NEW
-from tests.rounds.test_folding import ending, published, recording
+from tests.rounds.common.folding import ending, published, recording
 
 NEVER_FOLDS = """
 from exactmerge.cli.main import main

@@ -12,8 +12,8 @@ from exactmerge.rounds.archive import safeguards
 from exactmerge.rounds.archive.safeguards import Limits
 from exactmerge.rounds.archive.saved_view import as_view
 from tests.client.roles import auditor
-from tests.recovery.test_choosing import NEW, survey_of
-from tests.rounds.test_restoring import roll_back, snapshot
+from tests.recovery.common.choosing import NEW, survey_of
+from tests.rounds.common.restoring import roll_back, snapshot
 from tests.rounds.toy import Toy
 
 

@@ -5,7 +5,7 @@ import pytest
 from exactmerge import Refused
 from exactmerge.client.admin.backup import back_up, restore
 from tests.client.federation import make_base
-from tests.ops.test_backup import admin_of
+from tests.ops.common.backup import admin_of
 from tests.ops.tools import request
 
 

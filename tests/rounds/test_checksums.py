@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Damaged, Unavailable
 from exactmerge.rounds.state.checksums import with_checksums
 from exactmerge.rounds.state.ledger import Change
+from tests.rounds.common.checksums import closed_round
 from tests.rounds.toy import Toy
 
 
@@ -25,14 +26,6 @@ def test_any_flipped_bit_in_a_facts_key_or_value_is_noticed():
             before.apply([change])
     assert not before.models["m"].accepted
     assert [receipt.examples for receipt in toy.model().accepted] == [100]
-
-
-def closed_round():
-    toy = Toy()
-    for site in "xy":
-        assert toy.commit(toy.accepting(site, f"from{site}", examples=100))
-    assert toy.commit(toy.closing())
-    return toy
 
 
 def test_results_that_were_made_with_different_weights_are_not_published_together():

@@ -8,12 +8,8 @@ from exactmerge.rounds.identity import erasure, erasure_requests
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import fencing
 from exactmerge.rounds.state.facts import Enrolment, Outcome
+from tests.rounds.common.erasure import finish
 from tests.rounds.toy import Toy
-
-
-def finish(toy, site):
-    while alias := erasure.alias_during(toy.model(), site):
-        assert toy.commit(erasure.next_write(toy.view(), "m", site, alias))
 
 
 def test_an_upload_lands_before_the_erasure_sees_it_or_never():

@@ -13,23 +13,14 @@ from exactmerge.rounds import admin, participation
 from exactmerge.rounds.identity import erasure
 from exactmerge.rounds.review import exposure, report
 from exactmerge.rounds.state.facts import Asked
-from tests.rounds.test_erasure import finish
-from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
+from tests.rounds.common.erasure import finish
+from tests.rounds.common.exposure import roll_back, upload
+from tests.rounds.common.obstacles import BOTH, FIRST, exclude, publish
 from tests.rounds.toy import Toy
-
-
-def upload(toy, sites, **alike):
-    for site in sites:
-        assert toy.commit(toy.accepting(site, f"{site}{toy.revision}", **{"rank": 8, "update_norm": 1.0} | alike))
 
 
 def exposed(toy):
     return report.under_way(toy.model()).exposed
-
-
-def roll_back(toy, version):
-    assert toy.commit(admin.rollback(toy.view(), "m", toy.model().round.number, version, True, 0))
-    toy.finish()
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from exactmerge.server.merger import job, scheduler, summing
 from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.reserving import SumMemory
 from exactmerge.server.merger.tools import Tools
-from tests.rounds.test_job import Node
+from tests.rounds.common.job import Node
 from tests.rounds.toy import LAYOUT, Toy
 
 

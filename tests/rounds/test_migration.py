@@ -11,7 +11,7 @@ from exactmerge.rounds.archive import backup, migration
 from exactmerge.rounds.state.facts import Cluster
 from exactmerge.server.files import Files
 from exactmerge.server.store.witness.folder import CURRENT, OLD_NOTE, WITNESS, Folder
-from tests.rounds.test_witness import CHANGES, go_on, roll_back
+from tests.rounds.common.witness import CHANGES, go_on, roll_back
 from tests.rounds.toy import Toy
 
 

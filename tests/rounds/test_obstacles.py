@@ -13,9 +13,8 @@ from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state.facts import Enrolment, Exposure
 from exactmerge.rounds.state.lasting import Lasting
 from exactmerge.rounds.state.ledger import Transaction
+from tests.rounds.common.obstacles import BOTH, FIRST, NEITHER, exclude, publish
 from tests.rounds.toy import LAYOUT, Toy
-
-BOTH, FIRST, NEITHER = b"\xc0", b"\x80", b"\x00"
 
 
 def upload(toy, **claims):
@@ -27,17 +26,8 @@ def found(toy):
     return [(obstacle.code, *obstacle.sites) for obstacle in obstacles.of(toy.model())]
 
 
-def exclude(toy, *sites):
-    assert toy.commit(admin.exclude(toy.view(), "m", toy.model().round.number, sites, 0))
-
-
 def cap(toy, site, examples):
     assert toy.commit(admin.set_cap(toy.view(), "m", site, examples, 0))
-
-
-def publish(toy):
-    assert toy.commit(toy.closing())
-    toy.finish()
 
 
 @pytest.mark.parametrize(("sites", "least"), [("a", 1), ("ab", 2), ("abc", 3), ("abcde", 3)])

@@ -6,10 +6,10 @@ from exactmerge.errors import Damaged, Unavailable
 from exactmerge.rounds import rules
 from exactmerge.rounds.review import report
 from exactmerge.rounds.state.ledger import Change
-from tests.rounds.test_checksums import closed_round
-from tests.rounds.test_exposure import roll_back, upload
-from tests.rounds.test_obstacles import BOTH, FIRST, exclude, publish
-from tests.rounds.test_scores import Programme
+from tests.rounds.common.checksums import closed_round
+from tests.rounds.common.exposure import roll_back, upload
+from tests.rounds.common.obstacles import BOTH, FIRST, exclude, publish
+from tests.rounds.common.scores import Programme
 from tests.rounds.toy import Toy
 
 

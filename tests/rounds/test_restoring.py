@@ -3,8 +3,7 @@
 import pytest
 from msgspec.structs import asdict, replace
 
-from exactmerge.errors import ExactMergeError, Unavailable
-from exactmerge.formats import chain
+from exactmerge.errors import Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.formats.names import check_site_name
 from exactmerge.rounds import admin
@@ -13,51 +12,18 @@ from exactmerge.rounds.identity import erasure
 from exactmerge.rounds.state import audit_log, books
 from exactmerge.rounds.state.checksums import with_checksums
 from exactmerge.rounds.state.facts import Copies, Enrolment, Volume
-from exactmerge.rounds.state.lineage import Lineage
 from exactmerge.server.ledger.bounds import check_transaction
+from tests.rounds.common.restoring import (
+    as_of_an_earlier_release,
+    begin,
+    check_against_restored_head,
+    delete,
+    restore_in_place,
+    roll_back,
+    snapshot,
+    with_uploads,
+)
 from tests.rounds.toy import Toy
-
-delete, begin, restore = Toy.delete, Toy.begin_restore, Toy.restore
-
-
-def snapshot(toy):
-    return backup.snapshot(toy.view(), 0)
-
-
-def as_of_an_earlier_release(taken, name="earlier"):
-    def without_ids(sites):
-        return {site: replace(each, id="") for site, each in sites.items()}
-
-    models = [
-        replace(each, format=5, lives=(), ended=frozenset(), sites=without_ids(each.sites)) for each in taken.models
-    ]
-    return backup.with_lives(replace(taken, models=models, lineage=Lineage(), lasting={}), name)
-
-
-def roll_back(toy, disks):
-    toy.keys = dict(disks)
-    toy.start("a")
-
-
-def restore_in_place(toy, taken):
-    delete(toy)
-    known = backup.lasting_of(snapshot(toy))
-    restore(toy, *backup.with_all_that_lasts(taken.models, backup.lasting_of(taken), [known]))
-
-
-def check_against_restored_head(lines, head):
-    """That code comes only once every other check has passed, and the head that it gives then holds."""
-    with pytest.raises(ExactMergeError, match=f"--head {lines[-1].hash}") as doubt:
-        chain.verify(lines, head)
-    assert doubt.value.code == "restored_log" and chain.verify(lines, str(doubt.value).split()[-1])
-
-
-def with_uploads(sites="x", **policy):
-    toy = Toy(**policy)
-    toy.round()
-    for site in sites:
-        assert toy.commit(toy.accepting(site, site))
-    return toy
 
 
 def test_a_request_that_sleeps_through_a_deletion_writes_nothing_into_the_next_restore():

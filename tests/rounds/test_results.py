@@ -9,7 +9,7 @@ from exactmerge.formats import bundle
 from exactmerge.formats.manifest import EMPTY, KINDS, Against
 from exactmerge.server.merger.packing import CodedTile, Parent, pack
 from exactmerge.server.merger.results import Earlier, RecordedHead, make
-from tests.formats.test_shards import layout_of
+from tests.formats.common.shards import layout_of
 
 PARENT = Parent(EMPTY, EMPTY, False)
 

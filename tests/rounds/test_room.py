@@ -5,13 +5,9 @@ from msgspec.structs import replace
 
 from exactmerge.rounds.cluster import disk_room, placement, retention
 from exactmerge.rounds.cluster.disk_room import Need, Reserve
-from exactmerge.rounds.state.facts import BlobId, Copies, Presence
+from exactmerge.rounds.state.facts import BlobId, Copies
+from tests.rounds.common.room import tell
 from tests.rounds.toy import Toy
-
-
-def tell(toy, nodes, **facts):
-    for node, incarnation in toy.holders(nodes).items():
-        toy.put(f"alive/{node}", Presence(incarnation, **facts))
 
 
 def test_only_a_rounds_results_may_take_the_room_that_is_kept_for_them():

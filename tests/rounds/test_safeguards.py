@@ -10,7 +10,7 @@ from exactmerge.formats.review import SETTINGS, Settings
 from exactmerge.rounds import admin, settings
 from exactmerge.rounds.archive.safeguards import Limits, tightened
 from exactmerge.rounds.state.facts import Enrolment
-from tests.rounds.test_restoring import restore_in_place, snapshot
+from tests.rounds.common.restoring import restore_in_place, snapshot
 from tests.rounds.toy import Toy
 
 POLICIES = [

@@ -10,52 +10,21 @@ import pytest
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds import admin
 from exactmerge.rounds.archive import backup
-from exactmerge.rounds.cluster import placement, retention
+from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.identity import erasure
 from exactmerge.rounds.reports import status
 from exactmerge.rounds.review import exposure
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.scores.report import report
-from exactmerge.rounds.scores.sheets import Batch, Line, Sheet, Subject, Value, sheets_of
+from exactmerge.rounds.scores.sheets import Batch, Line, Subject, sheets_of
 from exactmerge.rounds.state.facts import Volume
 from exactmerge.server.gateway.routes import cluster
 from exactmerge.server.gateway.scores import ranker, standings
 from exactmerge.server.gateway.scores.columns import ColumnCache
 from exactmerge.server.gateway.scores.desk import Desk
-from tests.rounds.test_restoring import restore_in_place
+from tests.rounds.common.restoring import restore_in_place
+from tests.rounds.common.scores import Programme, sheet
 from tests.rounds.toy import Toy
-
-
-def sheet(version, metric="loss", **values):
-    column = {site: Value(0, value, 1) for site, value in values.items()}
-    return Sheet(version, f"manifest{version}", "published", {metric: column})
-
-
-class Programme:
-    def __init__(self, **policy):
-        self.toy, self.sheets = Toy(**{"best": "loss", "keep_versions": 2, "keep_uploads": 0} | policy), {}
-
-    def score(self, version, **values):
-        self.sheets[version] = sheet(version, **values)
-        return self.settle()
-
-    def settle(self):
-        for rule in (self.ranking, self.collecting):
-            if transaction := rule():
-                assert self.toy.commit(transaction)
-        return self.toy.model()
-
-    def ranking(self):
-        return ranking.rank(self.toy.view(), "m", self.toy.model().version, list(self.sheets.values()), 0)
-
-    def collecting(self):
-        return retention.collect(self.toy.view(), "m")
-
-    def go(self, *losses):
-        for loss in losses:
-            self.toy.round()
-            model = self.score(self.toy.model().version, x=loss, y=loss + 1, z=loss + 10)
-        return model
 
 
 def test_the_latest_value_of_each_metric_counts_once_in_any_order():

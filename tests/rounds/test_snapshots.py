@@ -14,7 +14,7 @@ from exactmerge.rounds.archive.snapshots import Snapshot, builds_on, check_delet
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.reports.history import Point
 from exactmerge.rounds.state.facts import Enrolment
-from tests.rounds.test_restoring import (
+from tests.rounds.common.restoring import (
     Toy,
     as_of_an_earlier_release,
     delete,

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from exactmerge.rounds.cluster import retention
 from exactmerge.rounds.reports import status
-from tests.rounds.test_room import tell
+from tests.rounds.common.room import tell
 from tests.rounds.toy import LAYOUT, Toy
 
 

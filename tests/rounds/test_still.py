@@ -5,7 +5,7 @@ from exactmerge.rounds.reports import fleet, status
 from exactmerge.rounds.review import report
 from exactmerge.rounds.state import frozen_view
 from exactmerge.rounds.state.facts import Copies, Enrolment
-from tests.rounds.test_totals import Watched
+from tests.rounds.common.totals import Watched
 from tests.rounds.toy import LAYOUT
 
 

@@ -5,46 +5,17 @@ import sys
 from random import Random
 
 import pytest
-from msgspec.structs import replace
 
 from exactmerge.formats.charges import TIMES_MEDIAN
-from exactmerge.formats.documents import encode
-from exactmerge.formats.review import Measures
 from exactmerge.rounds import rules
 from exactmerge.rounds.cluster import disk_room
 from exactmerge.rounds.reports import status
 from exactmerge.rounds.review import exposure, obstacles
-from exactmerge.rounds.state.facts import Claims, Copies, Enrolment, Entry, Precedent
-from exactmerge.rounds.state.ledger import Change
-from tests.rounds.toy import Toy
+from exactmerge.rounds.state.facts import Copies, Enrolment
+from tests.rounds.common.totals import Watched
 
 MASKS = (None, b"\x00", b"\x80", b"\x40", b"\xc0", b"\xc1")
 CHANGES = {"upload": 20, "blob": 4, "exclude": 2, "cap": 1, "policy": 2, "forget": 1, "next": 1, "discard": 0.2}
-
-
-class Watched:
-    """One view that follows every change, as a node's does."""
-
-    def __init__(self, sites):
-        self.view = Toy().view()
-        self.model, self.sites = self.view.models["m"], [f"site{number}" for number in range(sites)]
-        self.set_round(version_bytes=0, precedent=Precedent(0, Claims(30, 2), ()))
-        for site in self.sites:
-            self.put(f"site/m/{site}", Enrolment("hash"))
-
-    def put(self, key, value):
-        self.view.apply([Change(key, None if value is None else encode(value), self.view.revision + 1)])
-
-    def set_round(self, **changes):
-        self.put("model/m", replace(self.model.round, **changes))
-
-    def set_policy(self, **changes):
-        self.put("policy/m", replace(self.model.policy, **changes))
-
-    def upload(self, site, examples=1, mask=b"\xc0", size=10, rounds_ago=0):
-        number, name = self.model.round.number - rounds_ago, f"{self.view.revision:x}"
-        self.put(f"entry/m/{site}", Entry(number, name, examples, 0.0, (name,), Measures(changes=mask)))
-        self.put(self.model.blob(name, number).key("upload"), Copies("upload", size, ("a", "b")))
 
 
 def naive_counted(model):

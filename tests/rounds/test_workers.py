@@ -35,7 +35,7 @@ from exactmerge.server.merger.packing import Parent
 from exactmerge.server.merger.results import Earlier, RecordedHead, first_version, fold, make
 from exactmerge.server.node.tuning import M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, give_memory_back, tune_worker
 from exactmerge.server.workers import Workers
-from tests.arithmetic.test_counts import counted
+from tests.arithmetic.common.counts import counted
 from tests.drivers.programs import wait_until
 from tests.simulation.runner import forking
 

@@ -112,7 +112,7 @@ def test_a_site_that_takes_turns_gets_the_history_only_once_two_follow_each_othe
 
 
 def in_memory(cluster):
-    from tests.client.test_fetching_ahead import Trainer
+    from tests.client.common.fetching_ahead import Trainer
 
     model, calls = federation(cluster), counting(syndromes, "decode_syndrome", "with_history")
     trainer = Trainer(model.site(folder="trainer"))

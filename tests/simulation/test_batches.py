@@ -18,8 +18,8 @@ from exactmerge.server.store.care.repair import Repair
 from exactmerge.server.store.witness.folder import Folder
 from tests.drivers.programs import wait_until
 from tests.simulation.cluster import DATA
+from tests.simulation.common.disks import fewest_copies, files
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import fewest_copies, files
 
 SITES = 200
 

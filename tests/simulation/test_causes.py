@@ -6,8 +6,8 @@ import pytest
 
 from exactmerge.formats.names import token_hash
 from tests.drivers.programs import wait_until
+from tests.simulation.common.disks import create, push
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import create, push
 
 
 def cut_links(cluster):

@@ -8,8 +8,8 @@ import pytest
 from exactmerge import Site
 from tests.drivers.programs import wait_until
 from tests.simulation.cluster import DATA
+from tests.simulation.common.disks import create, push
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import create, push
 
 EVERY_S = 120.0
 

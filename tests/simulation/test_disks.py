@@ -2,7 +2,6 @@
 
 import errno
 import time
-from collections import Counter
 
 import pytest
 
@@ -11,47 +10,11 @@ from exactmerge.flow import hangs
 from exactmerge.formats.pack import Header
 from exactmerge.rounds.state.facts import BlobId
 from tests.drivers.programs import wait_until
-from tests.faults.cluster import is_whole_pack
-from tests.faults.workload import Shape, Trainer
 from tests.simulation import disk
 from tests.simulation.cluster import DATA
+from tests.simulation.common.disks import create, fewest_copies, files, limit, most_used, push, state_of
 from tests.simulation.disk import Inode
-from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import simulate
-from tests.simulation.seeds import SimulatedWorkload
-
-
-def create(cluster, sites=1, layers=0, width=16, long_side=64, **policy):
-    shape = Shape(sites=sites, layers=layers, width=width, long_side=long_side, policy={"min_sites": 1} | policy)
-    load = SimulatedWorkload(cluster, shape)
-    trainers = [Trainer(load, *item) for item in load.create().items()]
-    time.sleep(10)  # for version 0 to have its copies
-    return load, trainers
-
-
-def push(site):
-    site.pull()
-    site.train()
-    return site.push().outcome
-
-
-def files(node):
-    return node.disk.folders[BLOBS]
-
-
-def fewest_copies(cluster, nodes, among=None):
-    """Of any blob that the ledger names, judged from these nodes' disks."""
-    whole = Counter(
-        name
-        for node in nodes
-        for name, file in files(node).items()
-        if not file.error and is_whole_pack(bytes(file.data), name)
-    )
-    return min(whole[str(blob)] for blob in cluster.ledger.view().blobs if among is None or str(blob) in among)
-
-
-def state_of(admin, node):
-    return next(found for found in admin.status().nodes if found.name == node.name)
 
 
 def read_errors_on_every_disk(cluster, seconds):
@@ -426,18 +389,6 @@ def last_copy_hangs(cluster):
 
 def test_a_last_copy_that_hangs_is_kept_and_counts_again_once_it_answers():
     assert simulate(last_copy_hangs) == ((0, True), 1, 0)
-
-
-def limit(nodes, size):
-    for node in nodes:
-        node.kill()
-        node._settings = node._settings | {"disk_bytes": size}
-        node.start()
-    time.sleep(5)
-
-
-def most_used(nodes):
-    return max(sum(len(file.data) for file in files(node).values()) for node in nodes)
 
 
 def node_dies_on_tight_disks(cluster):

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import pickle
 import time
 from itertools import product
 
@@ -15,80 +14,22 @@ from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.overload.admission import Admission
 from exactmerge.server.gateway.routes import downloads
 from exactmerge.server.merger import deferring, fold_job
-from exactmerge.server.merger.finisher import Finisher
-from exactmerge.server.merger.fold_job import FoldJob
 from exactmerge.server.merger.folder import Folder
-from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT, Folded
+from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT
 from tests.drivers.programs import wait_until
 from tests.faults import patches
+from tests.simulation.common.folds import (
+    DEADLINE_S,
+    FATES,
+    deferred,
+    fail_at,
+    federation,
+    hold_folds,
+    names,
+    uploads,
+    with_workers,
+)
 from tests.simulation.runner import Run, simulate, simulate_each
-
-DEADLINE_S = 120
-FATES = {
-    "killed": lambda node: node.kill(),
-    "loses power": lambda node: node.kill(loses_power=True),
-    "loses its disk": lambda node: (node.kill(loses_power=True), node.disk.replace({})),
-    "frozen": lambda node: node.pause(whole_machine=True),
-}
-
-
-def federation(cluster, nodes=3, **policy):
-    patches.fold_small_matrices()
-    cluster.add_nodes(nodes)
-    return Folded(cluster.urls, cluster.token, cluster.folder, **{"keep_versions": 1, "keep_uploads": 0} | policy)
-
-
-def hold_folds():
-    """Returns the nodes that may fold. At first there are none."""
-    run, free = FoldJob.run, set()
-
-    async def when_free(job):
-        while job._store.node not in free:
-            await asyncio.sleep(0.1)
-        await run(job)
-
-    FoldJob.run = when_free
-    return free
-
-
-def names(cluster):
-    return [node.name for node in cluster.nodes]
-
-
-def uploads(cluster):
-    return {blob: copies for blob, copies in cluster.ledger.view().blobs.items() if copies.kind == "upload"}
-
-
-def deferred(model):
-    return sum(result.deferred for result in model.manifest().shards)
-
-
-def fail_at(cluster, step, fate):
-    """The first node to reach the step stays away until the next version has been exported."""
-    model, failed = federation(cluster), []
-    model.round()
-    model.check_export()
-
-    def spring(node):
-        for each in cluster.nodes:
-            each.traps.clear()
-        failed.append(node)
-        FATES[fate](node)
-
-    for node in cluster.nodes:
-        node.traps[step] = lambda node=node: spring(node)
-    model.round()
-    start = model.start()
-    assert wait_until(lambda: failed, DEADLINE_S)
-    model.check_export()
-    assert deferred(model) == DEFERRABLE and model.start() == start
-    model.round()
-    model.check_export()
-    failed[0].resume() if failed[0].running else failed[0].start()
-    model.round()
-    model.start()
-    model.check_export()
-    return cluster.world.errors
 
 
 def test_a_node_that_fails_at_any_step_of_a_fold_costs_only_time():
@@ -311,20 +252,6 @@ def in_random_trouble(cluster, count):
 @pytest.mark.parametrize("seed", range(2))
 def test_rounds_with_no_pause_stay_exact_while_nodes_fail_at_random(seed):
     assert simulate(in_random_trouble, 5, seed=seed) == []
-
-
-def with_workers(cluster, scene, *args):
-    """A worker has copies of its arguments. A third of the time none is free, and the node's own sums are used."""
-    rng, parts, make_part = cluster.world.random_for("workers"), set(), deferring.make_part
-
-    def on_copies(shards, totals, head):
-        made = make_part(shards, pickle.loads(pickle.dumps(totals)) if rng.random() < 2 / 3 else totals, head)
-        parts.add((head is None, *map(bool, made)))
-        return made
-
-    deferring.make_part = on_copies
-    Finisher._suits_a_worker = lambda _, shards, totals: bool(totals) and all(total.is_stacked for total in totals)
-    return scene(cluster, *args), parts
 
 
 def test_so_do_rounds_in_which_workers_take_tiles_against_a_recorded_head():

@@ -5,8 +5,8 @@ import time
 
 from exactmerge import Admin
 from exactmerge.server.gateway.call import Call
+from tests.simulation.common.disks import create, push
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import create, push
 
 
 def calls_left_after_a_round(cluster):

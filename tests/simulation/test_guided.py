@@ -3,9 +3,9 @@
 from exactmerge.client.http.versions import get_version
 from tests.drivers.folded import DEFERRABLE
 from tests.faults import patches
+from tests.simulation.common.folds import FATES, fail_at, names
+from tests.simulation.common.keeping_folds import folding, lose
 from tests.simulation.runner import Run, simulate, simulate_each
-from tests.simulation.test_folds import FATES, fail_at, names
-from tests.simulation.test_keeping_folds import folding, lose
 
 
 def fail_with_guides(cluster, fate):

@@ -14,9 +14,9 @@ from exactmerge.errors import Refused
 from exactmerge.flow.constants import HELD_POLL_S
 from exactmerge.formats.api import Latest
 from exactmerge.server.gateway.overload import fair_share
+from tests.simulation.common.waiting import push, set_up
 from tests.simulation.network import Connector
 from tests.simulation.runner import simulate
-from tests.simulation.test_waiting import push, set_up
 
 EVENT_S = 30
 

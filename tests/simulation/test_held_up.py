@@ -7,8 +7,8 @@ import pytest
 from exactmerge import Admin
 from exactmerge.errors import Unavailable
 from tests.drivers.programs import wait_until
+from tests.simulation.common.disks import create, fewest_copies, files, limit, most_used, push, state_of
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import create, fewest_copies, files, limit, most_used, push, state_of
 
 
 def drain(cluster, leaving, asked):

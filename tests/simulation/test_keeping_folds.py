@@ -31,39 +31,18 @@ from exactmerge.server.store.health import Health
 from tests.client.roles import auditor
 from tests.drivers.folded import DEFERRABLE, SHAPES, USUAL, VIOLENT, Folded
 from tests.drivers.programs import wait_until
+from tests.simulation.common.folds import DEADLINE_S, deferred, federation, hold_folds, names, uploads
+from tests.simulation.common.keeping_folds import folding, lose
 from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import Run, simulate, simulate_each
-from tests.simulation.test_folds import DEADLINE_S, deferred, federation, hold_folds, names, uploads
 
 PATIENCE_S, LONG_S = 2, 60  # The second is more than such a client gives a cluster that is busy.
-
-
-def folding(cluster, **policy):
-    """Version 2 is published, and no node may fold it."""
-    model, free = federation(cluster, **policy), hold_folds()
-    free.update(names(cluster))
-    model.round()
-    model.check_export()
-    free.clear()
-    model.round()
-    time.sleep(10)  # for third copies
-    assert model.is_folding()
-    return model, free
 
 
 def another(cluster):
     (own := cluster.folder / "letters").mkdir()
     kind = type("Letters", (Folded,), {"name": "letters"})
     return kind(cluster.urls, cluster.token, own, keep_versions=1, keep_uploads=0)
-
-
-def lose(cluster, blob):
-    """Every copy of it, and the sums that the nodes have kept."""
-    for node in cluster.nodes:
-        node.kill()
-        node.disk.folders[BLOBS].pop(str(blob), None)
-        node.start()
-    assert wait_until(lambda: not cluster.ledger.view().blobs[blob].holders, DEADLINE_S)
 
 
 def put_back(model, backup):

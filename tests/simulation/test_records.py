@@ -10,7 +10,7 @@ from exactmerge.formats.api import UploadState
 from exactmerge.rounds.state import books
 from tests.faults.workload import Shape, Trainer
 from tests.simulation.runner import simulate
-from tests.simulation.test_found import SimulatedWorkload
+from tests.simulation.seeds import SimulatedWorkload
 
 ROUNDS = 24
 

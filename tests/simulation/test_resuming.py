@@ -19,8 +19,8 @@ from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.upload import starts
 from exactmerge.server.store import intake, writing
 from exactmerge.server.store.peers import Peers
+from tests.simulation.common.folds import federation
 from tests.simulation.runner import simulate
-from tests.simulation.test_folds import federation
 
 NODES, RANK, STEP_BYTES = 12, 64, 16 << 10
 

@@ -9,8 +9,8 @@ from exactmerge.rounds import rules
 from exactmerge.server.merger import deferring, results
 from exactmerge.server.merger.finisher import Finisher
 from tests.drivers.folded import CUT, SHAPES, USUAL
+from tests.simulation.common.folds import federation, with_workers
 from tests.simulation.runner import simulate
-from tests.simulation.test_folds import federation, with_workers
 
 
 def with_rivals(cluster, rounds):

@@ -6,10 +6,10 @@ import time
 import pytest
 
 from tests.drivers.programs import wait_until
+from tests.simulation.common.disks import create, files, push
 from tests.simulation.disk import fail_with
 from tests.simulation.nemesis import BLOBS
 from tests.simulation.runner import simulate
-from tests.simulation.test_disks import create, files, push
 
 
 def name_is_not_synced(cluster, then):

@@ -2,8 +2,8 @@
 
 import time
 
+from tests.simulation.common.folds import federation
 from tests.simulation.runner import simulate
-from tests.simulation.test_folds import federation
 
 ROUNDS = 12
 

@@ -15,27 +15,14 @@ from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.server.gateway import warming
 from exactmerge.server.gateway.routes import dashboard
-from tests.faults.workload import Shape, Trainer
+from tests.faults.workload import Trainer
 from tests.simulation import switches
+from tests.simulation.common.disks import create
+from tests.simulation.common.waiting import push, set_up
 from tests.simulation.network import Connector
 from tests.simulation.runner import simulate
-from tests.simulation.seeds import SimulatedWorkload
-from tests.simulation.test_disks import create
 
 SITES, WAIT_S = 20, 40
-
-
-def set_up(cluster, sites):
-    nodes = cluster.add_nodes(5)
-    load = SimulatedWorkload(cluster, Shape(sites=sites, layers=2, width=16, policy={"min_sites": 1}))
-    return nodes, load, load.create()
-
-
-def push(load, site, token):
-    trainer = Trainer(load, site, token)
-    trainer.pull()
-    trainer.train()
-    trainer.push()
 
 
 def writes_while_sites_wait(cluster):

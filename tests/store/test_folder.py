@@ -16,25 +16,13 @@ from exactmerge.server.host import Threads
 from exactmerge.server.store.disk import Disk
 from exactmerge.server.store.meter import Meter
 from exactmerge.server.store.witness.ledger_checkpoint import load_witness
-
-BLOB = BlobId("m", 1, "hash")
+from tests.store.common.folder import BLOB, disk_in, with_a_blob
 
 
 @pytest.fixture
 def files():
     with closing(Files()) as opened:
         yield opened
-
-
-def disk_in(folder, files, limit=None):
-    return Disk(folder, limit, Meter(), files, *[Threads(2, "disk")] * 2)
-
-
-def with_a_blob(folder):
-    for name in ("blobs", "partial", "forms"):
-        (folder / name).mkdir(parents=True)
-    (folder / "blobs" / str(BLOB)).write_bytes(b"data")
-    return folder
 
 
 @pytest.mark.parametrize("name", [f".{BLOB}.Qx3f9a", f"{BLOB}.bak", "m.01.hash", "notes.tar.gz", "a.b.c.d"])

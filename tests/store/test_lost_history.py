@@ -8,7 +8,7 @@ from exactmerge import Unavailable
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.rounds.state import books
 from tests.client.federation import Federation
-from tests.ops.test_backup_faults import hasty
+from tests.ops.common.backup_faults import hasty
 from tests.ops.tools import until
 
 

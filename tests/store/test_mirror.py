@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from contextlib import asynccontextmanager, closing
+from contextlib import closing
 
 import pytest
 
@@ -13,34 +13,12 @@ from exactmerge.rounds.state.ledger import Change, Is, Put, Snapshot, Transactio
 from exactmerge.rounds.state.view import View
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from exactmerge.server.replica.mirror import Mirror
-
-
-def put(key, value=b"1"):
-    return Transaction((), (Put(key, value),))
+from tests.store.common.mirror import following, problem_of, put
 
 
 def copy(source, target):
     with closing(sqlite3.connect(source, timeout=60)) as reading, closing(sqlite3.connect(target, timeout=60)) as to:
         reading.backup(to)
-
-
-@asynccontextmanager
-async def following(ledger):
-    mirror = Mirror(ledger, "a", Witness())
-    running = asyncio.create_task(mirror.run())
-    try:
-        assert await mirror.changed.until(lambda: not mirror.problem, 60)
-        yield mirror
-    finally:
-        running.cancel()
-        await asyncio.wait([running])
-
-
-async def problem_of(mirror, words):
-    async with asyncio.timeout(60):
-        while words not in (mirror.problem or ""):
-            await asyncio.sleep(0.02)
-    return mirror.problem
 
 
 @pytest.fixture

@@ -7,8 +7,8 @@ import pytest
 from transformers import Trainer, TrainerCallback, TrainingArguments
 
 from exactmerge import Refused
+from tests.train.common.overlap import hold_uploads, step
 from tests.train.federation import TOKENS
-from tests.train.test_overlap import hold_uploads, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
 DATA = [{"input_ids": TOKENS[0], "labels": TOKENS[0]}] * 4

@@ -8,8 +8,8 @@ import transformers
 
 from exactmerge import Refused
 from tests.train.architectures import SMALL, apart, outputs
+from tests.train.common.experts import fit, load
 from tests.train.federation import Federation
-from tests.train.test_experts import fit, load
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 SIZES = ("hidden_size", "intermediate_size", "num_hidden_layers", "num_attention_heads", "num_key_value_heads")

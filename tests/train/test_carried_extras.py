@@ -10,9 +10,9 @@ from transformers import AutoModelForCausalLM
 
 from exactmerge import Refused
 from exactmerge.formats.proof import PROOF_FILE
+from tests.train.common.experts import site_of
+from tests.train.common.overlap import push_for
 from tests.train.federation import TOKENS, Federation, gap
-from tests.train.test_experts import site_of
-from tests.train.test_overlap import push_for
 
 pytestmark = [pytest.mark.usefixtures("real_default"), pytest.mark.filterwarnings("ignore")]
 

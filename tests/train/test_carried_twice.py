@@ -4,9 +4,9 @@ import pytest
 from peft import LoraConfig, get_peft_model
 
 from exactmerge.verify import proofs
+from tests.train.common.experts import fit, load, site_of
+from tests.train.common.overlap import push_for
 from tests.train.federation import Federation
-from tests.train.test_experts import fit, load, site_of
-from tests.train.test_overlap import push_for
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 TARGETS = ["q_proj", "lm_head"]

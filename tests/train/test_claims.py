@@ -18,8 +18,8 @@ from exactmerge.train import Round, carrier
 from exactmerge.train.command import steps
 from exactmerge.train.data.source import Source, Withdrawn
 from tests.ops.tools import until
+from tests.train.common.command import command
 from tests.train.marked import COUNT, Marked
-from tests.train.test_command import command
 
 __all__ = ["command"]
 pytestmark = pytest.mark.usefixtures("always_short_of_time")

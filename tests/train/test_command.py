@@ -8,35 +8,20 @@ from unittest import mock
 
 import pytest
 import torch
-from torch.optim.optimizer import register_optimizer_step_post_hook
 
 from exactmerge import Refused, Site
-from exactmerge.cli.main import run
 from exactmerge.train import Round, carrier
-from exactmerge.train.command import recoverable_refusals, steps
+from exactmerge.train.command import steps
 from exactmerge.train.model import loading
 from exactmerge.train.private import privacy
 from examples.clinic_notes import CLINICS, training_notes
+from tests.train.common.command import PRIVATE, after_each_push, interrupt, when_blocked
+from tests.train.common.command import command as command
+from tests.train.common.command import optimizer_steps as optimizer_steps
+from tests.train.common.overlap import push_for
 from tests.train.federation import Federation, gap, train
-from tests.train.test_overlap import push_for
 
 pytestmark = pytest.mark.usefixtures("always_short_of_time")
-PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 1]
-
-
-@pytest.fixture
-def command(federation, tmp_path, capsys):
-    """Returns the exit code, each round's line, and what was said."""
-    if not (tmp_path / "notes.txt").exists():
-        (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:40]))
-
-    def train(*options, site="site", folder=None, of=federation, data=tmp_path / "notes.txt"):
-        where = ["--dir", tmp_path / (folder or site), "--url", of.url, "--token", of.token(site)]
-        code = run(list(map(str, ["train", data, "--json", "--rank", 2, *where, *options])))
-        out, err = capsys.readouterr()
-        return code, [json.loads(line) for line in out.splitlines() if line.startswith('{"round"')], err
-
-    return train
 
 
 def test_a_pull_at_another_alpha_in_its_folder_does_not_stop_a_round(federation, command, tmp_path):
@@ -44,20 +29,6 @@ def test_a_pull_at_another_alpha_in_its_folder_does_not_stop_a_round(federation,
     federation.close()
     Site(federation.url, federation.token("site"), tmp_path / "site").pull(rank=2, alpha=1.9)
     assert command("--rounds", 1)[0] == 0
-
-
-@pytest.fixture
-def optimizer_steps():
-    """The rate, the decay and the gradient of each."""
-    seen = []
-
-    def note(optimizer, *_):
-        if type(optimizer) is torch.optim.AdamW:
-            group = optimizer.param_groups[0]
-            seen.append((group["lr"], group["weight_decay"], torch.cat([it.grad.flatten() for it in group["params"]])))
-
-    with register_optimizer_step_post_hook(note):
-        yield seen
 
 
 def test_accumulated_batches_make_the_step_of_one_large_batch(command, optimizer_steps):
@@ -78,35 +49,6 @@ def test_each_round_warms_up_and_decays_as_the_admin_has_set(federation, command
     assert [step[:2] for step in optimizer_steps] == [(5e-4, 0.1), (1e-3, 0.1), (1e-3, 0.1)] * 2
     if private:
         assert json.loads((tmp_path / "site" / "privacy.json").read_text())["goal"]["batch_size"] == 6
-
-
-def after_each_push(monkeypatch, action):
-    push = Round.push
-
-    def followed(round, *arguments):
-        returned = push(round, *arguments)
-        if round.receipt:
-            action()
-        return returned
-
-    monkeypatch.setattr(Round, "push", followed)
-
-
-def when_blocked(monkeypatch, *actions):
-    """Each wait for the admin begins with one of these, once it is plain that the wait would not end by itself."""
-    watch, waiting = recoverable_refusals.watch, list(actions)
-
-    def watched(site, is_over, for_s):
-        if not is_over(site.latest()):
-            waiting.pop(0)()
-        return watch(site, is_over, for_s)
-
-    monkeypatch.setattr(recoverable_refusals, "watch", watched)
-    return waiting
-
-
-def interrupt():
-    raise KeyboardInterrupt
 
 
 def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_path, monkeypatch):

@@ -13,8 +13,8 @@ from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.peft.saved_config import check_saved_config
 from tests.train.architectures import TOKENS, nudge, tiny
+from tests.train.common.saved_folders import save_trained
 from tests.train.federation import Federation
-from tests.train.test_saved_folders import save_trained
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 Classifier = transformers.AutoModelForSequenceClassification

@@ -14,8 +14,8 @@ from exactmerge.client.site.timing import Pushes, TimedPush, upload_bytes
 from exactmerge.train import Learner
 from exactmerge.train.deadline import Uplink
 from tests.ops.tools import until
+from tests.train.common.overlap import step
 from tests.train.federation import TOKENS, Federation, train
-from tests.train.test_overlap import step
 
 
 def test_the_slowest_recent_push_sets_the_estimate_but_an_outage_does_not():

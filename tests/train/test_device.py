@@ -12,6 +12,7 @@ from exactmerge.cli.main import run
 from exactmerge.train.command import steps
 from exactmerge.train.model.loading import language_loader
 from examples.clinic_notes import CLINICS, held_out_notes, training_notes
+from tests.train.common.device import updates
 from tests.train.federation import TOKENS, Federation, train
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -24,16 +25,6 @@ ROUNDING = 2e-2  # of the logits, in bfloat16
 def gap(model, reference):
     found, expected = (each.eval()(input_ids=TOKENS.to(each.device)).logits.cpu() for each in (model, reference))
     return float((found - expected).norm() / expected.norm())
-
-
-def updates(learner):
-    """Each adapted layer's product, in float64."""
-    layers = {name: each for name, each in learner.model.get_base_model().named_modules() if hasattr(each, "lora_A")}
-    return {
-        name: each.scaling["default"]
-        * (each.lora_B["default"].weight.double() @ each.lora_A["default"].weight.double()).detach().cpu()
-        for name, each in layers.items()
-    }
 
 
 def test_the_export_moves_by_the_mean_of_what_a_loop_and_a_trainer_trained(cluster, tiny_model, tmp_path):

@@ -12,52 +12,21 @@ import transformers
 from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
-from exactmerge import Refused, Site
+from exactmerge import Refused
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
 from tests.train.architectures import apart, outputs, tiny
+from tests.train.common.experts import MODELS, USUAL, federate, fit, load, site_of
+from tests.train.common.extras import curl
+from tests.train.common.overlap import step
 from tests.train.federation import Federation, gap, take_version
-from tests.train.test_extras import curl
-from tests.train.test_overlap import step
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
-USUAL = ["q_proj", "k_proj", "v_proj", "o_proj", "gate_proj", "up_proj", "down_proj"]
-PACKED = {"target_modules": ["q_proj"], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]}
-# The class, changes to its config, the model's targets, and what a site gives PEFT after a pull at rank 0.
-MODELS = {
-    "qwen3": ("Qwen3MoeForCausalLM", {"num_experts": 11}, USUAL, {"target_modules": USUAL}),
-    "mixtral": ("MixtralForCausalLM", {}, "all-linear,w1,w2,w3,gate", {"target_modules": "all-linear"}),
-    "gpt-oss": ("GptOssForCausalLM", {"intermediate_size": 32}, "q_proj,experts", PACKED),
-    "llama4": ("Llama4ForCausalLM", {"intermediate_size": 32}, USUAL, PACKED),
-}
-
-
-def federate(cluster, folder, kind="qwen3", targets=None, **options):
-    name, changes, usual, _ = MODELS[kind]
-    tiny(name, **changes).save_pretrained(folder / "base")
-    return Federation(cluster, folder, folder / "base", targets or usual, max_rank=8, **options)
-
-
-def site_of(federation, name):
-    return Site(federation.url, federation.token(name), federation.folder / name)
-
-
-def load(folder, dtype=torch.float32):
-    return transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=dtype)
 
 
 def pulled(work):
     return PeftModel.from_pretrained(load(work / "base"), work / "adapter", is_trainable=True)
-
-
-def fit(model, seed=0, optimizer=None):
-    optimizer = optimizer or torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], 2e-3)
-    for tokens in torch.randint(2, 128, (3, 4, 24), generator=torch.Generator().manual_seed(seed)):
-        model.train()(input_ids=tokens, labels=tokens, use_cache=False).loss.backward()
-        optimizer.step()
-        optimizer.zero_grad()
-    return model.eval()
 
 
 def merged(model):

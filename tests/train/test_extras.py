@@ -2,7 +2,6 @@
 
 import argparse
 import shutil
-import subprocess
 import tarfile
 
 import numpy as np
@@ -23,6 +22,7 @@ from examples.clinic_notes import CLINICS
 from examples.plain_peft import distance_in_ulps
 from tests.client.roles import auditor
 from tests.train.architectures import apart, nudge, outputs, tiny
+from tests.train.common.extras import curl
 from tests.train.federation import Federation
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -49,13 +49,6 @@ def train(work, out, fresh=False):
         model = PeftModel.from_pretrained(base, work / "adapter", is_trainable=True)
     nudge(model, 3e-3).save_pretrained(out)
     return out
-
-
-def curl(federation, site, path, *arguments):
-    url, token = f"{federation.url}/v1/models/{federation.model}/{path}", federation.token(site)
-    subprocess.run(
-        ["curl", "-sS", "--fail-with-body", "-H", f"Authorization: Bearer {token}", url, *arguments], check=True
-    )
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -16,9 +16,9 @@ from exactmerge.train import evaluator, metrics
 from exactmerge.train.command import recoverable_refusals
 from exactmerge.train.evaluator import Evaluator
 from tests.client.roles import auditor
+from tests.train.common.overlap import push_for
+from tests.train.common.scoring import evaluate, filed, held_out
 from tests.train.federation import Federation
-from tests.train.test_overlap import push_for
-from tests.train.test_scoring import evaluate, filed, held_out
 
 __all__ = ["evaluate", "held_out"]
 

@@ -14,8 +14,8 @@ from transformers import AutoModel
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from tests.train.architectures import apart, nudge, outputs, tiny
+from tests.train.common.architectures import assert_same_weights
 from tests.train.federation import Federation
-from tests.train.test_architectures import assert_same_weights
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

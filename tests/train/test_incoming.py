@@ -2,23 +2,13 @@ import functools
 
 import pytest
 import torch
-from transformers import AutoModelForCausalLM, BitsAndBytesConfig
+from transformers import AutoModelForCausalLM
 
 from exactmerge import Refused
 from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.train.model import incoming
-from tests.train.federation import TOKENS, Federation, gap, train
-
-LOADS = {
-    "plain": {},
-    "4bit": {"quantization_config": BitsAndBytesConfig(load_in_4bit=True, bnb_4bit_use_double_quant=True)},
-    "8bit": {"quantization_config": BitsAndBytesConfig(load_in_8bit=True)},
-}
-
-
-@torch.no_grad()
-def logits(learner):
-    return learner.model.eval()(input_ids=TOKENS).logits
+from tests.train.common.incoming import LOADS, logits
+from tests.train.federation import Federation, gap, train
 
 
 @pytest.mark.parametrize(("held", "room"), [("plain", 1 << 30), ("plain", 0), ("4bit", 0), ("8bit", 1 << 30)])

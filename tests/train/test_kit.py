@@ -18,11 +18,11 @@ from exactmerge import Admin
 from exactmerge.cli.main import run
 from exactmerge.train import Learner
 from exactmerge.train.command import locks, recoverable_refusals, steps
-from tests.ops.test_manual import block
+from tests.ops.common.manual import block
+from tests.train.common.command import after_each_push, command
+from tests.train.common.spending import PRIVATE
+from tests.train.common.unattended import cluster, status, unhurried
 from tests.train.federation import Federation
-from tests.train.test_command import after_each_push, command
-from tests.train.test_spending import PRIVATE
-from tests.train.test_unattended import cluster, status, unhurried
 
 __all__ = ["cluster", "command", "unhurried"]
 SECRET = "Wilhelmina"

@@ -8,10 +8,10 @@ from exactmerge import Refused, Site
 from exactmerge.train.command import shifts
 from exactmerge.train.command.options import Options
 from exactmerge.train.evaluator import Evaluator
+from tests.train.common.command import after_each_push, command
+from tests.train.common.scoring import evaluate, held_out
+from tests.train.common.spending import PRIVATE, charged
 from tests.train.federation import Federation
-from tests.train.test_command import after_each_push, command
-from tests.train.test_scoring import evaluate, held_out
-from tests.train.test_spending import PRIVATE, charged
 
 __all__ = ["command", "evaluate", "held_out"]
 

@@ -19,26 +19,11 @@ from exactmerge.train import carrier
 from exactmerge.train.idle import Lap, gains_by_training_on
 from exactmerge.train.schedule import Schedule
 from exactmerge.train.unsent import Claim
+from tests.train.common.incoming import LOADS, logits
+from tests.train.common.overlap import NORM, held, hold_uploads, push_for, step
 from tests.train.federation import TOKENS, Federation, gap, take_version
-from tests.train.test_device import updates
-from tests.train.test_incoming import LOADS, logits
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
-NORM = "model.norm"
-
-
-def step(round, seed=0, count=2):
-    optimizer = torch.optim.AdamW(round.model.parameters(), 1e-3, weight_decay=0)
-    for tokens in torch.randint(2, 60, (count, 2, 16), generator=torch.Generator().manual_seed(seed)):
-        round.model.train()(input_ids=tokens, labels=tokens).loss.backward()
-        optimizer.step()
-        optimizer.zero_grad()
-
-
-def held(learner):
-    """What an upload would carry, as dense float64 tensors by module."""
-    norm = learner.model.get_base_model().get_submodule(NORM).weight
-    return updates(learner) | ({NORM: norm.detach().double()} if norm.requires_grad else {})
 
 
 def less(these, those):
@@ -55,22 +40,6 @@ def assert_carries(learner, plain, work, part):
             u, values, vh = torch.linalg.svd(wanted)
             wanted = u[:, : learner.rank] * values[: learner.rank] @ vh[: learner.rank]
         assert (found - wanted).norm() <= 0.01 * work[name].norm() > 0
-
-
-def push_for(learner, examples=5):
-    step(round := next(learner.rounds()), seed=100 + round.number)
-    assert round.push(examples)
-
-
-def hold_uploads(learner):
-    released, push = threading.Event(), learner.site.push_factors
-
-    def held_back(*arguments, **options):
-        assert released.wait(120)
-        return push(*arguments, **options)
-
-    learner.site.push_factors = held_back
-    return released
 
 
 @pytest.mark.parametrize(("base", "fresh"), [("plain", False), ("plain", True), ("4bit", False), ("8bit", False)])

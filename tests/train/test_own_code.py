@@ -8,9 +8,10 @@ import pytest
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
+from tests.train.architectures import tiny
+from tests.train.common.companions import embedder, write
+from tests.train.common.extras import curl
 from tests.train.federation import Federation
-from tests.train.test_companions import embedder, tiny, write
-from tests.train.test_extras import curl
 
 __all__ = ["embedder"]
 

@@ -10,8 +10,8 @@ from exactmerge import Refused
 from exactmerge.train.command import steps
 from exactmerge.train.private import privacy
 from examples.clinic_notes import CLINICS, training_notes
+from tests.train.common.overlap import push_for, step
 from tests.train.federation import TOKENS, Federation, gap, take_version
-from tests.train.test_overlap import push_for, step
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -12,10 +12,9 @@ from exactmerge.train import Round
 from exactmerge.train.command import steps
 from exactmerge.train.group import Group
 from exactmerge.train.private import privacy
-from exactmerge.train.private.privacy import Goal, Release, charge, open_budget
+from exactmerge.train.private.privacy import Release, charge, open_budget
 from examples.clinic_notes import CLINICS, training_notes
-
-GOAL = Goal(epsilon=2, delta=1e-5, rounds=2, batch_size=8, steps=5)
+from tests.train.common.privacy import GOAL
 
 
 @pytest.mark.long

@@ -10,16 +10,11 @@ from exactmerge.cli.main import run
 from exactmerge.train import Round
 from exactmerge.train.command.steps import tokenize
 from exactmerge.train.data.records import Conversation, read_records
+from tests.train.common.records import CHAT, read
 from tests.train.federation import Federation, take_version, train
 
 NOTES = ["Fièvre à 39 °C", "a line\u2028separator"]
 LINES = [json.dumps({"id": 1, "text": note}, ensure_ascii=False) for note in NOTES]
-CHAT = [{"role": "user", "content": "Dose?"}, {"role": "assistant", "content": "5 mg"}]
-
-
-def read(tmp_path, name, content, field=None, lines=False):
-    (tmp_path / name).write_bytes(content if isinstance(content, bytes) else content.encode())
-    return read_records(tmp_path / name, field, lines=lines)
 
 
 @pytest.mark.parametrize(

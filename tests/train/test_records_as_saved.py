@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge import Refused
 from exactmerge.train.data.records import read_records
-from tests.train.test_records import CHAT, read
+from tests.train.common.records import CHAT, read
 
 NOTES = ["Fièvre.\nRest.", 'Said "no pain".']
 

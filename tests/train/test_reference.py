@@ -7,8 +7,8 @@ import torch
 import transformers
 
 from tests.train.architectures import tiny
+from tests.train.common.overlap import hold_uploads, step
 from tests.train.federation import TOKENS, Federation
-from tests.train.test_overlap import hold_uploads, step
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 
 from exactmerge.train import metrics
+from tests.train.common.command import command
+from tests.train.common.scoring import NOTES, filed, held_out, true_loss
 from tests.train.federation import Federation
-from tests.train.test_command import command
-from tests.train.test_scoring import NOTES, filed, held_out, true_loss
 
 __all__ = ["command", "held_out"]
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]

@@ -13,6 +13,7 @@ from safetensors.torch import save_file
 
 from exactmerge import Refused, Site
 from tests.train.architectures import nudge, tiny
+from tests.train.common.saved_folders import save_trained
 from tests.train.federation import Federation
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -21,11 +22,6 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 def pull(federation, rank=4):
     site = Site(federation.url, federation.token("a"), federation.folder / "a")
     return site, site.pull(rank=rank)
-
-
-def save_trained(base, start, out):
-    nudge(PeftModel.from_pretrained(base, start.adapter, is_trainable=True), 1e-3).save_pretrained(out)
-    return out
 
 
 def test_a_class_that_draws_its_head_at_random_is_refused(cluster, tmp_path):

@@ -16,33 +16,17 @@ from exactmerge.client.http.transport import route
 from exactmerge.train import Round
 from exactmerge.train.command import steps
 from exactmerge.train.private import payments, privacy
-from tests.train.federation import train
-from tests.train.test_command import after_each_push, command, interrupt, when_blocked
-from tests.train.test_privacy import GOAL
+from tests.train.common.command import after_each_push, command, interrupt, when_blocked
+from tests.train.common.privacy import GOAL
+from tests.train.common.spending import PRIVATE, after_first_steps, charged, push_as
 
 __all__ = ["command"]
-PRIVATE = ["--epsilon", 3, "--delta", 1e-5, "--rounds", 3, "--steps", 1]
 
 
 @pytest.fixture(autouse=True)
 def fresh_machine(tmp_path_factory, monkeypatch):
     """A budget without an id goes by its noisy count, which that of an earlier test may share by chance."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
-
-
-def after_first_steps(monkeypatch, module, action):
-    real, waiting = module.train, [action]
-    monkeypatch.setattr(module, "train", lambda *arguments: (real(*arguments), waiting and waiting.pop()())[0])
-
-
-def charged(folder):
-    return len(json.loads((folder / "privacy.json").read_text())["rounds"])
-
-
-def push_as(federation, name, **metrics):
-    learner = federation.learner(name, rank=2)
-    train(learner, round := next(learner.rounds()))
-    assert round.push(5, metrics)
 
 
 @pytest.mark.parametrize(("options", "cause"), [(PRIVATE, "an old copy"), (["--rounds", 3], "trained privately")])

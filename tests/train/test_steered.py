@@ -12,9 +12,9 @@ from exactmerge.train import Learner
 from exactmerge.train.command import steps
 from exactmerge.train.private import privacy
 from exactmerge.train.schedule import Schedule
+from tests.train.common.command import command, optimizer_steps
+from tests.train.common.spending import PRIVATE, after_first_steps
 from tests.train.federation import train
-from tests.train.test_command import command, optimizer_steps
-from tests.train.test_spending import PRIVATE, after_first_steps
 
 __all__ = ["command", "optimizer_steps"]
 pytestmark = pytest.mark.usefixtures("always_short_of_time")

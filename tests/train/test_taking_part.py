@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge.rounds.recipe import Settings
 from exactmerge.train.command.options import follow
-from tests.train.test_command import command
+from tests.train.common.command import command
 
 __all__ = ["command"]
 

@@ -6,8 +6,8 @@ import pytest
 
 from exactmerge.cli.main import run
 from examples.clinic_notes import CLINICS, training_notes
+from tests.train.common.overlap import push_for, step
 from tests.train.federation import Federation
-from tests.train.test_overlap import push_for, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
 

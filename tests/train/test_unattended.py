@@ -16,34 +16,20 @@ import pytest
 import torch
 
 from exactmerge import Refused, Site
-from exactmerge.deploy.local import down, up
 from exactmerge.train import Round
 from exactmerge.train.command import recoverable_refusals, shifts, steps, stopping
 from exactmerge.train.command.hours import Hours
 from exactmerge.train.private import privacy
 from exactmerge.train.schedule import Schedule
 from tests.ops.tools import until
-from tests.train.test_command import after_each_push, command, interrupt, when_blocked
-from tests.train.test_spending import PRIVATE, after_first_steps, charged, push_as
+from tests.train.common.command import after_each_push, command, interrupt, when_blocked
+from tests.train.common.spending import PRIVATE, after_first_steps, charged, push_as
+from tests.train.common.unattended import cluster as cluster
+from tests.train.common.unattended import status
+from tests.train.common.unattended import unhurried as unhurried
 
 __all__ = ["command"]
 pytestmark = pytest.mark.usefixtures("always_short_of_time")
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    """With one node, a stall cannot keep a site's word from the admin."""
-    yield up(folder := tmp_path_factory.mktemp("cluster"), nodes=1)
-    down(folder)
-
-
-@pytest.fixture(autouse=True)
-def unhurried(monkeypatch):
-    monkeypatch.setattr(recoverable_refusals, "FAREWELL_S", 120)
-
-
-def status(federation):
-    return next(site for site in federation.admin.sites(federation.model) if site.name == "site")
 
 
 def change(federation, site=None, **settings):

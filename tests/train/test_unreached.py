@@ -5,8 +5,8 @@ import functools
 import pytest
 import torch
 
+from tests.train.common.experts import federate
 from tests.train.federation import TOKENS
-from tests.train.test_experts import federate
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
 NAMES = ("a", "b", "rare")

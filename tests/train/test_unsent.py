@@ -19,9 +19,9 @@ from exactmerge.train import Learner, Round, carrier
 from exactmerge.train.model import watch
 from exactmerge.train.schedule import Schedule
 from exactmerge.verify import proofs
+from tests.train.common.extras import curl
+from tests.train.common.overlap import held, push_for, step
 from tests.train.federation import gap, take_version
-from tests.train.test_extras import curl
-from tests.train.test_overlap import held, push_for, step
 
 pytestmark = [pytest.mark.usefixtures("always_short_of_time"), pytest.mark.filterwarnings("ignore")]
 MODULE = "model.layers.0.self_attn.q_proj"

@@ -8,8 +8,8 @@ import pytest
 
 from exactmerge import ExactMergeError
 from exactmerge.client.site.privacy_markers import MachineMarker
-from tests.train.test_command import command
-from tests.train.test_spending import PRIVATE
+from tests.train.common.command import command
+from tests.train.common.spending import PRIVATE
 
 __all__ = ["command"]
 

@@ -14,7 +14,7 @@ from exactmerge.verify.judging import judge_folder
 from exactmerge.verify.pulls import leave
 from exactmerge.verify.trainer.verifier import WrongStart
 from tests.train.architectures import outputs, tiny
-from tests.train.test_architectures import CASES
+from tests.train.common.architectures import CASES
 
 
 @pytest.mark.filterwarnings("ignore")

@@ -24,16 +24,10 @@ from exactmerge.verify.judging import declare, judge_folder, read_trained
 from exactmerge.verify.pulls import leave, pull_in
 from exactmerge.verify.trainer import chain, examining, hooks
 from exactmerge.verify.trainer.verifier import WrongStart
+from tests.verify.common.devices import SIZES
 from tests.verify.training import TOKENS, base, fresh, pulled, redrawn, trainable
 
 ON_CUDA = pytest.mark.skipif(not torch.cuda.is_available(), reason="it needs a GPU")
-SIZES = {
-    "hidden_size": 128,
-    "intermediate_size": 192,
-    "num_hidden_layers": 2,
-    "num_attention_heads": 4,
-    "vocab_size": 64,
-}
 
 
 @pytest.fixture(params=["cpu", pytest.param("cuda", marks=ON_CUDA)])

@@ -18,7 +18,7 @@ from exactmerge.formats.proof import PROOF_FILE
 from exactmerge.formats.upload import Cover
 from exactmerge.verify import proofs, switch
 from tests.verify import training
-from tests.verify.test_devices import SIZES
+from tests.verify.common.devices import SIZES
 
 PYTHON = sys.executable
 LAUNCHERS = {

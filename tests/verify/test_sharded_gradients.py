@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 
 from exactmerge.verify.judging import judge_folder
+from tests.verify.common.trials import DEEPSPEED
 from tests.verify.pulled import LLAMA, Pulled
-from tests.verify.test_trials import DEEPSPEED
 
 KINDS = ("whole", "fsdp1", "fsdp1 flat", "fsdp2")
 if importlib.util.find_spec("deepspeed") or (DEEPSPEED / "deepspeed").exists():

@@ -6,14 +6,11 @@ import os
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
 from tests.verify.cases import CASES
-
-ROOT = Path(__file__).parents[2]
-DEEPSPEED = ROOT / "build/deepspeed"  # The Makefile installs it there.
+from tests.verify.common.trials import DEEPSPEED, ROOT
 
 
 @pytest.fixture(scope="module")
