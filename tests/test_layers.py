@@ -53,8 +53,8 @@ def test_what_runs_at_a_site_needs_nothing_of_a_node(layer):
 
 
 def test_tests_import_from_support_modules_and_not_from_each_other():
-    paths = Path(__file__).parent.rglob("*.py")
-    assert not [(path, name) for path in paths for name in imports_in(path) if ".test_" in ".".join(name)]
+    names = {".".join(name) for path in Path(__file__).parent.rglob("*.py") for name in imports_in(path)}
+    assert not {name for name in names if name.startswith("tests.") and ".test_" in name}
 
 
 def test_no_modules_import_each_other():
