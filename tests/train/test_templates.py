@@ -150,7 +150,6 @@ def test_padding_is_left_out_and_nulls_that_mean_something_stay():
     assert text.startswith(json.dumps(tools)) and f"dose {json.dumps(arguments)}<done>" in text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a null looks just like Arrow's padding")
 def test_a_null_that_is_meant_stays_though_no_schema_requires_it():
     assert '"allergy": null' in learnt(calling({"allergy": None}), writing("given | tojson"))
 

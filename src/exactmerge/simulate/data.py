@@ -19,7 +19,7 @@ from exactmerge.train.data.records import (
     Record,
     key_in,
     read_values,
-    record_of,
+    records_of,
     texts_in,
 )
 
@@ -51,7 +51,7 @@ def read(
     trained = (*TEXT_FIELDS, *TURNS_FIELDS, *SYSTEM_FIELDS, *["label"] * classifies)
     if label and (outer := label.partition(".")[0]).lower() not in trained:
         ignore = [*ignore, label, outer]
-    kept = [(record, where, value) for where, value in values if (record := record_of(value, field, ignore, where))]
+    kept = [(record, *value) for record, value in zip(records_of(values, field, ignore), values, strict=True) if record]
     if not (records := [record for record, _, _ in kept]):
         raise Refused("the data has no text to train on")
     if label:

@@ -53,7 +53,7 @@ def register(commands: Commands) -> None:
 
 def add_reading(add: Callable[..., object]) -> None:
     add("--field", help="the JSON field that holds the text (default: text, messages, or prompt and completion)")
-    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields whose text is to be left out")
+    add("--ignore", type=names, default=(), metavar="FIELDS", help="JSON fields to leave out; null: null arguments")
     add("--lines", action="store_true", help="each line is a text; needed for a pipe, or a file not named .txt")
 
 

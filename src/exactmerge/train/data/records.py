@@ -2,13 +2,14 @@
 
 import json
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from exactmerge.errors import Refused, quote
+from exactmerge.train.data import nulls
 from exactmerge.train.data.tables import separator_of
-from exactmerge.train.data.tool_calls import parsed, schema_without_padding, with_calls_read
+from exactmerge.train.data.tool_calls import objects_in, parsed, with_calls_read
 
 Message = dict[str, Any]
 Place = tuple[Any, ...]  # within a JSON value
@@ -106,8 +107,7 @@ def read_records(
 
     `lines` reads the file as if it were named `.txt`. `ended_lines` leaves out whatever follows the last line break.
     """
-    values = read_values(path, field, lines, ended_lines)
-    records = [record_of(value, field, ignore, where) for where, value in values]
+    records = records_of(read_values(path, field, lines, ended_lines), field, ignore)
     if not any(records):
         raise Refused(f"{path.name} has no text to train on")
     return [record for record in records if record]
@@ -257,8 +257,24 @@ def key_in(value: Any, field: str) -> str | None:
     return field if field in value else next((key for key in value if _plain(key) == _plain(field)), None)
 
 
+def records_of(values: Iterable[tuple[str, Any]], field: str | None, ignore: Collection[str]) -> list[Record]:
+    """One for each of a file's values, which follow their places in it."""
+    ignore, records, calls = {_plain(name) for name in ignore}, [], []
+    for where, value in values:
+        records.append(record := _record_of(value, field, ignore, where))
+        if isinstance(record, Conversation) and (objects := list(objects_in(record.messages, record.tools))):
+            even_turns = nulls.even_turns(value.values() if isinstance(value, dict) else [value])
+            calls += [nulls.Call(*each, where, even_turns) for each in objects]
+    nulls.remove_padding(calls, nulls.IGNORE_WORD in ignore)
+    return records
+
+
 def record_of(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
-    ignore = {_plain(name) for name in ignore}
+    """As if it were a file by itself."""
+    return records_of([(where, value)], field, ignore)[0]
+
+
+def _record_of(value: Any, field: str | None, ignore: Collection[str], where: str) -> Record:
     if field and value and isinstance(value, list):
         raise Refused(f"{where}: the record is a list, so it has no field {quote(field)}; give one array, or none")
     if not isinstance(value, dict):
@@ -423,8 +439,8 @@ def _as_record(body: str | list[Message], tools: list[Any] | None, where: str, m
     untrained = tuple(number for number, message in enumerate(body) if _is_untrained(message, where))
     messages = [{key: value for key, value in message.items() if _plain(key) not in MARKS} for message in body]
     try:
-        tools = schema_without_padding(tools) if may_be_padded else tools
-        return Conversation([with_calls_read(message, tools) for message in messages], tools, where, untrained)
+        tools = nulls.schema_without_padding(tools) if may_be_padded else tools
+        return Conversation(list(map(with_calls_read, messages)), tools, where, untrained)
     except RecursionError:
         raise Refused(f"{where}: its tools or their arguments are nested too deeply") from None
 

@@ -1,14 +1,13 @@
-"""Tool calls and the tools' schemas, as a chat template needs them. See journal/tool-calls.md.
+"""Tool calls, as a chat template needs them. See journal/tool-calls.md."""
 
-Arrow and Parquet give each object the keys of all others in its column, with null. JSON within a string is spared that.
-"""
-
+import copy
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
 from exactmerge.errors import Refused
+from exactmerge.train.data.nulls import get
 
 Message = dict[str, Any]
 
@@ -27,25 +26,8 @@ def parsed(value: Any) -> Any:
         return value
 
 
-def schema_without_padding(schema: Any) -> Any:
-    """Null means something only as the default or the constant of a type that allows it."""
-    if isinstance(schema, list):
-        return list(map(schema_without_padding, schema))
-    if not isinstance(schema, dict):
-        return schema
-    meant = ("default", "const") if _allows_null(schema) else ()
-    return {key: schema_without_padding(item) for key, item in schema.items() if item is not None or key in meant}
-
-
-def _allows_null(schema: dict[str, Any]) -> bool:
-    choices = (schema, *_items(schema.get("anyOf")), *_items(schema.get("oneOf")))
-    kinds = [_get(choice, "type") for choice in choices]
-    return schema.get("nullable") is True or any(kind == "null" or "null" in _items(kind) for kind in kinds)
-
-
-def with_calls_read(message: Message, tools: list[Any] | None) -> Message:
-    """Its calls have their arguments as values, and no padding."""
-    functions = [_get(tool, "function") or tool for tool in tools or ()]
+def with_calls_read(message: Message) -> Message:
+    """Its calls have their arguments as values. An object of them is a copy, from which nulls.py removes padding."""
 
     def read(call: Any) -> Any:
         if not isinstance(call, dict):
@@ -53,37 +35,31 @@ def with_calls_read(message: Message, tools: list[Any] | None) -> Message:
         kept = {key: item for key, item in call.items() if item is not None}
         if "function" in kept:
             return kept | {"function": read(kept["function"])}
-        schema = next((_get(each, "parameters") for each in functions if _get(each, "name") == call.get("name")), None)
-        if "parameters" in kept:  # Llama's word for them
-            kept["parameters"] = _without_padding(kept["parameters"], schema)
-        if "arguments" in call:
-            kept["arguments"] = _arguments(call["arguments"], schema)
-        return kept
+        return copy.deepcopy(kept | ({"arguments": _arguments(call["arguments"])} if "arguments" in call else {}))
 
     calls = message.get("tool_calls")
     return message | {"tool_calls": list(map(read, calls))} if isinstance(calls, list) else message
 
 
-def _arguments(given: Any, schema: Any) -> Any:
+def _arguments(given: Any) -> Any:
     if given in (None, ""):
         return {}
-    if not isinstance(given, str):
-        return _without_padding(given, schema)
-    if isinstance(value := parsed(given), dict):
+    if isinstance(value := parsed(given), dict) and isinstance(given, str):
         value = _Parsed(value)
         value.text = given
     return value
 
 
-def _without_padding(value: Any, schema: Any) -> Any:
-    """A null stays only where the tool requires that argument."""
-    if isinstance(value, list):
-        return [_without_padding(item, _get(schema, "items")) for item in value]
-    if not isinstance(value, dict):
-        return value
-    required, inner = _items(_get(schema, "required")), _get(schema, "properties")
-    kept = (key for key in value if value[key] is not None or key in required)
-    return {key: _without_padding(value[key], _get(inner, key)) for key in kept}
+def objects_in(messages: list[Message], tools: list[Any] | None) -> Iterator[tuple[str, dict[str, Any], Any]]:
+    """The tool, the arguments and their schema, of each call whose arguments were not given as JSON text."""
+    functions = [get(tool, "function") or tool for tool in tools or ()]
+    for calls in (message.get("tool_calls") for message in messages):
+        for call in calls if isinstance(calls, list) else ():
+            name = get(function := get(call, "function") or call, "name")
+            schema = next((get(each, "parameters") for each in functions if get(each, "name") == name), None)
+            for word in ("arguments", "parameters"):  # The second is Llama's.
+                if type(arguments := get(function, word)) is dict:
+                    yield str(name), arguments, schema
 
 
 def written(messages: list[Message], render: Callable[[list[Message]], str]) -> str:
@@ -126,17 +102,9 @@ def _as_text(arguments: Any) -> str:
 
 def _with_arguments(message: Message, form: Callable[[Any], Any]) -> Message:
     def changed(call: Any) -> Any:
-        if _get(call, "function"):
+        if get(call, "function"):
             return call | {"function": changed(call["function"])}
-        return call if _get(call, "arguments") is None else call | {"arguments": form(call["arguments"])}
+        return call if get(call, "arguments") is None else call | {"arguments": form(call["arguments"])}
 
     calls = message.get("tool_calls")
     return message | {"tool_calls": list(map(changed, calls))} if isinstance(calls, list) else message
-
-
-def _get(value: Any, key: str) -> Any:
-    return value.get(key) if isinstance(value, dict) else None
-
-
-def _items(value: Any) -> list[Any]:
-    return value if isinstance(value, list) else []
