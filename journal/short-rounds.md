@@ -33,8 +33,8 @@ The first rule made the precedent from the whole uploads, and kept the old one i
 
 ## What it costs
 
-If a model's first round is short, its second is judged as a first round is. There two wrong claims bear each other out, and only caps stop that.
-Judging by the short round would stop them, and every true claim too.
+If a model's first round is short, its second is judged as a first round is, [by its own claims](bugs/two-wrong-claims.md).
+Judging by the short round would stop every true claim.
 
 A real jump in data or rate is still refused, since nothing tells it from a mistake that all sites share. `status` names the refused sites, and `round clear-precedent` is the admin's word that they are right.
 A blocked `train` notices that within 20 s.

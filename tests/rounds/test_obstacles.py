@@ -101,12 +101,47 @@ def test_the_minimum_holds_for_each_matrix_that_the_round_changes(monkeypatch):
 
 @pytest.mark.parametrize(
     ("claims", "dominant"),
-    [([10, 10, 1000], False), ([10, 10, 1001], True), ([1, 1, 1, 600, 601], False), ([5000, 10**12], True)],
+    [([10, 10, 1000], False), ([10, 10, 1001], True), ([1, 1, 600, 600, 601], False), ([5000, 10**12], True)],
 )
 def test_no_site_has_both_over_half_the_weight_and_over_a_hundred_times_the_median(claims, dominant):
     toy = Toy(sites="abcde")
     upload(toy, **dict(zip("abcde", claims[::-1], strict=False)))
     assert found(toy) == [("dominant_site", "a")] * dominant
+
+
+@pytest.mark.parametrize(
+    ("claims", "held"),
+    [
+        ([10**6, 10**6, 100], "ab"),
+        ([10**7, 10**4, 100], "a"),
+        ([10**6, 10**6, 100, 100], "ab"),
+        ([10**9, 10**6, 10**6, 100, 100, 100], "abc"),
+        ([601, 600, 1, 1, 1], "ab"),
+        ([100, 100, 1, 1, 1], ""),
+        ([10**6, 10**6, 10**6, 100], ""),
+    ],
+)
+def test_in_a_first_round_no_claim_is_borne_out_by_a_larger_one(claims, held):
+    toy = Toy(sites="abcdef")
+    upload(toy, **dict(zip("abcdef", claims, strict=False)))
+    assert found(toy) == [("dominant_site", *held)] * bool(held)
+
+
+@pytest.mark.parametrize("way", ["exclude", "discard", "cap"])
+def test_claims_that_dominate_together_hold_up_one_round(way):
+    toy = Toy(sites="abcde")
+    upload(toy, a=100, b=100, c=100, d=10**6, e=10**6)
+    with pytest.raises(Refused, match="'d', 'e' each claim"):
+        toy.closing()
+    if way == "discard":
+        assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0))
+        toy.finish()
+    else:
+        exclude(toy, "d", "e") if way == "exclude" else cap(toy, "d", 10**6)
+        publish(toy)
+    upload(toy, a=100, b=100, c=100)
+    (upload if way == "cap" else refuse)(toy, d=10**6, e=10**6)
+    publish(toy)
 
 
 @pytest.mark.parametrize("way", ["exclude", "cap", "model's cap"])
@@ -145,6 +180,7 @@ def test_a_claim_that_the_last_round_shows_up_is_refused_even_after_a_discard():
 def test_a_dominant_claim_whose_round_is_discarded_holds_up_no_other(earlier):
     toy = Toy(sites="uvwxyz")
     if earlier:
+        cap(toy, "w", 10**6)
         upload(toy, **earlier)
         publish(toy)
     upload(toy, x=10, y=12, z=10**6)

@@ -68,10 +68,13 @@ def test_a_round_that_was_cut_short_sets_no_measure(sites, is_first, told_by, mo
 @pytest.mark.parametrize("small", ["cde", "cdefgh"])
 def test_nor_does_one_in_which_only_the_large_sites_were(small):
     toy = Toy(sites="ab" + small)
+    assert toy.commit(admin.set_policy(toy.view(), "m", {"max_examples": 3000}, 0))  # to vouch for the first round
     for claim, cut_short in ((3000, False), (4, True), (3000, False)):
         send(toy, small, 4)
         send(toy, "ab", claim, cut_short=cut_short)
         publish(toy)
+        if uncapping := admin.set_policy(toy.view(), "m", {"max_examples": None}, 0):
+            assert toy.commit(uncapping)
 
 
 def test_a_wrong_rate_or_claim_after_a_short_round_is_refused_as_before_it():
@@ -149,7 +152,6 @@ def test_one_short_upload_of_three_in_the_first_round_blocks_nobody():
     send(toy, "cab", 3000, 200.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a short round and two wrong claims leave equal numbers")
 def test_two_wrong_claims_do_not_bear_each_other_out_after_a_short_first_round():
     toy = Toy(sites="abcde")
     send(toy, "abcde", 4, cut_short=True)

@@ -85,9 +85,31 @@ def _is_dominant(model: Model, site: str, ordered: Sequence[int], total: int) ->
     return bool(others) and not cap_of(model, site) and ordered[-1] > _most_beside(ordered, others, total - ordered[-1])
 
 
+def _dominant_together(model: Model, uploads: Sequence[Receipt], ordered: Sequence[int], total: int) -> list[str]:
+    """The uncapped sites of the largest claims, if the least of those would dominate once the others were excluded.
+
+    They are at most half of all, or two of three. A precedent refuses each such claim as it comes.
+    """
+    if model.round.precedent:
+        return []
+    is_two_of_three = len(uploads) == 3 and not any(model.entries[each.site].measures.cut_short for each in uploads)
+    fewest, least = 1 if is_two_of_three else (len(ordered) + 1) // 2, 0  # the fewest sites that are left to judge by
+    for rest in reversed(range(fewest, len(ordered))):
+        if ordered[rest] <= TIMES_MEDIAN * ordered[fewest // 2]:
+            break  # No smaller claim can dominate either.
+        total -= ordered[rest]
+        if ordered[rest] > _most_beside(ordered, rest, total):
+            least = ordered[rest]
+    large = [each.site for each in uploads if each.examples >= least and not cap_of(model, each.site)] if least else []
+    return sorted(large) if len(large) > 1 else []
+
+
 def precedent_after_discard(model: Model) -> Precedent | None:
     """If a claim held the round up, the others' are what it is judged by from now on, as after its exclusion."""
     last, others = model.round.precedent, sorted(model.accepted, key=lambda receipt: receipt.examples)
+    claims = [receipt.examples for receipt in others]
+    together = set(_dominant_together(model, others, claims, sum(claims)))
+    others = [receipt for receipt in others if receipt.site not in together]
     claims = [receipt.examples for receipt in others]
     while others and _is_dominant(model, others[-1].site, claims, sum(claims)):
         others.pop()
@@ -167,7 +189,14 @@ def _overweight(model: Model) -> Iterator[Obstacle]:
             "exclude them, or raise the cap until the round is published",
             tuple(over),
         )
-    if (top := tally.top) and _is_dominant(model, top.site, tally.claims, tally.total):
+    if sites := _dominant_together(model, model.counted, tally.claims, tally.total):
+        yield Obstacle(
+            "dominant_site",
+            f"{listed(sites)} each claim more examples than all the smaller sites together, and over {TIMES_MEDIAN} "
+            "times their median, and no earlier round bears that out; exclude them, or set caps that cover them",
+            tuple(sites),
+        )
+    elif (top := tally.top) and _is_dominant(model, top.site, tally.claims, tally.total):
         yield Obstacle(
             "dominant_site",
             f"{quote(top.site)} claims {top.examples:,} examples, which is over half of the round's weight and over "
