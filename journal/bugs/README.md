@@ -66,6 +66,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A change that had been made could be called refused after a node's `behind`](behind-taken-for-no-effect.md)
 - [A round that waited over a disputed weight named another cause](disputed-weight-is-not-named.md)
 - [A dominant claim held up every round that was discarded](dominant-claim-holds-up-every-round.md)
+- [Two wrong claims bore each other out in a round with no precedent](two-wrong-claims.md)
 - [`status` gave no cause for a merge that kept failing](failing-merge-is-not-named.md)
 - [A close on a false condition passed once its round was published](false-close-passes-after-publish.md)
 - [A restarted node with a fast clock closed the round at once](fast-clock-closes-round.md)
@@ -460,6 +461,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [An optimizer's momentum hid that one site alone had trained an expert](momentum-counts-as-cover.md)
 - [Momentum was cover under DeepSpeed, and under a script's own optimizer](momentum-under-other-optimizers.md)
 - [A proof took noise for momentum, and showed which matrices the records had reached](noise-taken-for-momentum.md)
+- [Faint noise passed for none, and the proof named the matrices that no record had reached](faint-noise-named-matrices.md)
 - [L-BFGS moved a matrix that had no `grad`, and that counted as training](lbfgs-moves-a-matrix-without-grad.md)
 - [A budget for new records erased the cluster's count of the first](new-budget-erases-the-charge.md)
 - [Noise between steps left a pattern of decay](noise-between-steps.md)

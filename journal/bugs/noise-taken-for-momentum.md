@@ -18,4 +18,4 @@ Naming a matrix by its move alone would leak nothing at any limit. It was not bu
 **Cost:** Momentum counts as training again under a Muon that has hooks or is a subclass, since it steps in bfloat16. So it does at a low rate: in 200 steps of AdamW, rounding leaves 0.0003 to 0.0018 at a rate of 2e-4, and 0.0024 to 0.02 at 2e-5, the more after a slower warm-up.
 Taking the first few steps as one was tried, and only brought 0.021 to 0.018. A miss there is as in 0.9.0, and a leak would be new.
 
-**What stays open:** Noise that is under a 500th of the momentum still passes for none. A push with `epsilon` never sends the note.
+**What stayed open:** Noise that is under a 500th of the momentum still passed for none, until [a later fix](faint-noise-named-matrices.md). A push with `epsilon` never sends the note.

@@ -175,6 +175,8 @@ def warm_up(model, optimizer, count, has_closure=False):
 @pytest.mark.parametrize("kind", [Own, with_a_hook])
 def test_momentum_is_no_training_under_an_optimizer_that_is_unknown(kind, has_closure):
     model = (pull := Pulled(LLAMA)).load()
+    for each in (each for each in model.parameters() if each.requires_grad):
+        each.register_hook(torch.sign)  # as large as the earlier round's, or they would not show beside its momentum
     warm_up(model, kept(kind, model), 12, has_closure)
     assert unreached(pull, model) == ["model.layers.0.mlp.up_proj"]
 
@@ -195,10 +197,7 @@ def test_a_proof_does_not_show_what_the_records_reach_if_a_step_adds_noise(noise
     assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
 
 
-TOO_FAINT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such noise cannot be told from rounding")
-
-
-@pytest.mark.parametrize(("count", "noise"), [(3, 0.01), (12, 0.01), pytest.param(12, 1e-4, marks=TOO_FAINT)])
+@pytest.mark.parametrize(("count", "noise"), [(3, 0.01), (12, 0.01), (12, 1e-4)])
 def test_nor_if_the_momentum_of_earlier_rounds_is_far_larger_than_the_noise(count, noise):
     def add_noise(optimizer, *_):
         for each in optimizer.param_groups[0]["params"]:
@@ -208,6 +207,33 @@ def test_nor_if_the_momentum_of_earlier_rounds_is_far_larger_than_the_noise(coun
     optimizer.register_step_pre_hook(add_noise)
     warm_up(model, optimizer, count)
     assert Verifier.of(model.get_base_model()).verdict().state == "verified" and unreached(pull, model) == []
+
+
+@pytest.mark.parametrize("has_closure", [False, True])
+def test_faint_noise_from_anywhere_leaves_a_note_that_does_not_depend_on_the_gradients(has_closure):
+    class Private(torch.optim.SGD):
+        def step(self, closure=None):
+            closure and closure()
+            for each in self.param_groups[0]["params"]:
+                gradient = each.grad.clamp(-1e-6, 1e-6) + torch.randn(each.shape, generator=generator) * 1e-4
+                momentum = self.state[each].setdefault("momentum", torch.randn(each.shape, generator=generator))
+                each.data.sub_(momentum.mul_(0.9).add_(gradient), alpha=self.param_groups[0]["lr"])
+
+    pull, notes = Pulled(LLAMA), []
+    for left_out in ("0.mlp.up_proj", "1.mlp."):
+        generator = torch.Generator().manual_seed(0)
+        optimizer = kept(Private, model := pull.load())
+        for step in range(12):
+            optimizer.param_groups[0]["lr"] = 1e-4 * step
+            step_without(model, optimizer, left_out, has_closure)
+        notes.append(unreached(pull, model))
+    assert notes[0] == notes[1]
+
+
+def test_a_steady_gradient_under_a_new_optimizer_is_not_taken_for_momentum():
+    model = (pull := Pulled(LLAMA)).load()
+    warm_up(model, with_a_hook([each for each in model.parameters() if each.requires_grad]), 12)
+    assert unreached(pull, model) == []
 
 
 def test_noise_on_two_values_is_not_taken_for_momentum():

@@ -1,6 +1,7 @@
 """Notes which matrices have had no gradient, so that momentum alone does not count as training them.
 
-See journal/bugs/momentum-under-other-optimizers.md.
+Under an optimizer that may add noise, the gradients are what the noise hides. There only the moves are looked at, so
+the note can tell no more than the noised steps do. See journal/bugs/faint-noise-named-matrices.md.
 """
 
 from collections.abc import Callable, Iterator
@@ -40,16 +41,20 @@ class Gradients:
         if unreached is not None:
             self._unreached &= np.unpackbits(np.frombuffer(unreached.ljust(count, b"\0"), np.uint8))[:count] > 0
         self._waiting = [stack for stack in stacks.values() if self._unreached[stack.start : stack.stop].any()]
+        self._at_first = self._unreached.copy(), self._waiting
         self._reached: dict[range, Tensor] = {}  # a flag for each matrix, on its device
         self._has_been_read = False
-        self._moves: dict[range, list[_Move]] = {}  # since the first step that may have added noise
+        self._moves: dict[range, list[_Move]] | None = None  # since the first step that may have added noise
+        self._drawn: list[Tensor] = []  # the states of the generators before such a step
         self._engine = ""  # the name of DeepSpeed's, each of whose processes has a part of the gradients
 
     def note(self, stepper: Any) -> None:
         """Only the first step waits for the device, to leave out all that it has reached. Under DeepSpeed each does."""
+        if self._goes_by_moves(stepper):
+            return
         if not _shows_its_gradients(stepper):
-            if self._is_of_a_learner and self._waiting and not _may_add_noise(stepper):  # It takes such moves back.
-                self._unreached[:], self._waiting, self._moves = False, [], {}
+            if self._is_of_a_learner and self._waiting:  # It takes such moves back.
+                self._name_none()
             self._flag(lambda weight: weight.gradient())
             if self._reached and not self._has_been_read:
                 self._read()
@@ -69,16 +74,32 @@ class Gradients:
                     flags = _by_matrix(gradient, weight, side, len(stack)).any(dim=1)
                     self._reached[stack] = flags | self._reached.get(stack, flags).to(flags)
 
-    def before_step(self, stepper: Any) -> None:
-        if self._waiting and (self._moves or _may_add_noise(stepper)):
-            for stack in self._waiting:
-                values = self._values(stack)
-                moves = self._moves[stack] = self._moves.get(stack) or list(map(_Move, values))
-                for move, now in zip(moves, values, strict=True):
-                    move.follow(now)
+    def _goes_by_moves(self, stepper: Any) -> bool:
+        """From the first step that may add noise. What earlier gradients showed is forgotten, as that may cover it."""
+        if self._moves is None and _may_add_noise(stepper):
+            (self._unreached, self._waiting), self._reached, self._engine = self._at_first, {}, ""
+            if _has_momentum(stepper):
+                self._moves = {stack: list(map(_Move, self._values(stack))) for stack in self._waiting}
+            else:
+                self._name_none()
+        return self._moves is not None
+
+    def _name_none(self) -> None:
+        self._unreached[:], self._waiting, self._moves = False, [], {}
+
+    def before_step(self, stepper: Any, has_closure: bool) -> None:
+        self._drawn = []
+        if self._goes_by_moves(stepper) and self._moves:
+            self._drawn = [] if has_closure else _generators()  # A closure's dropout draws too.
+            for stack, moves in self._moves.items():
+                if not all(move.has_begun for move in moves):
+                    for move, now in zip(moves, self._values(stack), strict=True):
+                        move.follow(now)
 
     def after_step(self) -> None:
         """A script may end the process group before it saves."""
+        if self._drawn and not all(map(torch.equal, self._drawn, _generators())):
+            self._name_none()  # That is noise, however faint.
         if self._engine and self._waiting:
             self._read()
 
@@ -86,7 +107,7 @@ class Gradients:
         """Empty if all have been reached. This waits for the device."""
         self._read()
         unreached = self._unreached.copy()
-        for stack, moves in self._moves.items():
+        for stack, moves in (self._moves or {}).items():
             sides = [(move, now) for move, now in zip(moves, self._values(stack), strict=True) if now.numel()]
             straight = np.array([move.is_straight(now) for move, now in sides])
             still = np.array([move.is_still(now) for move, now in sides])
@@ -101,7 +122,6 @@ class Gradients:
         self._reached.clear()
         self._unreached[peers.reached_by_all(self._engine)] = False
         self._waiting = [stack for stack in self._waiting if self._unreached[stack.start : stack.stop].any()]
-        self._moves = {stack: self._moves[stack] for stack in self._waiting if stack in self._moves}
 
     def _sides(self, stack: range) -> Iterator[tuple[int, Weight]]:
         adapted = self._held.adapted.get(stack.start)
@@ -112,20 +132,22 @@ class Gradients:
 
 
 class _Move:
-    """Of matrices without a gradient, a row each. Momentum and decay keep to the plane of the start and the first step.
+    """Of some matrices, a row each. Momentum and decay keep to the plane of the start and the first step.
 
-    Noise leaves it. A matrix that noise has moved must not be named, or the proof would show what the noise hides.
+    Gradients and noise leave it. The copies are the host's, since a device may have no room for them.
     """
 
     def __init__(self, start: Tensor) -> None:
-        self._start, self._first = start.clone(), torch.zeros_like(start)
+        self._start, self._first = start.to("cpu", copy=True), torch.zeros_like(start, device="cpu")
+        self.has_begun = not start.numel()  # in every row
 
     def follow(self, now: Tensor) -> None:
         """A schedule may begin with steps that move nothing."""
         self._first = torch.where(self._first.any(dim=1, keepdim=True), self._first, now.to(self._start) - self._start)
+        self.has_begun = self.has_begun or bool(self._first.any(dim=1).all())
 
     def is_still(self, now: Tensor) -> Array:
-        return (now.to(self._start) == self._start).all(dim=1).cpu().numpy()
+        return (now.to(self._start) == self._start).all(dim=1).numpy()
 
     def is_straight(self, now: Tensor) -> Array:
         """One step alone shows nothing."""
@@ -155,6 +177,16 @@ def _by_expert(factor: Tensor, side: int, experts: int) -> Tensor:
     """Of B, which is side 0, or of A."""
     other = factor.new_empty(experts, experts)
     return cast(Tensor, (by_expert(other, factor, experts) if side else by_expert(factor, other, experts))[side])
+
+
+def _generators() -> list[Tensor]:
+    return [torch.get_rng_state(), *([torch.cuda.get_rng_state()] if torch.cuda.is_initialized() else [])]  # type: ignore[no-untyped-call]
+
+
+def _has_momentum(stepper: Any) -> bool:
+    """Whether it, or an optimizer within it, comes with a state. Otherwise a straight move is a steady gradient's."""
+    parts = (stepper, *getattr(stepper, "__dict__", {}).values())
+    return any(isinstance(part, torch.optim.Optimizer) and any(getattr(part, "state", {}).values()) for part in parts)
 
 
 def _shows_its_gradients(stepper: Any) -> bool:

@@ -170,7 +170,7 @@ class Verifier:
                 self._meet(stepper, self.run)
                 if not has_closure:
                     self._note_pass(stepper, self.run)
-                self.run.gradients.before_step(stepper)
+                self.run.gradients.before_step(stepper, has_closure)
 
     def after_step(self, stepper: Any) -> None:
         with self._harmless():
