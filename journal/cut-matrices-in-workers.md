@@ -75,3 +75,32 @@ The worker's CPU time would be a wider test, but workers also read from disks, a
 | **A new interpreter** | It takes about a second to start, and shares no memory with the node |
 
 A new interpreter runs whatever is installed by then, so it refuses to work for a node of another release. Each place is filled at most once in 30 s, in case that no replacement can run.
+
+## A worker gets the records
+
+A trace of [the whole pilot](whole-pilot.md) and of the small one showed what was left. The node decoded and stacked each record on threads, where it mostly waited for the interpreter's lock, and then copied the stacks to a worker.
+The stacks are float64 with room for 256 or 512 components, so that copy was 3 to 6 times the records' size, and the worker idled while it lasted.
+
+The first table dismissed sending the records, since "every fold would have to sum again". That was a wrong guess. A sum can keep its records, and stack them when it is first used (`Accumulator.put_off`).
+The worker's copy then stacks them on the clock, and the node's own does so in the fold. The results have the same bytes. Once a matrix has too many sites to stay stacked, the next upload stacks all that were put off.
+
+| `benchmarks.goals pilot`, round 3, one run each on an idle VM | Stacks | Records |
+|---|---|---|
+| The node's threads add the uploads for | 3.3 s, with 0.7 CPU s | 0.9 s, with 0.1 CPU s |
+| Its calls to workers last longer than their work by | 1.1 s | 0.4 s |
+| Of six workers, as a rule so many work | 4 to 5 | 5 to 6 |
+| Close to publish | 1.5 s | **1.3 s** |
+
+That includes three smaller changes. Parcels gather all arrays of 32 KiB or more in one call, where a baseline's batches of 229 kB were copied four times under the lock.
+A late stack has just the room that it needs, and a Gram matrix is put together in one pass. The last two took a layer of 24 sites from 2.2 to 1.7 CPU s, and one of 8 from 0.97 to 0.82, on a machine whose load changed in between.
+
+**With 24 sites the cores still idled for a fifth of the merge, and the cause was memory.** Their 384 components are more than a job's first reservation holds as stacks, so every job began again and asked for room for dense sums, which it never made.
+Only 8 of the 43 jobs then fitted at once, the uploads were read twice, and the waiting jobs kept the loop busy with asking. No worker had anything to do for the first 1.8 s after the close.
+
+| Option | Outcome |
+|---|---|
+| A third size of reservation, for 512 stacked components | On paper it needs 19 GB where the node has 14, and each job still begins twice |
+| That size from the start | Eight sites would wait for memory too |
+| **A job that holds only records keeps its first reservation** | It may then use only workers. A shard that they cannot defer is summed again, with room for dense sums |
+
+A job with a tile whose head is another node's takes the old way, since its wait for that head would hold up its second pass.

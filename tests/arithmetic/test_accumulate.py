@@ -1,17 +1,20 @@
+import pickle
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
 
 from exactmerge import limits
 from exactmerge.arithmetic.head import first_head, starting_factors
-from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.accumulate import Accumulator, most_put_off
 from exactmerge.arithmetic.types import Factors
 from exactmerge.errors import ExactMergeError
 from tests.arithmetic import twin
 from tests.arithmetic.common.accumulate import any_site
+from tests.arithmetic.common.counts import counted
 from tests.arithmetic.twin import merge, random_head, size, trained
 
 
@@ -27,6 +30,47 @@ def test_any_mix_of_sites_gives_the_float64_mean(instruction_set, seed):
     result = merge(sites, head, total_weight, seed)
     assert size(result.update - exact) <= 1e-10 * size(exact)
     assert result.norm == pytest.approx(size(exact), rel=1e-6)
+
+
+@pytest.mark.parametrize("tiles", [[range(1600)], [range(640), range(640, 1600)]], ids=["whole", "cut"])
+@pytest.mark.parametrize(("early", "late"), [(3, 0), (25, 0), (3, 4), (25, 4)])
+def test_sites_that_were_put_off_give_the_same_bytes_also_in_a_copy(tiles, early, late):
+    rng = np.random.default_rng(early)
+    head = random_head(rng, (1600, 1600), 16)
+    sites = [counted(rng, head, 16, 5) if at % 9 == 2 else (trained(rng, head, 16), 3) for at in range(early + late)]
+    assert most_put_off(1600, 1600) == 25 * 16
+    at_once, put_off = Accumulator(head, 1, tiles), Accumulator(head, 1, tiles)
+    at_once.add_all(sites)
+    for site in sites[:early]:
+        put_off.put_off(partial(tuple, site), 16)
+    if late:
+        put_off.add_all(sites[early:])
+
+    def results(total):
+        following = total.next_head(1e-4)
+        return following.b.tobytes(), following.a.tobytes(), [total.mean(rows).update.tobytes() for rows in tiles]
+
+    for total in (at_once, put_off):
+        total.close(100)
+    totals = [put_off] if late else [pickle.loads(pickle.dumps(put_off)), put_off]
+    assert list(map(results, totals)) == [results(at_once)] * len(totals)
+
+
+def test_no_tile_gets_a_mean_once_a_site_that_was_put_off_has_failed():
+    rng = np.random.default_rng(0)
+    head, tiles = random_head(rng, (256, 256), 8), [range(128), range(128, 256)]
+
+    def no_memory():
+        raise MemoryError
+
+    total = Accumulator(head, 1, tiles)
+    total.put_off(no_memory, 8)
+    total.put_off(lambda: (trained(rng, head, 8), 1), 8)
+    total.close(2)
+    with pytest.raises(MemoryError):
+        total.mean(tiles[0])
+    with pytest.raises(AttributeError):
+        total.mean(tiles[1])
 
 
 @pytest.mark.parametrize("step", [1e-1, 1e-3, 1e-6])

@@ -3,18 +3,22 @@
 import asyncio
 import math
 import time
+from functools import partial
 from itertools import product
 
 import pytest
 
 from exactmerge import Admin
+from exactmerge.arithmetic.sums import accumulate
+from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.client.http.transport import PATIENCE_S
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.overload.admission import Admission
 from exactmerge.server.gateway.routes import downloads
-from exactmerge.server.merger import deferring, fold_job
+from exactmerge.server.merger import deferring, fold_job, job
 from exactmerge.server.merger.folder import Folder
+from exactmerge.server.merger.job import Job
 from tests.drivers.folded import DEFERRABLE, STEPS, USUAL, VIOLENT
 from tests.drivers.programs import wait_until
 from tests.faults import patches
@@ -274,6 +278,52 @@ def test_a_worker_makes_a_head_and_its_tiles_together_and_leaves_those_that_need
     errors, parts = simulate(with_workers, on_one_node)
     assert errors == []
     assert parts >= {(True, True, True, True, True), (True, True, False, False, False)}
+
+
+def with_a_late_site(cluster):
+    """Returns the rows of each record that the node has stacked itself, after two uploads and after the third."""
+    cluster.add_nodes(1, copies=1)
+    model, stacked, stack, seen = federation(cluster, nodes=0), [], Accumulator._stack, []
+
+    def noted(total, batch, sites):
+        stacked.extend(len(total.rows) for _ in sites)
+        stack(total, batch, sites)
+
+    Accumulator._stack = noted
+    for sites, count in (("ab", 2), ("c", 3)):
+        model.push(sites)
+        summed = partial(cluster.nodes[0].node._tools.summed, model.name, 1)
+        assert wait_until(lambda: set(summed().values()) == {count}, DEADLINE_S)  # noqa: B023
+        seen.append(sorted(stacked))
+    model.close()
+    model.expect()
+    model.start()
+    model.check_export()
+    return seen, cluster.world.errors
+
+
+def test_a_node_leaves_the_stacking_to_its_workers_until_a_matrix_has_too_many_sites_for_that():
+    (seen, errors), _ = simulate(with_workers, with_a_late_site)
+    assert errors == []
+    assert seen == [[96] * 4, [96] * 6 + [128] * 3]  # These hold 10 and 16 components, and the cut one all 24.
+
+
+def with_room_for_records_alone(cluster, size):
+    """Returns whether each job reserved room for dense sums, and how many shards were deferred."""
+    cluster.add_nodes(1, copies=1)
+    model, rooms, room = federation(cluster, nodes=0), [], Job._room
+    job.few_components, job.most_put_off, accumulate._most_stacked = (lambda *_: 8), (lambda *_: 24), lambda *_: 24
+    MemoryPlan.spare = 0
+    Job._room = lambda self, is_dense: rooms.append(is_dense) or room(self, is_dense)
+    model.round(size)
+    model.start()
+    model.check_export()
+    return rooms, deferred(model), cluster.world.errors
+
+
+def test_records_for_workers_need_no_room_for_dense_sums_unless_a_shard_cannot_be_deferred():
+    assert simulate(with_workers, with_room_for_records_alone, USUAL)[0] == ([False], DEFERRABLE, [])
+    assert simulate(with_workers, with_room_for_records_alone, VIOLENT)[0] == ([False, True], 0, [])
 
 
 def with_dense_sums(cluster, size):

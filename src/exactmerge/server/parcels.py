@@ -4,16 +4,15 @@ import io
 import pickle
 import socket
 import struct
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Iterable
 from typing import Any
 
 import numpy as np
 
 from exactmerge.arithmetic.panels import aligned
-from exactmerge.arithmetic.types import BFLOAT16, Array
+from exactmerge.arithmetic.types import BFLOAT16
 
-LARGE_BYTES = 1 << 18  # A smaller array is copied sooner than a thread gets the interpreter's lock back.
+LARGE_BYTES = 1 << 15  # A smaller array is copied sooner than it gets a buffer of its own.
 FIRST_BYTES = 8 << 10  # Every parcel has at least these, so a small one takes one call to receive.
 MOST_BUFFERS = 1024  # that one call of the system takes
 _SIZE = struct.Struct("=Q")
@@ -29,13 +28,23 @@ class _Pickler(pickle.Pickler):
         return NotImplemented
 
 
-def _patiently(move: Callable[[], int], on_silence: Callable[[], object]) -> int:
+def _move_all(
+    move: Callable[[list[memoryview]], int], buffers: Iterable[memoryview], on_silence: Callable[[], object]
+) -> None:
     """Each time that the link's own timeout passes, `on_silence` may end the wait by raising."""
-    while True:
+    left = list(filter(len, buffers))
+    while left:
         try:
-            return move()
+            count = move(left[:MOST_BUFFERS])
         except BlockingIOError:
             on_silence()
+            continue
+        if not count:
+            raise ConnectionError("the other process has ended")
+        while left and count >= len(left[0]):
+            count -= len(left.pop(0))
+        if count:
+            left[0] = left[0][count:]
 
 
 def send(link: socket.socket, value: object, on_silence: Callable[[], object] = object) -> None:
@@ -48,25 +57,16 @@ def send(link: socket.socket, value: object, on_silence: Callable[[], object] = 
 
     _Pickler(rest := io.BytesIO(), protocol=5, buffer_callback=is_small).dump(value)
     lead = pickle.dumps((rest.getvalue(), [len(part) for part in large]))
-    unsent = [memoryview((_SIZE.pack(len(lead)) + lead).ljust(FIRST_BYTES)), *large]
-    while unsent:
-        count = _patiently(partial(link.sendmsg, unsent[:MOST_BUFFERS]), on_silence)
-        while unsent and count >= len(unsent[0]):
-            count -= len(unsent.pop(0))
-        if count:
-            unsent[0] = unsent[0][count:]
+    _move_all(link.sendmsg, [memoryview((_SIZE.pack(len(lead)) + lead).ljust(FIRST_BYTES)), *large], on_silence)
 
 
 def receive(link: socket.socket, on_silence: Callable[[], object] = object) -> Any:
-    def take(size: int) -> Array:
-        unfilled = (taken := aligned((size,), np.uint8)).data
-        while unfilled:
-            if not (count := _patiently(partial(link.recv_into, unfilled, 0, socket.MSG_WAITALL), on_silence)):
-                raise ConnectionError("the other process has ended")
-            unfilled = unfilled[count:]
+    def take(*sizes: int) -> list[memoryview]:
+        taken = [aligned((size,), np.uint8).data for size in sizes]
+        _move_all(lambda some: link.recvmsg_into(some, 0, socket.MSG_WAITALL)[0], taken, on_silence)
         return taken
 
-    first = take(FIRST_BYTES).data
-    more = take(max(0, _SIZE.size + _SIZE.unpack_from(first)[0] - FIRST_BYTES)).data
+    (first,) = take(FIRST_BYTES)
+    (more,) = take(max(0, _SIZE.size + _SIZE.unpack_from(first)[0] - FIRST_BYTES))
     rest, sizes = pickle.loads(b"".join((first[_SIZE.size :], more)))
-    return pickle.loads(rest, buffers=list(map(take, sizes)))
+    return pickle.loads(rest, buffers=take(*sizes))

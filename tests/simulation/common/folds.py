@@ -1,11 +1,13 @@
 """What test_folds.py shares with other tests."""
 
 import asyncio
+import io
 import pickle
 
+from exactmerge.server import parcels
 from exactmerge.server.merger import deferring
-from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.fold_job import FoldJob
+from exactmerge.server.merger.tools import Tools
 from tests.drivers.folded import DEFERRABLE, Folded
 from tests.drivers.programs import wait_until
 from tests.faults import patches
@@ -83,10 +85,11 @@ def with_workers(cluster, scene, *args):
     rng, parts, make_part = cluster.world.random_for("workers"), set(), deferring.make_part
 
     def on_copies(shards, totals, head):
-        made = make_part(shards, pickle.loads(pickle.dumps(totals)) if rng.random() < 2 / 3 else totals, head)
+        parcels._Pickler(parcel := io.BytesIO(), protocol=5).dump(totals)
+        made = make_part(shards, pickle.loads(parcel.getvalue()) if rng.random() < 2 / 3 else totals, head)
         parts.add((head is None, *map(bool, made)))
         return made
 
     deferring.make_part = on_copies
-    Finisher._suits_a_worker = lambda _, shards, totals: bool(totals) and all(total.is_stacked for total in totals)
+    Tools.has_workers_for = lambda *_: True
     return scene(cluster, *args), parts

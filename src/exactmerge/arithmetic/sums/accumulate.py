@@ -5,7 +5,8 @@ A tile is a range of rows. Each site is stacked once, whatever the tiles.
 
 import math
 import operator
-from collections.abc import Iterable, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import groupby
@@ -41,6 +42,12 @@ def _most_stacked(rows: int, columns: int) -> int:
     """A large matrix keeps more than `few`, in memory that its dense sums would take, since that is quicker."""
     most = few(rows, columns)
     return 2 * most if most >= 3 * FLOAT_COMPONENTS // 4 and _stacks_integers(rows, columns) else most
+
+
+def most_put_off(rows: int, columns: int) -> int:
+    """So many components stay stacked whatever their form, so `Accumulator.put_off` may take them."""
+    most = _most_stacked(rows, columns)
+    return min(most, _capacity(IntegerBatch, rows, columns)) if _stacks_integers(rows, columns) else most
 
 
 def _capacity(kind: type[Batch], rows: int, columns: int) -> int:
@@ -93,6 +100,8 @@ class Accumulator:
         self._pulls = Pulls()
         self._batches: dict[type[Batch], Batch] = {}
         self._components, self._most_stacked = 0, _most_stacked(*self._shape)
+        self._put_off, self._put_off_components = deque[Callable[[], Site]](), 0
+        self._total_weight, self._closing = 0, Once[None]()  # from the close until the sites are all stacked
         self._closed: Closed | None = None  # until the head is made
         self._next_head, self._basis = Once[Head](), Once[Array]()
         self._scales = 0.0, 0.0  # the shared step and the lag for which the head was made
@@ -103,9 +112,31 @@ class Accumulator:
 
     def add_all(self, sites: Iterable[Site], spread: Spread = map) -> None:
         """Like `add` for each in turn, in far fewer native calls."""
+        self._catch_up()
+        self._add(sites, spread)
+
+    def put_off(self, decode: Callable[[], Site], rank: int) -> None:
+        """Like `add`, but the site is decoded and stacked only when the sum is used, perhaps in another process.
+
+        All sites together must have no more than `most_put_off` components.
+        """
+        self._put_off.append(decode)
+        self._put_off_components += rank
+
+    def _catch_up(self) -> None:
+        put_off = self._put_off
+        del self._put_off  # After an error, no second try can go on without a site.
+        while put_off:
+            self._add([put_off.popleft()()], map)
+        if self._total_weight:
+            self._close()
+        self._put_off = put_off
+
+    def _add(self, sites: Iterable[Site], spread: Spread) -> None:
         for kind, run in groupby(map(self._in_a_form_to_stack, sites), self._kind_of_batch):
             if kind not in self._batches:
-                self._batches[kind] = kind(self._cropped(self.head), self._probes(), _capacity(kind, *self._shape))
+                capacity = self._put_off_components if self._total_weight else _capacity(kind, *self._shape)
+                self._batches[kind] = kind(self._cropped(self.head), self._probes(), capacity)
             batch, fitting = self._batches[kind], list[Site]()
             room = batch.capacity - batch.depth
             for factors, weight in run:
@@ -134,7 +165,7 @@ class Accumulator:
             self._components += factors.rank
             if isinstance(factors, Factors):  # Counts start from the head itself.
                 self._pulls.add(factors, weight)
-            if self._makes_head and self._is_cut:
+            if self._makes_head and self._is_cut and not self._total_weight:  # A stacked sum needs no outline.
                 self._outline = self._outline or Outline(self.head)
                 self._outline.add(factors, weight)
 
@@ -168,8 +199,13 @@ class Accumulator:
 
     def close(self, total_weight: int) -> None:
         """End the sum. `total_weight` includes the sites that left this matrix out."""
-        sums = self.head, list(self._batches.values()), self._span, self._pulls, total_weight or 1, self._probes()
-        closed, self._batches = Closed(*sums, self.is_stacked, list(self._tiles)), {}
+        self._total_weight = total_weight or 1
+        if not self._put_off:
+            self._close()
+
+    def _close(self) -> None:
+        sums = self.head, list(self._batches.values()), self._span, self._pulls, self._total_weight, self._probes()
+        closed, self._batches, self._total_weight = Closed(*sums, self.is_stacked, list(self._tiles)), {}, 0
         self._outline = None if self.is_stacked else self._outline
         self._closed = closed if self._makes_head else None
         for tile in self._tiles.values():
@@ -182,6 +218,7 @@ class Accumulator:
         """
 
         def make() -> Head:
+            self._closing.get(self._catch_up)
             closed, outline, tiles = self._closed, self._outline, list(self._tiles.values())
             if closed is None or not (self._is_cut or tiles):
                 raise ValueError("this sum is open, or has given up what its head needs")
@@ -205,10 +242,12 @@ class Accumulator:
 
     def complete(self, tile: range, spread: Spread = map) -> Mean:
         """Like `mean`, which may still follow. The next head can still use the tile."""
+        self._closing.get(self._catch_up)
         return self._tiles[tile].mean(spread)
 
     def mean(self, tile: range, spread: Spread = map) -> Mean:
         """Once for each tile, whose memory then belongs to its mean."""
+        self._closing.get(self._catch_up)
         return self._tiles.pop(tile).mean(spread)
 
     def _probes(self) -> Float64Matrix:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from functools import reduce
+from typing import cast
 
 import numpy as np
 
@@ -36,13 +37,18 @@ class Side:
 
     @property
     def gram(self) -> Float64Matrix:
+        gram, side = np.empty((self.depth, self.depth)), cast(Side | None, self)
+        while side:
+            own, first = side._last_columns(), side.depth - side._part.shape[1]
+            gram[: side.depth, first : side.depth], gram[first : side.depth, :first] = own, own[:first].T
+            side = side._earlier
+        return gram
+
+    def _last_columns(self) -> Float64Matrix:
+        """Of the Gram matrix: those of the last part."""
         if self.tiles:
-            return reduce(np.add, (self.of_rows(rows).gram for rows in self.tiles))
-        own = self._gram.get(lambda: self.against(self._part))  # the last part's columns of it
-        if not self._earlier:
-            return own
-        across = own[: self._earlier.depth]
-        return np.hstack([np.vstack([self._earlier.gram, across.T]), own])
+            return reduce(np.add, (self.of_rows(rows)._last_columns() for rows in self.tiles))
+        return self._gram.get(lambda: self.against(self._part))
 
     def against(self, columns: Float64Matrix) -> Float64Matrix:
         """The transposed factor times these."""

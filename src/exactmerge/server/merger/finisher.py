@@ -54,6 +54,13 @@ class Finisher:
         tried = await persist(partial(self._defer_in_a_worker, sums), READING, self._note)
         await all_of(*(self._finish(self._layout.shards[at], totals, at in tried) for at, totals in sums.items()))
 
+    async def try_a_worker(self, sums: Mapping[int, list[Accumulator]]) -> None:
+        """For sums that the node has no room to stack. The shards that stay wanted must be summed again."""
+        await persist(partial(self._defer_in_a_worker, sums), READING, self._note)
+        for totals in sums.values():
+            totals.clear()
+        self.wasted |= self._wanted.intersection(sums)
+
     async def _finish(self, shard: Shard, totals: list[Accumulator], was_tried: bool) -> None:
         if shard.number not in self._wanted:
             return totals.clear()
@@ -107,8 +114,9 @@ class Finisher:
         tools, inputs, name = self._tools, self._inputs, self._name
         shards = [self._layout.shards[number] for number in sums if number in self._wanted]
         shards = sorted(filter(inputs.may_defer, shards), key=lambda shard: not shard.heads)
-        if not (shards and self._suits_a_worker(shards, totals := sums[shards[0].number])):
-            return set()
+        totals = sums[shards[0].number] if shards else []
+        if not (totals and tools.has_workers_for(shards) and all(total.is_stacked for total in totals)):
+            return set()  # Dense sums would cost too much to copy.
         head = None if shards[0].heads else await self._head_of(shards[0])
         previous = [await inputs.previous(shard) for shard in shards]
         known = await all_of(*(inputs.baselines(each) for each in previous if each.shard.tiles))
@@ -129,12 +137,6 @@ class Finisher:
                     return set()  # Another node's head came first.
             await all_of(*(self._record_deferred(shard, totals, each) for shard, each in made.items() if each))
         return {shard.number for shard in shards}
-
-    def _suits_a_worker(self, shards: Sequence[Shard], totals: Sequence[Accumulator]) -> bool:
-        """Threads keep under half of the cores busy with such short calls. But dense sums would cost more to copy."""
-        tools = self._tools
-        has_room = tools.cores * sent_bytes(shards) <= 2 * tools.memory.finishing
-        return bool(tools.workers.count and totals) and has_room and all(total.is_stacked for total in totals)
 
     async def _record_deferred(self, shard: Shard, totals: list[Accumulator], made: PackedResult) -> None:
         self.deferred |= {shard.number: totals.copy()} if shard.tiles else {}

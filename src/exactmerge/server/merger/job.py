@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Collection
 from contextlib import aclosing, asynccontextmanager
 from itertools import groupby
 
-from exactmerge.arithmetic.sums.accumulate import Accumulator
+from exactmerge.arithmetic.sums.accumulate import Accumulator, most_put_off
 from exactmerge.errors import ExactMergeError
 from exactmerge.flow.constants import LONGEST_PAUSE_S, SAMPLES, TICK_S
 from exactmerge.flow.memory import Urgency, few_components, record_bytes, sum_bytes
@@ -46,6 +46,7 @@ class Job:
         self._tools, self._layout, self._store, self._mirror = tools, layout, tools.store, tools.store.mirror
         self._parent = model.versions[model.version].manifest
         self._deferred: dict[int, list[Accumulator]] = {}  # the sums that folds will want, by shard
+        self._may_stack = True  # or else it has room only for the records, whose stacks would take up to twice as much
         self._inputs = Inputs(tools, model, layout, self._note)
         self._shares = Shares(layout, {matrix for shard in self._specs() for matrix in shard.matrices})
 
@@ -100,7 +101,7 @@ class Job:
             memory = self._tools.memory
             is_dense = memory.need(self._specs()) <= memory.spare  # To save so little is not worth a second start.
             while self.shards:
-                is_dense = is_dense or not self._has_few_components()
+                is_dense = is_dense or not self._needs_no_dense_sums(self._for_workers())
                 async with self._room(is_dense):
                     await self._merge(is_dense)
                 is_dense = True
@@ -110,11 +111,30 @@ class Job:
     def _has_work(self) -> bool:
         return not self._model.round.open or bool(self._model.accepted)
 
+    def _needs_no_dense_sums(self, put_off: Collection[int]) -> bool:
+        """Records take less room than `few` components' stacks. Tiles that wait for a head could hold up a retry."""
+        matrices = {matrix for shard in self._specs() for matrix in shard.matrices}
+        heads = {matrix for shard in self._specs() for matrix in shard.heads}
+        return self._has_few_components() or matrices <= heads.intersection(put_off)
+
     def _has_few_components(self) -> bool:
         """Whether the uploads so far can be kept as factors, so that no dense sum needs memory."""
-        model, most = self._model, few_components(self._layout, self._specs())
-        ranks = (model.entries[receipt.site].measures.rank or self._layout.max_rank for receipt in model.counted)
-        return len(model.counted) <= most and sum(ranks) <= most
+        return self._components_up_to(most := few_components(self._layout, self._specs())) <= most
+
+    def _components_up_to(self, most: int) -> int:
+        """The ranks of the uploads so far, added up. Those of a crowd are counted only until they are more."""
+        model = self._model
+        return sum(model.entries[one.site].measures.rank or self._layout.max_rank for one in model.counted[: most + 1])
+
+    def _for_workers(self) -> set[int]:
+        """The matrices that a worker will stack for itself, unless more uploads come. Records are less to send it."""
+        most: dict[int, int] = {}
+        for _, some in groupby(self._specs(), lambda shard: shard.part):
+            if self._inputs.may_defer((shards := list(some))[0]) and self._tools.has_workers_for(shards):
+                specs = {matrix: self._layout.matrices[matrix] for matrix in shards[0].matrices}
+                most |= {at: most_put_off(spec.rows, spec.columns) for at, spec in specs.items() if not spec.whole}
+        components = self._components_up_to(max(most.values(), default=0))
+        return {matrix for matrix in most if components <= most[matrix]}
 
     @asynccontextmanager
     async def _room(self, is_dense: bool) -> AsyncIterator[None]:
@@ -134,7 +154,8 @@ class Job:
         if not (model := self._mirror.view.models.get(self.name)) or not (model.is_folding or model.results):
             return  # No fold will come, as after an exclusion.
         specs = [self._layout.shards[number] for number in deferred]
-        size, weights = sum_bytes(specs, is_dense), sum(shard.weights for shard in specs)
+        size = sum_bytes(specs, is_dense) * (1 if self._may_stack else 2)
+        weights = sum(shard.weights for shard in specs)
         label = sums_label(self._parent, self.summed) if specs else ""
         for shard in specs:
             totals = deferred.pop(shard.number)
@@ -158,9 +179,11 @@ class Job:
             self.shards.clear()
         finisher = Finisher(tools, layout, self._inputs, self.summed, self.shards, self._note)
         self._deferred, self._wasted = finisher.deferred, finisher.wasted
+        self._may_stack = is_dense or is_rollback or self._has_few_components()
         # An owner begins with its first shard, so a repeat gains most by beginning with the last.
         parts = groupby(sorted(totals.items(), reverse=self.is_repeat), lambda each: layout.shards[each[0]].part)
-        await all_of(*(finisher.finish(dict(sums)) for _, sums in parts))
+        finish = finisher.finish if self._may_stack else finisher.try_a_worker
+        await all_of(*(finish(dict(sums)) for _, sums in parts))
         self._wasted.clear()
 
     async def _sum(self, is_dense: bool) -> dict[int, list[Accumulator]] | None:
@@ -170,9 +193,10 @@ class Job:
         following = follow(self._store, self.name, number, sums.parts, self._shares, tools.window_bytes)
         async with aclosing(following) as waves:
             async for wave in waves:
-                if not (is_dense or self._has_few_components()):
-                    return None
                 sums.keep(self.shards)
+                sums.put_off = self._for_workers() if sums.put_off or not self.summed else ()
+                if not (is_dense or self._needs_no_dense_sums(sums.put_off)):
+                    return None
                 began = host.now()
                 await sums.add_wave(wave, tools.summers, self.name)
                 self.busy_s += host.now() - began

@@ -5,13 +5,17 @@ from functools import partial
 from itertools import chain, islice
 from typing import Any
 
-from exactmerge.arithmetic.sums.accumulate import Accumulator
+import numpy as np
+
+from exactmerge.arithmetic.sums.accumulate import Accumulator, Site
 from exactmerge.arithmetic.sums.counts import Counts
 from exactmerge.arithmetic.types import Factors, Head
+from exactmerge.codec import change
 from exactmerge.codec.upload import RUN_VALUES, Parsed, decode_to_merge, in_runs
+from exactmerge.errors import ExactMergeError
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
-from exactmerge.formats.upload import parse_record, records_in
+from exactmerge.formats.upload import Coded, parse_record, records_in
 from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.merger.cores import Cores
 from exactmerge.server.merger.following import Slice
@@ -19,6 +23,14 @@ from exactmerge.server.merger.results import seed_for
 
 RUNS_AHEAD = 16  # about a batch of a large matrix, and at most one wave
 VALUES_A_BYTE = 8  # at most, are decoded ahead. A wave counts coded bytes, and a sparse change takes hardly any.
+
+
+def _decoded(record: Factors | Coded, head: Head, weight: int) -> Site:
+    """A worker has no layout. The record was decoded once before, when its upload was accepted."""
+    (values,) = change.decode([(record, head)], as_counts=True) if isinstance(record, Coded) else [record]
+    if values is None:
+        raise ExactMergeError("an accepted record does not decode; check this node's memory and processor")
+    return values, weight
 
 
 class Sums:
@@ -34,6 +46,7 @@ class Sums:
             for matrix, rows in tiles.items()
         }
         self.parts = {shard.part for shard in self._shards.values()}  # of an upload, that are still wanted
+        self.put_off: Collection[int] = ()  # the matrices whose next records are only kept, for a worker to stack
 
     def keep(self, numbers: Collection[int]) -> None:
         """Not while `add` runs."""
@@ -63,6 +76,11 @@ class Sums:
 
     def _add_records(self, matrix: int, records: Sequence[tuple[memoryview, int]], cores: Cores) -> None:
         layout, total, weights = self._layout, self._totals[matrix], (weight for _, weight in records)
+        if matrix in self.put_off:
+            for record, weight in records:  # A copy, since the record would keep its whole wave in memory.
+                if kept := parse_record(np.array(record).data, layout, matrix):
+                    total.put_off(partial(_decoded, kept, total.head, weight), kept.rank)
+            return
         parsed = (parse_record(record, layout, matrix) for record, _ in records)
         runs = in_runs((Parsed(record, matrix, total.head) for record in parsed if record), layout)
 

@@ -10,8 +10,9 @@ from typing import Protocol
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import LANES
-from exactmerge.flow.memory import MemoryPlan, Urgency
+from exactmerge.flow.memory import MemoryPlan, Urgency, sent_bytes
 from exactmerge.formats.manifest import Receipt
+from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
 from exactmerge.rounds.state.facts import Round
 from exactmerge.server import host
@@ -69,6 +70,10 @@ class Tools:
         self.head_reads = Budget(LANES, "reads of heads", spare=LANES // 2)
         self.summing: dict[Summing, None] = {}
         self._backlog, self._backlog_at = 0.0, -math.inf
+
+    def has_workers_for(self, shards: Sequence[Shard]) -> bool:
+        """To defer these shards of one part. Threads keep under half of the cores busy with such short calls."""
+        return bool(self.workers.count) and self.cores * sent_bytes(shards) <= 2 * self.memory.finishing
 
     def window_bytes(self) -> int:
         """One job's share of the memory for reading uploads ahead, however many models are busy."""
