@@ -2,7 +2,7 @@
 
 import socket
 from collections.abc import Callable, Iterator, Sequence
-from itertools import count, groupby
+from itertools import count, groupby, starmap
 from operator import attrgetter
 from typing import Protocol
 
@@ -79,7 +79,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
         _delete(view, [Delete(key_of.followed(""), prefix=True)])
         for fact in _followed(survey):
             put(fact)
-    for model in [model for model in view.models.values() if model.version >= 0]:
+    for model in view.finished_models:
         seen = tokens.all_ended(old, model.id)
         # An open round gets its whole time again, or the outage would have used it up.
         current = replace(model.round, opened_at=now) if model.round.open else model.round
@@ -116,9 +116,9 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
 def _followed(survey: Survey) -> Iterator[Put]:
     """Only a candidate that lacks no write can tell where each model's history has ended."""
     if whole := next((each.view for each in survey.candidates if survey.is_lossless(each)), None):
-        ends = {key: fact.value for key, fact in whole.raw.items() if key.startswith(key_of.followed(""))}
-        for end in (returning.note_end(model) for model in whole.models.values() if model.version >= 0):
-            ends[end.key] = end.value if isinstance(end, Put) else None
+        ends = whole.values_under(key_of.followed(""))
+        for end in map(returning.note_end, whole.finished_models):
+            ends[end.key] = end.value if isinstance(end, Put) else b""
         yield from (Put(key, value) for key, value in ends.items() if value)
 
 
@@ -129,12 +129,10 @@ def _safeguards(survey: Survey, chosen: Candidate) -> list[Put]:
 
     def last_word(among: Callable[[Candidate], bool]) -> dict[str, bytes]:
         ordered = sorted(survey.tips(among), key=lambda each: (each.is_quorate, each.view.revision))
-        return {fact.key: fact.value for each in ordered for fact in safeguards.left_by(each.view)}
+        return {key: value for each in ordered for key, value in safeguards.left_by(each.view).items()}
 
-    went_on, went_back = (
-        last_word(lambda each: not each.misses(chosen)),
-        last_word(lambda each: each.has_given_up(chosen)),
-    )
+    went_on = last_word(lambda each: not each.misses(chosen))
+    went_back = last_word(lambda each: each.has_given_up(chosen))
     return list(safeguards.of_both(went_on, went_back))
 
 
@@ -196,8 +194,7 @@ def _by_revision(view: View) -> Iterator[Sequence[Put]]:
     """The order of most facts has a meaning. That of blobs, which are the most numerous, has none."""
     others = (fact for key, fact in view.raw.items() if not key.startswith(BLOB))
     ordered = sorted(others, key=attrgetter("revision", "key"))
-    blobs = [Put(key, fact.value or b"") for key, fact in view.raw.items() if key.startswith(BLOB)]
-    yield from cut(blobs, write_bytes, AT_ONCE)
+    yield from cut(starmap(Put, view.values_under(BLOB).items()), write_bytes, AT_ONCE)
     for _, facts in groupby(ordered, attrgetter("revision")):
         yield from cut((Put(fact.key, fact.value or b"") for fact in facts), write_bytes, AT_ONCE)
 

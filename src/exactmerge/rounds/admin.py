@@ -46,7 +46,7 @@ def logged(transaction: Transaction | None, now: float, action: str, detail: str
 
 def _set(view: View, key: str, value: bytes | None, *relied_on: str) -> Transaction | None:
     """Give one key this value, unless it has it."""
-    if (view.raw[key].value if key in view.raw else None) == value:
+    if view.value(key) == value:
         return None
     write = Delete(key) if value is None else Put(key, value)
     return Transaction(tuple(map(view.unchanged, (key, *relied_on))), (write,))
@@ -548,7 +548,7 @@ def start_node(view: View, node: str, member: Member) -> Transaction:
     """Gives the node a new incarnation. It is later than the last, even if the node's clock has gone back."""
     if last := view.members.get(node):
         member = replace(member, joined_at=max(member.joined_at, math.nextafter(last.joined_at, math.inf)))
-    return Transaction((view.unchanged(key_of.node(node)),), (Put(key_of.node(node), encode(member)),))
+    return view.guarded(Put(key_of.node(node), encode(member)))
 
 
 def older_nodes(view: View, own: str) -> list[str]:

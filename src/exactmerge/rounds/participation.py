@@ -49,10 +49,9 @@ def numbering(view: View) -> Iterator[Callable[[View], Transaction | None]]:
     def step(view: View, name: str, sites: list[tuple[str, Enrolment]]) -> Transaction | None:
         known = view.models[name].sites if name in view.models else {}
         left = ((site, each) for site, each in sites if site in known and not known[site].number)
-        writes = tuple(Put(key_of.site(name, site), encode(each)) for site, each in left)
-        return Transaction(tuple(view.unchanged(write.key) for write in writes), writes) if writes else None
+        return view.put_new(Put(key_of.site(name, site), encode(each)) for site, each in left)
 
-    for model in [model for model in view.models.values() if model.version >= 0]:
+    for model in view.finished_models:
         for sites in cut(list(numbered(model.sites, model.round.number)), lambda item: len(encode(item))):
             yield partial(step, name=model.name, sites=sites)
 

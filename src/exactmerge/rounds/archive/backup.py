@@ -51,7 +51,7 @@ from exactmerge.rounds.state.fencing import Decide
 from exactmerge.rounds.state.lasting import PREFIXES, Lasting
 from exactmerge.rounds.state.ledger import Is, NotWritten, Put, Transaction, joined
 from exactmerge.rounds.state.lineage import Lineage, Position, forked
-from exactmerge.rounds.state.view import Model, View
+from exactmerge.rounds.state.view import Model, Roster, View
 from exactmerge.rounds.state.write_batches import cut, write_bytes
 
 Withheld = Literal["role", "sealed"]
@@ -88,7 +88,7 @@ class Life(Struct, frozen=True):
     unrecorded_until: int = 0  # the last version whose record of who counted was not restored with it
 
 
-class SavedModel(Document, frozen=True):
+class SavedModel(Document, Roster, frozen=True):
     NEWEST: ClassVar[int] = Cluster.NEWEST  # A client, too, stores only the fields that it knows.
     name: str
     revision: int  # of the ledger that it was read from
@@ -111,18 +111,6 @@ class SavedModel(Document, frozen=True):
     asked: Asked = Asked()
     ranking: Ranking = Ranking()
     lasting: dict[str, str] = msgspec.field(default_factory=dict)  # of all its backup's snapshots; only for a restore
-
-    @property
-    def id(self) -> str:
-        return self.round.model_id
-
-    @property
-    def version(self) -> int:
-        return self.round.number - 1
-
-    @property
-    def is_folding(self) -> bool:
-        return self.version in self.versions and bool(self.versions[self.version].unfolded)
 
     def with_fold(self, fold: SavedFold) -> "SavedModel":
         """Refuses if anything else of the version has changed, as by an erasure or a restore."""
@@ -147,6 +135,13 @@ class SavedModel(Document, frozen=True):
     def lacking_volumes(self) -> dict[str, Volume]:
         listed = {(blob.round, blob.hash) for blob in self.blobs}
         return {key: each for key, each in self.volumes.items() if (each.round, each.hash) not in listed}
+
+    def version_facts(self) -> Iterator[Put]:
+        """Its versions, with their figures and pins."""
+        yield Put(key_of.history(self.name), encode(self.history))
+        yield from (Put(key_of.version(self.name, number), encode(item)) for number, item in self.versions.items())
+        yield from (Put(key_of.pin(self.name, number), b"1") for number in self.pins)
+        yield from (Put(key_of.means(self.name, item.round), encode(item)) for item in self.metrics)
 
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
         return replace(self, policy=safeguards.tightened(self.policy, later.policy))
@@ -258,8 +253,7 @@ def _lineage(view: View) -> Lineage:
 
 
 def lives_of(view: View, model: Model) -> tuple[Life, ...]:
-    fact = view.raw.get(key_of.restored(model.name))
-    past = msgspec.json.decode(fact.value, type=tuple[Life, ...]) if fact and fact.value else ()
+    past = view.read(key_of.restored(model.name), tuple[Life, ...]) or ()
     return (*past, Life(view.generation(model).deletions, _lineage(view)))
 
 
@@ -314,14 +308,14 @@ def pieces_of(view: View, model: Model, number: int) -> list[SavedBlob]:
 
 
 def last_stored(view: View) -> float:
-    return float(view.raw[STORED].value or 0) if STORED in view.raw else 0.0
+    return view.read(STORED, float) or 0.0
 
 
 def note_stored(view: View, taken_at: float, now: float) -> Transaction | None:
     """No snapshot carries this, so a cluster that is restored on empty disks asks for a backup of its own."""
     if taken_at <= last_stored(view) <= now:  # A time that is yet to come is from a wrong clock.
         return None
-    return Transaction((view.unchanged(STORED),), (Put(STORED, encode(taken_at)),))
+    return view.guarded(Put(STORED, encode(taken_at)))
 
 
 def place_key(place: object, series: str) -> str:
@@ -329,8 +323,7 @@ def place_key(place: object, series: str) -> str:
 
 
 def _last_snapshots(view: View) -> dict[str, str]:
-    fact = view.raw.get(LAST_SNAPSHOTS)
-    return msgspec.json.decode(fact.value, type=dict[str, str]) if fact and fact.value else {}
+    return view.read(LAST_SNAPSHOTS, dict[str, str]) or {}
 
 
 def note_last(
@@ -343,7 +336,7 @@ def note_last(
     if last == snapshot or is_late:
         return None
     newest = dict([*known.items(), (place, snapshot)][-PLACES:])
-    noting = Transaction((view.unchanged(LAST_SNAPSHOTS),), (Put(LAST_SNAPSHOTS, encode(newest)),))
+    noting = view.guarded(Put(LAST_SNAPSHOTS, encode(newest)))
     return admin.logged(noting, now, "backup_lost", f"snapshot {lost}") if lost else noting
 
 
@@ -358,7 +351,8 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
     volumes = tuple(
         SavedBlob(each.round, each.hash, "records", each.size, each.rows) for each in books.volumes(view, books.LOG)
     )
-    lasting, of_log = (key for key in view.raw if key.startswith(PREFIXES)), tokens.ended(LOG_ID, "").key
+    lasting, of_log = view.values_under(*PREFIXES), key_of.token(LOG_ID, "")
+    sources = {model_id: view.read(key_of.source(model_id), Position) for model_id in sorted(view.gone)}
     return Backup(
         now,
         models,
@@ -368,12 +362,8 @@ def snapshot(view: View, now: float, with_uploads: bool = True) -> Backup:
         admins=tuple(people.statuses(view)),
         log_volumes=volumes,
         last_snapshots=_last_snapshots(view),
-        lasting={key: (view.raw[key].value or b"").decode() for key in lasting if not key.startswith(of_log)},
-        sources={
-            model_id: msgspec.json.decode(fact.value, type=Position)
-            for model_id in sorted(view.gone)
-            if (fact := view.raw.get(key_of.source(model_id))) and fact.value
-        },
+        lasting={key: value.decode() for key, value in lasting.items() if not key.startswith(of_log)},
+        sources={model_id: source for model_id, source in sources.items() if source},
     )
 
 
@@ -431,27 +421,17 @@ def add_blob(view: View, name: str, begun: Is, placed: Placed, kind: BlobKind) -
     return Transaction((begun, *guards), (copies,))
 
 
-def batches(facts: Iterable[Put]) -> Iterator[list[Put]]:
-    return cut(facts, write_bytes)
-
-
 def batches_of_lines(lines: Iterable[Action]) -> Iterator[list[Action]]:
     return cut(lines, lambda line: len(encode(line)))
 
 
 def _site_steps(view: View, saved: SavedModel, now: float) -> list[Decide]:
-    saved = replace(saved, sites=saved.sites | dict(participation.numbered(saved.sites, saved.round.number)))
     heard = _lasting(saved.lasting, [saved])
     for site, enrolment in saved.sites.items() if saved.format < FIRST_WITH_RECORDS else ():
         record, later = heard.records.get(enrolment.id), safeguards.as_format_7_knew(view, saved.id, site, enrolment)
         if record and later and not record.events:
             heard.records[enrolment.id] = identities.limited(record, saved.id, later, 0.0)
-    erased = (Put(key_of.site(saved.name, site), encode(each)) for site, each in saved.sites.items() if each.erased)
-    return [*going_back.steps(view, [heard], now, saved), *_writing(view, batches(erased))]
-
-
-def _writing(view: View, some: Iterable[Sequence[Put]]) -> list[Decide]:
-    return [partial(put_new, facts=facts) for facts in some if put_new(view, facts)]
+    return going_back.steps(view, [heard], now, saved)
 
 
 def _policy(view: View, saved: SavedModel) -> Put:
@@ -476,28 +456,25 @@ def _book_facts(saved: SavedModel) -> Iterator[Put]:
         counts[book] += 1
 
 
-def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
-    """Those that go back. Uploads of the round under way go one by one, as revisions give their order."""
+def _facts(view: View, saved: SavedModel) -> Iterator[Put]:
+    """Those that go back, and whose order has no meaning. What is left of an erased site has no record."""
     name = saved.name
-    entries = {site: Put(key_of.entry(name, site), encode(entry)) for site, entry in saved.entries.items()}
+    if _is_in_doubt(view, saved):
+        yield tokens.still_locked(view, saved.id)
+    yield from (Put(key_of.site(name, site), encode(each)) for site, each in saved.sites.items() if each.erased)
+    yield from saved.version_facts()
+    yield from (Put(key_of.asked(name), encode(saved.asked)), Put(key_of.ranking(name), encode(saved.ranking)))
+    yield Put(key_of.restored(name), encode(saved.lives[-PAST_LIVES:]))
+    yield from (Put(key_of.source(saved.id), encode(life.lineage.position)) for life in saved.lives[-1:])
+    yield from _book_facts(saved)
+
+
+def _fact_batches(view: View, saved: SavedModel) -> Iterator[Sequence[Put]]:
+    """Uploads of the round under way go one by one, as revisions give their order."""
+    entries = {site: Put(key_of.entry(saved.name, site), encode(entry)) for site, entry in saved.entries.items()}
     current = [entries.pop(site) for site in saved.uploads]
-    yield [Put(key_of.history(name), encode(saved.history))]
-    yield from batches([tokens.still_locked(view, saved.id)] * _is_in_doubt(view, saved))
-    yield from batches([Put(key_of.version(name, number), encode(item)) for number, item in saved.versions.items()])
-    yield from batches([Put(key_of.pin(name, number), b"1") for number in saved.pins])
-    yield [Put(key_of.asked(name), encode(saved.asked)), Put(key_of.ranking(name), encode(saved.ranking))]
-    yield [Put(key_of.restored(name), encode(saved.lives[-PAST_LIVES:]))]
-    yield from batches(Put(key_of.source(saved.id), encode(life.lineage.position)) for life in saved.lives[-1:])
-    yield from batches([Put(key_of.means(name, item.round), encode(item)) for item in saved.metrics])
-    yield from batches(_book_facts(saved))
-    yield from batches(list(entries.values()))
+    yield from cut([*_facts(view, saved), *entries.values()], write_bytes)
     yield from ([entry] for entry in current)
-
-
-def put_new(view: View, facts: Sequence[Put], *relied_on: str) -> Transaction | None:
-    writes = tuple(fact for fact in facts if fact.key not in view.raw or view.raw[fact.key].value != fact.value)
-    keys = (*relied_on, *(write.key for write in writes))
-    return Transaction(tuple(map(view.unchanged, keys)), writes) if writes else None
 
 
 class Finishing:
@@ -507,8 +484,10 @@ class Finishing:
         self._saved, self._begun = saved, restoring(view, saved.name, saved.round.model_id)
         if view.models[saved.name].round != _placeholder(saved):
             raise Refused(f"model {saved.name} is not being restored from this backup", "conflict")
+        saved = replace(saved, sites=saved.sites | dict(participation.numbered(saved.sites, saved.round.number)))
         self._batches = list(_fact_batches(view, saved))
-        rules = (*_site_steps(view, saved, now), *_writing(view, self._batches))
+        writing = (partial(View.put_new, facts=facts) for facts in self._batches if view.put_new(facts))
+        rules: list[Decide] = [*_site_steps(view, saved, now), *writing]
         self.steps: list[Decide] = [partial(self._step, rule=rule) for rule in rules]
 
     def _step(self, view: View, rule: Decide) -> Transaction | None:

@@ -18,9 +18,9 @@ from exactmerge.rounds.review import returning
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import Enrolment, Identity
 from exactmerge.rounds.state.fencing import Decide
-from exactmerge.rounds.state.lasting import Lasting, Roster
+from exactmerge.rounds.state.lasting import Lasting
 from exactmerge.rounds.state.ledger import Delete, Put, Transaction, joined
-from exactmerge.rounds.state.view import View
+from exactmerge.rounds.state.view import Roster, View
 from exactmerge.rounds.state.write_batches import BATCH_BYTES, cut, write_bytes
 
 WRITES_AT_ONCE = 110  # in one transaction, to stay within etcd's limit
@@ -67,10 +67,9 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
             view, restored.id, known.dates.get(restored.id, {}), ends
         )
     enrolled = ids[0] | (ids[-1] if restored else {})
-    models: list[Roster] = [model for model in view.models.values() if model.version >= 0]
     names = {
         each.id or enrolled.get((model.id, site), ""): site
-        for model in (*models, *filter(None, [restored]))
+        for model in (*view.finished_models, *filter(None, [restored]))
         for site, each in model.sites.items()
     }
     merging = _Merging(known, set[str]().union(*known.ended.values()), enrolled, names, restored, now)
@@ -84,7 +83,7 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
         for model_id, tombstones in known.ended.items()
         for tombstone in sorted(tombstones)
     )
-    living = {model.id: returning.seen(model) for model in models}
+    living = {model.id: returning.seen(model) for model in view.finished_models}
     beyond = ((model_id, version) for model_id, version in known.reached.items() if version > living.get(model_id, 0))
     notes = (partial(returning.note_reached, model_id=model_id, version=version) for model_id, version in beyond)
     found: list[Decide] = [
@@ -102,7 +101,7 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
 
 def upgrade(view: View, now: float) -> list[Decide]:
     """The steps that give a ledger from before 0.8.0 its records. A node takes them as it starts."""
-    sites = (each for model in view.models.values() if model.version >= 0 for each in model.sites.values())
+    sites = (each for model in view.finished_models for each in model.sites.values())
     is_older = _drop_old_dates(view) or not all(each.id or each.erased for each in sites)
     return steps(view, [], now) if is_older else []
 
@@ -134,14 +133,14 @@ class _Merging:
     def _some_dates(self, view: View, model_id: str, items: Sequence[str]) -> Transaction | None:
         """A living model's policy follows its terms."""
         keys = {item: expiry.key(model_id, item) for item in items}
-        own = {item: view.raw[key].value or b"" for item, key in keys.items() if key in view.raw}
+        own = {item: value for item, key in keys.items() if (value := view.value(key))}
         kept = expiry.merged(own, {item: self.known.dates[model_id][item] for item in items})
         writes = [Put(keys[item], value) for item, value in kept.items() if value != own.get(item)]
-        for model in view.models.values() if expiry.TERMS in kept else ():
+        for model in view.finished_models if expiry.TERMS in kept else ():
             policy = replace(model.policy, token_lifetime_s=expiry.decode_terms(kept[expiry.TERMS]).lifetime_s)
-            if model.id == model_id and model.version >= 0 and policy != model.policy:
+            if model.id == model_id and policy != model.policy:
                 writes.append(Put(key_of.policy(model.name), encode(policy)))
-        return Transaction(tuple(view.unchanged(write.key) for write in writes), tuple(writes)) if writes else None
+        return view.guarded(*writes) if writes else None
 
     def sites(self, view: View, site_ids: Sequence[str]) -> Transaction | None:
         return joined(self.site(view, site_id) for site_id in site_ids)

@@ -79,8 +79,8 @@ class _Line(Struct, frozen=True):
 
     def is_in(self, view: View) -> bool:
         trimmed = len(view.log) >= LOG_LINES and view.revision_of(f"log/{next(iter(view.log))}") >= self.revision
-        chained = view.raw.get(CHAINED)  # which gives a line another key
-        return trimmed or self.line in view.log or (chained is not None and self.revision <= int(chained.value or 0))
+        chained = view.read(CHAINED, int)  # which gives a line another key
+        return trimmed or self.line in view.log or (chained is not None and self.revision <= chained)
 
 
 class OldWitness(Struct, frozen=True):
@@ -94,7 +94,7 @@ class OldWitness(Struct, frozen=True):
 
     @classmethod
     def of(cls, view: View) -> "OldWitness":
-        models = {name: _Seen.of(model) for name, model in view.models.items() if model.version >= 0}
+        models = {model.name: _Seen.of(model) for model in view.finished_models}
         lines = (_Line(line, view.revision_of(f"log/{line}")) for line in reversed(view.log))
         return cls(None, models, view.deletions, next(lines, None))
 

@@ -79,21 +79,18 @@ def of_both(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> Iterator[Pu
         yield Put(key, value)
 
 
-def left_by(view: View) -> list[Put]:
-    """For a ledger that replaces this one without its models."""
-    stored = (Put(key, fact.value or b"") for key, fact in view.raw.items() if key.startswith(f"{TABLE}/"))
-    living = (at_deletion(model) for model in view.models.values() if model.version >= 0)
-    return [*stored, *living]
+def left_by(view: View) -> dict[str, bytes]:
+    """The words, by their keys, for a ledger that replaces this one without its models."""
+    return view.values_under(f"{TABLE}/") | {fact.key: fact.value for fact in map(at_deletion, view.finished_models)}
 
 
 def as_the_ledger_knows(view: View, model_id: str, policy: Policy) -> Policy:
-    last = view.raw.get(f"{TABLE}/{model_id}")
-    return tightened(policy, msgspec.json.decode(last.value or b"", type=Policy)) if last else policy
+    last = view.read(f"{TABLE}/{model_id}", Policy)
+    return tightened(policy, last) if last else policy
 
 
 def as_format_7_knew(view: View, model_id: str, site: str, enrolment: Enrolment) -> Enrolment | None:
     """With the limits that the site had when that format's model was deleted, if it noted any."""
-    if (last := view.raw.get(f"{TABLE}/{model_id}/{digest(encode([TABLE, site]))[: tokens.DIGITS]}")) is None:
+    if (limits := view.read(f"{TABLE}/{model_id}/{digest(encode([TABLE, site]))[: tokens.DIGITS]}", Limits)) is None:
         return None
-    limits = msgspec.json.decode(last.value or b"", type=Limits)
     return replace(enrolment, max_examples=limits.max_examples, settings=with_epsilon({}, limits.epsilon))

@@ -20,10 +20,7 @@ def _facts(saved: SavedModel) -> Iterator[Put]:
     name = saved.name
     yield Put(key_of.model(name), encode(saved.round))
     yield Put(key_of.policy(name), encode(saved.policy))
-    yield Put(key_of.history(name), encode(saved.history))
-    yield from (Put(key_of.version(name, number), encode(item)) for number, item in saved.versions.items())
-    yield from (Put(key_of.pin(name, number), b"1") for number in saved.pins)
-    yield from (Put(key_of.means(name, item.round), encode(item)) for item in saved.metrics)
+    yield from saved.version_facts()
     yield from (Put(key_of.site(name, site), encode(item)) for site, item in saved.sites.items())
     yield from (Put(key_of.entry(name, site), encode(item)) for site, item in saved.entries.items())
     yield from (Put(saved.id_of(blob).key(blob.kind), encode(Copies(blob.kind, blob.size, ()))) for blob in saved.blobs)

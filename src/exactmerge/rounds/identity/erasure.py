@@ -117,7 +117,7 @@ def has_had_one(view: View, model: Model) -> bool:
 def was_erased(view: View, name: str, site: str) -> bool:
     """0.7.0 left only the model's own tombstone."""
     model_id = model.round.model_id if (model := view.models.get(name)) else ""
-    return name_tombstone(name, site).key in view.raw or tokens.ended(model_id, tokens.erased(site)).key in view.raw
+    return name_tombstone(name, site).key in view.raw or tokens.has_erased(view, model_id, site)
 
 
 def is_a_name(view: View, text: str) -> bool:
@@ -153,13 +153,12 @@ def without_erased(view: View, line: Action) -> Action:
 
 def receipts_from(view: View, model: Model, site: str) -> int:
     """The first round to which no erased site of this name can have uploaded. Both may have been in one round."""
-    has_namesake = tokens.ended(model.round.model_id, tokens.erased(site)).key in view.raw
-    return model.sites[site].first_round + 1 if has_namesake else 0
+    return model.sites[site].first_round + 1 if tokens.has_erased(view, model.id, site) else 0
 
 
 def may_be_erased(view: View, model: Model, site: str, number: int) -> bool:
     """Whether the site that had this name in that round may have been erased."""
-    if tokens.ended(model.round.model_id, tokens.erased(site)).key not in view.raw:
+    if not tokens.has_erased(view, model.id, site):
         return False
     return site not in model.sites or model.sites[site].erased or number < receipts_from(view, model, site)
 
@@ -235,9 +234,8 @@ def leave_version(
 
 def leave_upload(view: View, name: str, receipt: Receipt) -> Transaction | None:
     """One whose receipt has the alias already. A recovery by 0.7.0 from before the erasure listed it again."""
-    blob = view.model(name).blob(receipt.upload, receipt.round)
-    key = blob.key("upload")
-    return Transaction((view.unchanged(key),), (Delete(key),)) if key in view.raw else None
+    key = view.model(name).blob(receipt.upload, receipt.round).key("upload")
+    return view.guarded(Delete(key)) if key in view.raw else None
 
 
 def leave_line(value: bytes, name: str, site: str) -> bytes:
@@ -256,12 +254,10 @@ def next_write(view: View, name: str, site: str, alias: str) -> Transaction | No
     if alias_during(view.model(name), site) != alias:
         return None
     old, new = (encode(quote(each))[1:-1] for each in (site, alias))
-    prefixes = key_of.outcome(f"{name}/"), key_of.refusal(name, "")
-    facts = (fact for key, fact in view.raw.items() if key.startswith(prefixes))
-    naming = (Put(fact.key, fact.value.replace(old, new)) for fact in facts if fact.value and old in fact.value)
-    writes: tuple[Write, ...] = tuple(next(cut(naming, write_bytes), ()))
-    writes = writes or tuple(map(Delete, (key_of.site(name, site), *_own_keys(name, site))))
-    return Transaction(tuple(view.unchanged(write.key) for write in writes), writes)
+    facts = view.values_under(key_of.outcome(f"{name}/"), key_of.refusal(name, ""))
+    naming = (Put(key, value.replace(old, new)) for key, value in facts.items() if old in value)
+    last = map(Delete, (key_of.site(name, site), *_own_keys(name, site)))
+    return view.guarded(*next(cut(naming, write_bytes), last))
 
 
 def alias_during(model: Model, site: str) -> str | None:

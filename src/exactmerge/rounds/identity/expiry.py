@@ -92,18 +92,12 @@ def decode_terms(terms: bytes) -> Terms:
 
 
 def terms_of(view: View, model_id: str) -> Terms | None:
-    fact = view.raw.get(key(model_id, TERMS))
-    return decode_terms(fact.value) if fact and fact.value else None
+    return decode_terms(value) if (value := view.value(key(model_id, TERMS))) else None
 
 
 def lifetime_of(view: View, model_id: str) -> float | None:
     """Also of a model that is deleted."""
     return terms.lifetime_s if (terms := terms_of(view, model_id)) else None
-
-
-def _signing_key(view: View) -> SigningKey | None:
-    fact = view.raw.get(SIGNING_KEY)
-    return msgspec.json.decode(fact.value, type=SigningKey) if fact and fact.value else None
 
 
 def lacks_own_key(view: View) -> bool:
@@ -115,10 +109,10 @@ def heed_other_signatures(view: View, now: float, lifetime_s: float = 0) -> Tran
 
     `lifetime_s` is that of a model that is being restored.
     """
-    old = _signing_key(view) or SigningKey(secrets.token_hex(32), now, now)
+    old = view.read(SIGNING_KEY, SigningKey) or SigningKey(secrets.token_hex(32), now, now)
     longest = max([lifetime_s, *(model.policy.token_lifetime_s or 0 for model in view.models.values())])
     new = replace(old, since=max(old.since, now), until=max(old.until, now + longest))
-    return Transaction((view.unchanged(SIGNING_KEY),), (Put(SIGNING_KEY, encode(new)),))
+    return view.guarded(Put(SIGNING_KEY, encode(new)))
 
 
 @lru_cache(maxsize=64)
@@ -127,8 +121,7 @@ def _decoded(changes: bytes) -> Changes:
 
 
 def _changes(view: View, model_id: str) -> Changes:
-    fact = view.raw.get(key(model_id, CHANGES))
-    return _decoded(fact.value) if fact and fact.value else Changes()
+    return _decoded(view.value(key(model_id, CHANGES)) or b"{}")
 
 
 def _unlisted(view: View, model_id: str, end: float) -> float:
@@ -144,8 +137,7 @@ def lifetimes(view: View, model_id: str) -> tuple[Lifetime, ...]:
 
 def lifetimes_met(view: View, model_id: str, enrolment: Enrolment | Identity) -> tuple[Lifetime, ...]:
     """By the site's token, at whichever models."""
-    fact = view.raw.get(_met_key(model_id, enrolment.token_hash or ""))
-    earlier = msgspec.json.decode(fact.value, type=tuple[Lifetime, ...]) if fact and fact.value else ()
+    earlier = view.read(_met_key(model_id, enrolment.token_hash or ""), tuple[Lifetime, ...]) or ()
     return (*earlier, *_changes(view, model_id).since(enrolment))
 
 
@@ -175,11 +167,8 @@ def moved(view: View, record: Identity, model_id: str, after: float | None, now:
 
 
 def forgotten(view: View, model_id: str, token_hash: str) -> list[Delete]:
-    return [
-        Delete(key)
-        for key in (*seen_keys(view, model_id, token_hash), _met_key(model_id, token_hash))
-        if key in view.raw
-    ]
+    keys = (*seen_keys(view, model_id, token_hash), _met_key(model_id, token_hash))
+    return [Delete(key) for key in keys if key in view.raw]
 
 
 def seen_keys(view: View, model_id: str, token_hash: str) -> dict[str, int]:
@@ -189,7 +178,7 @@ def seen_keys(view: View, model_id: str, token_hash: str) -> dict[str, int]:
 
 
 def seen_until(view: View, model_id: str, token_hash: str) -> int:
-    ends = ((int(view.raw[key].value or 0), count) for key, count in seen_keys(view, model_id, token_hash).items())
+    ends = ((int(view.value(key) or 0), count) for key, count in seen_keys(view, model_id, token_hash).items())
     return max((int(_after(end, lifetimes(view, model_id)[count:])) for end, count in ends), default=0)
 
 
@@ -241,11 +230,11 @@ def end_of(view: View, model: Model, site: str, renewal: Renewal | None = None) 
 
 
 def _end(view: View, model_id: str, enrolment: Enrolment | Identity, renewal: Renewal | None = None) -> float:
-    terms, hashed = decode_terms(view.raw[key(model_id, TERMS)].value or b""), enrolment.token_hash or ""
+    terms, hashed = decode_terms(view.value(key(model_id, TERMS)) or b""), enrolment.token_hash or ""
     renewed_until = 0.0
     if renewal and renewal.is_signed(_key(terms, enrolment), hashed):
         issued_at, expires_at = map(float, renewal[:2])
-        if (own := _signing_key(view)) and not renewal.is_signed(own.key, hashed, CLUSTERS_HALF):
+        if (own := view.read(SIGNING_KEY, SigningKey)) and not renewal.is_signed(own.key, hashed, CLUSTERS_HALF):
             issued_at, expires_at = min(issued_at, own.since), min(expires_at, own.until)
         since = (each for each in lifetimes_met(view, model_id, enrolment) if each.at > issued_at - UNHEARD_S)
         renewed_until = _after(expires_at, since)
@@ -294,7 +283,7 @@ def renewal_due(
     age = EARLIEST + (LATEST - EARLIEST) * int(hashed[:8], 16) / 16**8
     if end - now > (1 - age) * lifetime_s:
         return None
-    own_key = own.key if (own := _signing_key(view)) else ""
+    own_key = own.key if (own := view.read(SIGNING_KEY, SigningKey)) else ""
     return Renewal.signed(_key(terms, model.sites[site]), hashed, int(dated or now), int(now + lifetime_s), own_key)
 
 
@@ -328,12 +317,11 @@ def as_deleted_by_format_7(
     The deletion took the renewals' key and the earlier changes along, so no token gains time or a grace by this.
     `ends` are those of the model's tokens.
     """
-    fact, policy = (view.raw.get(f"{table}/{model_id}") for table in ("lifetime", "safeguards"))
+    last, policy = view.read(f"lifetime/{model_id}", Lifetime), view.read(f"safeguards/{model_id}", Policy)
     terms = decode_terms(items[TERMS]) if TERMS in items else Terms(secrets.token_hex(32))
-    if not fact or terms.set_at >= (last := msgspec.json.decode(fact.value or b"", type=Lifetime)).at:
+    was_lifted_again = policy and not policy.token_lifetime_s
+    if not last or terms.set_at >= last.at or was_lifted_again:
         return dict(items)
-    if policy and not msgspec.json.decode(policy.value or b"", type=Policy).token_lifetime_s:
-        return dict(items)  # It was lifted again.
     changes = _decoded(items.get(CHANGES, b"{}"))
     if last.seconds < (terms.lifetime_s or 0):
         met = {end: changes.ends.get(end, len(changes.lifetimes)) for end in ends}

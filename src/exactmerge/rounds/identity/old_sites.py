@@ -13,7 +13,8 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.pack import digest
 from exactmerge.rounds.identity import identities, tokens
 from exactmerge.rounds.state.facts import Identity
-from exactmerge.rounds.state.lasting import Lasting, Roster
+from exactmerge.rounds.state.lasting import Lasting
+from exactmerge.rounds.state.view import Roster
 
 Ended = Mapping[str, Set[str]]  # by model id
 Ids = dict[tuple[str, str], str]  # by model id and site

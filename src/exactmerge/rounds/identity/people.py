@@ -14,10 +14,7 @@ from exactmerge.rounds.state.view import View
 
 
 def _set(view: View, name: str, person: Person, now: float, action: str) -> Transaction | None:
-    key = key_of.admin(name)
-    return logged(
-        Transaction((view.unchanged(key),), (Put(key, encode(person)),)), now, action, f"{name}, {person.role}"
-    )
+    return logged(view.guarded(Put(key_of.admin(name), encode(person))), now, action, f"{name}, {person.role}")
 
 
 def _check_not_root(name: str) -> None:

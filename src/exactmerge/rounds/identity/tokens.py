@@ -30,6 +30,11 @@ def erased(site: str) -> str:
     return digest(encode(["erased", site]))
 
 
+def has_erased(view: View, model_id: str, site: str) -> bool:
+    """Whether the model has ever erased a site of this name."""
+    return ended(model_id, erased(site)).key in view.raw
+
+
 def next_erasure(site: str, seen: Collection[str]) -> str:
     """Stands in the set for the first erasure of that name after those `seen`, since a name can be enrolled again."""
     mark = erased(site)
@@ -44,7 +49,7 @@ def was_erased_since(site: str, seen: Collection[str], later: Collection[str]) -
 
 def all_ended(view: View, model_id: str) -> frozenset[str]:
     prefix = key_of.token(model_id, "")
-    return frozenset(key.removeprefix(prefix) for key in view.raw if key.startswith(prefix))
+    return frozenset(key.removeprefix(prefix) for key in view.values_under(prefix))
 
 
 def any_in(digests: Container[str], hashes: Iterable[str]) -> bool:
@@ -86,15 +91,13 @@ def awaited(model: Model) -> Put:
 
 def still_locked(view: View, model_id: str) -> Put:
     """For a restore under way, whose sites are awaited until it ends."""
-    key = key_of.locked(model_id)
-    return Put(key, view.raw[key].value or b"") if key in view.raw else lock(model_id)
+    return Put(key := key_of.locked(model_id), view.value(key) or b"1")
 
 
 def _unrestored(view: View) -> Iterator[tuple[str, object, list[str]]]:
     """Each lock without a finished model: its id, its name if it is awaited, and the names in the tokens it took."""
-    finished = {each.round.model_id for each in view.models.values() if each.version >= 0}
-    for model_id in view.locked - view.gone - finished:
-        names = msgspec.json.decode(view.raw[key_of.locked(model_id)].value or b"1")
+    for model_id in view.locked - view.gone - {each.id for each in view.finished_models}:
+        names = msgspec.json.decode(view.value(key_of.locked(model_id)) or b"1")
         own, *made_for = names if isinstance(names, list) else [names]
         yield model_id, own, made_for
 

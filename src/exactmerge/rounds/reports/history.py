@@ -90,7 +90,6 @@ def turnaround(steps: Steps, version: Version, counted: Iterable[str]) -> Turnar
 
 def points(view: View, name: str) -> dict[int, Point]:
     """Those that are stored, and one for each kept version that is not yet among them."""
-    stored = view.raw.get(key_of.history(name))
     found = {
         number: Point(
             number,
@@ -103,8 +102,7 @@ def points(view: View, name: str) -> dict[int, Point]:
         for number, version in view.model(name, unfinished=True).versions.items()
         if number
     }
-    if stored and stored.value:
-        found |= {point.version: point for point in msgspec.json.decode(stored.value, type=list[Point])}
+    found |= {point.version: point for point in view.read(key_of.history(name), list[Point]) or ()}
     return dict(sorted(found.items())[-ROUNDS:])
 
 
@@ -121,6 +119,6 @@ def update(
             most = map(max, msgspec.structs.astuple(point.traffic), msgspec.structs.astuple(sent))
             known[number] = msgspec.structs.replace(point, traffic=Traffic(*most))
     value = encode(list(known.values()))
-    if not known or (key in view.raw and view.raw[key].value == value):
+    if not known or view.value(key) == value:
         return None
     return Transaction((view.unchanged(key), view.not_deleted(view.models[name].round.model_id)), (Put(key, value),))

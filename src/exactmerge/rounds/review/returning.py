@@ -2,15 +2,14 @@
 
 from msgspec.structs import replace
 
-from exactmerge.formats.documents import decode, encode
+from exactmerge.formats.documents import encode
 from exactmerge.limits import ALL_ROUNDS
 from exactmerge.rounds import sampling
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import key_of, lineage
 from exactmerge.rounds.state.facts import Round
-from exactmerge.rounds.state.lasting import Roster
 from exactmerge.rounds.state.ledger import Delete, Put, Transaction
-from exactmerge.rounds.state.view import Model, View
+from exactmerge.rounds.state.view import Model, Roster, View
 
 UNLISTED = "Sites that are erased, or were enrolled in the history that was given up, cannot be listed."
 UNKNOWN_END = (
@@ -27,18 +26,14 @@ def seen(model: Roster) -> int:
 
 def reached(view: View, model_id: str) -> lineage.Reach:
     """The same for all histories that the ledger knows to have been given up."""
-    version, followed = view.raw.get(key_of.reached(model_id)), view.raw.get(key_of.followed(model_id))
-    return lineage.Reach(
-        decode(version.value or b"", int, "a version's number") if version else 0,
-        decode(followed.value or b"", lineage.Forks, "a model's forks") if followed else None,
-    )
+    version, followed = view.read(key_of.reached(model_id), int), view.read(key_of.followed(model_id), lineage.Forks)
+    return lineage.Reach(version or 0, followed)
 
 
 def note_reached(view: View, model_id: str, version: int) -> Transaction | None:
     if version <= reached(view, model_id).version:
         return None
-    key = key_of.reached(model_id)
-    return Transaction((view.unchanged(key),), (Put(key, encode(version)),))
+    return view.guarded(Put(key_of.reached(model_id), encode(version)))
 
 
 def note_end(model: Model) -> Put | Delete:
@@ -101,5 +96,4 @@ def release(view: View, model: Model, number: int) -> Transaction | None:
 
 
 def _change(view: View, model: Model, current: Round) -> Transaction:
-    key = key_of.model(model.name)
-    return Transaction((view.unchanged(key),), (Put(key, encode(current)),))
+    return view.guarded(Put(key_of.model(model.name), encode(current)))

@@ -127,14 +127,14 @@ def amend_loose(view: View, title: Title, change: Callable[[bytes], bytes]) -> T
     """Changes the first row in the ledger that `change` does not leave as it is."""
     for key, value in loose(view, title):
         if (changed := change(bytes(value))) != bytes(value):
-            return Transaction((view.unchanged(title.rows + key),), (Put(title.rows + key, changed),))
+            return view.guarded(Put(title.rows + key, changed))
     return None
 
 
 def saved(view: View, model: str) -> dict[str, str]:
     """All the facts of a model's books, for a backup."""
     keys, prefixes = sorted((*view.rows, *view.volumes)), tables_of(model)
-    return {key: (view.raw[key].value or b"").decode() for key in keys if key.startswith(prefixes)}
+    return {key: (view.value(key) or b"").decode() for key in keys if key.startswith(prefixes)}
 
 
 def tables_of(model: str) -> tuple[str, str]:

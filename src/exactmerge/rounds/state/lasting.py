@@ -1,41 +1,17 @@
 """The facts about sites that are never rolled back, as one ledger, note or snapshot has them."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
-from typing import Protocol
+from dataclasses import dataclass, field, replace
 
 from exactmerge.errors import Refused, quote
-from exactmerge.formats.api import Policy
 from exactmerge.formats.documents import decode, encode
 from exactmerge.rounds.identity import expiry, identities
 from exactmerge.rounds.state import key_of
-from exactmerge.rounds.state.facts import Asked, Enrolment, Identity
+from exactmerge.rounds.state.facts import Identity
 from exactmerge.rounds.state.tables import MERGE, TABLES
-from exactmerge.rounds.state.view import View
+from exactmerge.rounds.state.view import Roster, View
 
 PREFIXES = tuple(f"{name}/" for name, table in TABLES.items() if table.fate is MERGE)
-
-
-class Roster(Protocol):
-    """A model, in a ledger or in a snapshot."""
-
-    @property
-    def id(self) -> str: ...
-
-    @property
-    def name(self) -> str: ...
-
-    @property
-    def version(self) -> int: ...
-
-    @property
-    def asked(self) -> Asked: ...
-
-    @property
-    def policy(self) -> Policy: ...
-
-    @property
-    def sites(self) -> Mapping[str, Enrolment]: ...
 
 
 @dataclass
@@ -49,13 +25,14 @@ class Lasting:
 
     @classmethod
     def of(cls, view: View) -> "Lasting":
-        models = [model for model in view.models.values() if model.version >= 0]
-        facts = {key: fact.value or b"" for key, fact in view.raw.items() if key.startswith((*PREFIXES, "expiry/"))}
-        for model in models:
+        """It shares the view's records, which are most of the facts and are decoded already."""
+        facts = view.values_under(*(prefix for prefix in PREFIXES if prefix != key_of.identity("")))
+        old_dates = view.values_under("expiry/")
+        for model in view.finished_models:
             old = f"expiry/{model.name}/"
-            items = {key.removeprefix(old): value for key, value in facts.items() if key.startswith(old)}
+            items = {key.removeprefix(old): value for key, value in old_dates.items() if key.startswith(old)}
             facts = expiry.from_format_7(model.round, model.policy, items) | facts
-        return cls.read({key: value for key, value in facts.items() if key.startswith(PREFIXES)}, models)
+        return replace(cls.read(facts, view.finished_models), records=dict(view.identities))
 
     @classmethod
     def read(cls, facts: Mapping[str, bytes], models: Iterable[Roster] = ()) -> "Lasting":

@@ -4,8 +4,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from operator import attrgetter
-from typing import Any
+from typing import Any, TypeVar
 
+from msgspec import json
 from msgspec.json import Decoder
 
 from exactmerge.errors import Refused, quote
@@ -41,11 +42,13 @@ from exactmerge.rounds.state.facts import (
     Version,
     Volume,
 )
-from exactmerge.rounds.state.ledger import Change, Is, Snapshot
+from exactmerge.rounds.state.ledger import Change, Is, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.state.lineage import INHERITED, STRETCH, Lineage, Position
 from exactmerge.rounds.state.site_sets import Roll, Turnout
 from exactmerge.rounds.state.tables import MODEL, TABLES, Table
 from exactmerge.rounds.state.totals import Sizes, Split, Tally
+
+T = TypeVar("T")
 
 WEIGHTS_DIGITS = 16
 _NO_ROUND = Round("", "", 0, 0, False, 0.0)
@@ -82,8 +85,33 @@ class _Field:
             setattr(holder, self.name, self._absent if value is None else self._decode(value))
 
 
+class Roster:
+    """What a model has both in a ledger and in a snapshot."""
+
+    __slots__ = ()
+    name: str
+    round: Round
+    sites: dict[str, Enrolment]
+    versions: dict[int, Version]
+    asked: Asked
+
+    @property
+    def id(self) -> str:
+        return self.round.model_id
+
+    @property
+    def version(self) -> int:
+        """The newest published version, or -1 while the base is being uploaded."""
+        return self.round.number - 1
+
+    @property
+    def is_folding(self) -> bool:
+        """Whether the newest version's fold is under way. No other version's can be."""
+        return self.version in self.versions and bool(self.versions[self.version].unfolded)
+
+
 @dataclass
-class Model:
+class Model(Roster):
     name: str
     round: Round = _NO_ROUND
     policy: Policy = field(default_factory=Policy)
@@ -118,20 +146,6 @@ class Model:
     roll: Roll = field(default_factory=Roll, compare=False)
     turnout: Turnout = field(default_factory=Turnout, compare=False)  # brought up to date by sampling.py
     earlier_uploads: Sizes | None = field(default=None, compare=False)  # those that entries name; made by disk_room.py
-
-    @property
-    def id(self) -> str:
-        return self.round.model_id
-
-    @property
-    def version(self) -> int:
-        """The newest published version, or -1 while the base is being uploaded."""
-        return self.round.number - 1
-
-    @property
-    def is_folding(self) -> bool:
-        """Whether the newest version's fold is under way. No other version's can be."""
-        return self.version in self.versions and bool(self.versions[self.version].unfolded)
 
     @property
     def awaits_fold(self) -> bool:
@@ -420,6 +434,25 @@ class View:
     def unchanged(self, key: str) -> Is:
         return Is(key, self.revision_of(key))
 
+    def value(self, key: str) -> bytes | None:
+        return self.raw[key].value if key in self.raw else None
+
+    def values_under(self, *prefixes: str) -> dict[str, bytes]:
+        return {key: fact.value or b"" for key, fact in self.raw.items() if key.startswith(prefixes)}
+
+    def read(self, key: str, kind: type[T]) -> T | None:
+        """Decodes a fact that no field holds."""
+        return json.decode(value, type=kind) if (value := self.value(key)) else None
+
+    def guarded(self, *writes: Write) -> Transaction:
+        """These writes, each on condition that its key has not changed."""
+        return Transaction(tuple(self.unchanged(write.key) for write in writes), writes)
+
+    def put_new(self, facts: Iterable[Put]) -> Transaction | None:
+        """Writes those of the facts that the ledger lacks."""
+        writes = [fact for fact in facts if self.value(fact.key) != fact.value]
+        return self.guarded(*writes) if writes else None
+
     def incarnation(self, node: str) -> int:
         return self.revision_of(key_of.node(node))
 
@@ -438,6 +471,11 @@ class View:
         """Those that the nodes which merge can read it from."""
         copies = self.blobs.get(blob)
         return [node for node in copies.holders if node in self.live and node not in self.cut_off] if copies else []
+
+    @property
+    def finished_models(self) -> list[Model]:
+        """All but those that are being created or restored."""
+        return [model for model in self.models.values() if model.version >= 0]
 
     def model(self, name: str, unfinished: bool = False) -> Model:
         model = self.models.get(name)

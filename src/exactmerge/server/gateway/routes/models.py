@@ -135,8 +135,7 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
     def enrol(batch: dict[str, Enrolment], view: View) -> Transaction | None:
         for site in admin.new_sites(call.model, batch):
             tokens.check_new(view, batch[site].token_hash or "")
-            was_erased = tokens.ended(call.model.round.model_id, tokens.erased(site)).key in view.raw
-            if was_erased and stated_revision(call) is None:
+            if tokens.has_erased(view, call.model.id, site) and stated_revision(call) is None:
                 raise fencing.revision_required()
         return admin.add_sites(view, call.model.name, batch, now)
 
