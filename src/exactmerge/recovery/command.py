@@ -48,7 +48,7 @@ class Request:
     accepts_exposure: bool = False  # Rounds that come back are then not held.
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)  # `asyncio.run` takes the repr of its result: seconds, for a large ledger.
 class Founded:
     chosen: Candidate
     view: View

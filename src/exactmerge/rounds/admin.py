@@ -2,7 +2,7 @@
 
 import math
 import secrets
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import asdict, replace
 
@@ -13,7 +13,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
 from exactmerge.limits import ALL_ROUNDS
-from exactmerge.rounds import folding, participation, rules, sampling, settings
+from exactmerge.rounds import folding, rules, sampling, settings
 from exactmerge.rounds.archive import safeguards
 from exactmerge.rounds.cluster import disk_room, last_copies, placement, retention
 from exactmerge.rounds.identity import expiry, identities, tokens
@@ -33,6 +33,7 @@ from exactmerge.rounds.state.facts import (
 )
 from exactmerge.rounds.state.ledger import Delete, Guard, Is, NotWritten, Put, Transaction, Write, joined
 from exactmerge.rounds.state.view import Model, View
+from exactmerge.rounds.state.write_batches import BATCH_OPERATIONS, cut
 
 CHUNKS_AT_ONCE = 24  # in one transaction, to stay within etcd's limit
 
@@ -180,6 +181,11 @@ def new_sites(model: Model, sites: Mapping[str, Enrolment]) -> list[str]:
     return [site for site in sites if site not in model.sites]
 
 
+def enrolment_batches(view: View, sites: Iterable[str]) -> Iterator[list[str]]:
+    """Each fits one `add_sites`. A site takes two writes, and a third if an earlier token of its name may end."""
+    return cut(sites, len, BATCH_OPERATIONS, lambda site: 2 + bool(identities.named(view, site)))
+
+
 def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float) -> Transaction | None:
     model = view.model(name)
     fresh = new_sites(model, sites)
@@ -188,7 +194,7 @@ def add_sites(view: View, name: str, sites: Mapping[str, Enrolment], now: float)
     first_round = model.round.number + (not model.round.open)
     given = {"first_round": first_round, "expires_at": expiry.end_of_new(view, model, now)}
     # Its line in the log fails the write if another has given out a number meanwhile.
-    numbers = enumerate(fresh, participation.next_number(model.sites))
+    numbers = enumerate(fresh, model.next_number)
     each = (identities.issued(view, model, site, replace(sites[site], number=n, **given), now) for n, site in numbers)
     terms = tuple(expiry.first_terms(view, model))
     guards = (view.not_deleted(model.id), *(Is(write.key, 0) for write in terms))

@@ -14,6 +14,7 @@ from exactmerge.formats.people import SiteHistory, SiteVersion
 from exactmerge.rounds.state import books, key_of
 from exactmerge.rounds.state.facts import Enrolment
 from exactmerge.rounds.state.ledger import Put, Transaction
+from exactmerge.rounds.state.site_sets import last_number
 from exactmerge.rounds.state.view import Model, View
 from exactmerge.rounds.state.write_batches import cut
 
@@ -28,10 +29,6 @@ class Part(Struct, frozen=True, array_like=True):
     set_aside: bytes
 
 
-def next_number(sites: Mapping[str, Enrolment]) -> int:
-    return 1 + max((enrolment.number for enrolment in sites.values()), default=0)
-
-
 def alias(model: Model, enrolment: Enrolment) -> str:
     """What stands for a site once it is erased."""
     return f"{ERASED}{digest(encode([model.round.model_id, enrolment.number]))[:12]}"
@@ -39,7 +36,7 @@ def alias(model: Model, enrolment: Enrolment) -> str:
 
 def numbered(sites: Mapping[str, Enrolment], round: int) -> Iterator[tuple[str, Enrolment]]:
     """Those that a release before 0.7.0 has enrolled."""
-    for number, site in enumerate((site for site in sites if not sites[site].number), next_number(sites)):
+    for number, site in enumerate((site for site in sites if not sites[site].number), last_number(sites) + 1):
         yield site, replace(sites[site], number=number, numbered_in=round)
 
 

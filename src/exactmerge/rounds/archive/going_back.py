@@ -21,9 +21,7 @@ from exactmerge.rounds.state.fencing import Decide
 from exactmerge.rounds.state.lasting import Lasting
 from exactmerge.rounds.state.ledger import Delete, Put, Transaction, joined
 from exactmerge.rounds.state.view import Roster, View
-from exactmerge.rounds.state.write_batches import BATCH_BYTES, cut, write_bytes
-
-WRITES_AT_ONCE = 110  # in one transaction, to stay within etcd's limit
+from exactmerge.rounds.state.write_batches import BATCH_OPERATIONS, cut, write_bytes
 
 
 def united(sources: Sequence[Lasting]) -> tuple[Lasting, list[old_sites.Ids]]:
@@ -43,8 +41,9 @@ def united(sources: Sequence[Lasting]) -> tuple[Lasting, list[old_sites.Ids]]:
     def add(site_id: str, record: Identity) -> None:
         own = known.records.get(site_id, record)
         known.records[site_id] = kept = identities.merged(own, record, ended)
-        for lost in (each for each in (own, record) if each.events and each.token_hash != kept.token_hash):
-            known.ended.setdefault(lost.home, set()).update(filter(None, [(lost.token_hash or "")[: tokens.DIGITS]]))
+        for lost in (own, record):
+            if lost.events and lost.token_hash and lost.token_hash != kept.token_hash:
+                known.ended.setdefault(lost.home, set()).add(lost.token_hash[: tokens.DIGITS])
 
     for source, own_ids in zip(sources, ids, strict=True):
         for site_id, record in source.records.items():
@@ -73,28 +72,17 @@ def steps(view: View, others: Sequence[Lasting], now: float, restored: Roster | 
         for site, each in model.sites.items()
     }
     merging = _Merging(known, set[str]().union(*known.ended.values()), enrolled, names, restored, now)
-    sites = ((site_id, merging.site(view, site_id)) for site_id in known.records)
-    changed = [(site_id, change.writes) for site_id, change in sites if change.writes]
-    batches = cut(
-        changed, lambda item: sum(map(write_bytes, item[1])) + (len(item[1]) + 2) * BATCH_BYTES // WRITES_AT_ONCE
-    )
-    tombstones = (
-        tokens.ended(model_id, tombstone)
-        for model_id, tombstones in known.ended.items()
-        for tombstone in sorted(tombstones)
-    )
+    tombstones = (tokens.ended(model_id, each) for model_id, some in known.ended.items() for each in sorted(some))
+    unheard = cut((each for each in tombstones if each.key not in view.raw), write_bytes)
     living = {model.id: returning.seen(model) for model in view.finished_models}
     beyond = ((model_id, version) for model_id, version in known.reached.items() if version > living.get(model_id, 0))
     notes = (partial(returning.note_reached, model_id=model_id, version=version) for model_id, version in beyond)
     found: list[Decide] = [
         *(step for step in notes if step(view)),
         *(step for model_id in known.dates for step in merging.dates(view, model_id)),
-        *(partial(merging.sites, site_ids=[site_id for site_id, _ in batch]) for batch in batches),
+        *merging.sites(view),
         # Last, since a ledger that has an old tombstone by name is taken to have heeded it.
-        *(
-            partial(_put, facts=facts)
-            for facts in cut((each for each in tombstones if each.key not in view.raw), write_bytes)
-        ),
+        *(partial(_put, facts=facts) for facts in unheard),
     ]
     return [*found, _drop_old_dates] if _drop_old_dates(view) else found
 
@@ -142,8 +130,30 @@ class _Merging:
                 writes.append(Put(key_of.policy(model.name), encode(policy)))
         return view.guarded(*writes) if writes else None
 
-    def sites(self, view: View, site_ids: Sequence[str]) -> Transaction | None:
+    def sites(self, view: View) -> Iterator[Decide]:
+        changes = {site_id: change for site_id in self._unsettled(view) if (change := self.site(view, site_id)).writes}
+
+        def size(site_id: str) -> int:
+            return sum(map(write_bytes, changes[site_id].writes))
+
+        def operations(site_id: str) -> int:
+            """With room for an admin's change before the step, unless only the unfinished model has had the site."""
+            is_out_of_reach = self.restored and self.known.records[site_id].models.keys() == {self.restored.id}
+            return max(len(changes[site_id].guards), len(changes[site_id].writes)) + (0 if is_out_of_reach else 2)
+
+        return (partial(self._some_sites, site_ids=batch) for batch in cut(changes, size, BATCH_OPERATIONS, operations))
+
+    def _some_sites(self, view: View, site_ids: Sequence[str]) -> Transaction | None:
         return joined(self.site(view, site_id) for site_id in site_ids)
+
+    def _unsettled(self, view: View) -> Iterator[str]:
+        """The ids of all but the sites that have only ever had one model, and of which there is no news."""
+        restored = self.restored.sites.values() if self.restored else ()
+        arriving = {*self.enrolled.values(), *(each.id for each in restored)}
+        for site_id, record in self.known.records.items():
+            has_news = record != view.identities.get(site_id) or tokens.any_in(self.ended, [record.token_hash or ""])
+            if has_news or site_id in arriving or len(record.models) > 1:
+                yield site_id
 
     def _enrolments(self, view: View, site_id: str, record: Identity) -> dict[str, Enrolment]:
         """By the model's name: those of finished models, and last that of the restored one."""

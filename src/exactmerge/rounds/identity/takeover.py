@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName, token_matches
-from exactmerge.rounds import admin, charges, participation, refusals
+from exactmerge.rounds import admin, charges, refusals
 from exactmerge.rounds.identity import differences, expiry, identities, tokens
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import key_of
@@ -83,7 +83,7 @@ def move(
         differences.check_none(source, old.policy, name, new.policy, of_layouts)
     writes, changes = expiry.first_terms(view, new), list[Transaction]()
     # Its line in the log fails the write if another has given out a number meanwhile.
-    for number, site in enumerate(moving, participation.next_number(new.sites)):
+    for number, site in enumerate(moving, new.next_number):
         site_id, record = identities.of(view, old, site)
         record, dates = expiry.moved(view, record, new.id, new.policy.token_lifetime_s, now)
         record = identities.after(record, "moved", new.id, now, models=record.models | {new.id: name})

@@ -8,7 +8,7 @@ import numpy as np
 from exactmerge.formats.api import SiteStatus
 from exactmerge.formats.presence import TROUBLE_TEXTS, TROUBLES
 from exactmerge.rounds import sampling
-from exactmerge.rounds.participation import Part, alias, next_number
+from exactmerge.rounds.participation import Part, alias
 from exactmerge.rounds.reports.sightings import ENDS, SILENT_S, Key, Sighting
 from exactmerge.rounds.state.view import Model
 
@@ -17,7 +17,7 @@ RECENT_ROUNDS = 20
 
 def _times_counted(model: Model, parts: Sequence[Part]) -> list[int]:
     """By the sites' numbers."""
-    times = np.zeros(next_number(model.sites), int)
+    times = np.zeros(model.next_number, int)
     for part in (part for part in parts if part.counted):
         times += np.unpackbits(np.frombuffer(part.counted, np.uint8), count=len(times))
     return list(times.tolist())

@@ -194,7 +194,7 @@ class Moved(Struct, frozen=True):
 EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon", "pause"]
 
 
-class Event(Struct, frozen=True, order=True, array_like=True):
+class Event(Struct, frozen=True, order=True, array_like=True, gc=False):
     """A change of an Identity. By these, two histories can tell which of them has missed what."""
 
     at: float
@@ -203,7 +203,7 @@ class Event(Struct, frozen=True, order=True, array_like=True):
     model_id: str
 
 
-class Identity(Struct, frozen=True, omit_defaults=True):
+class Identity(Struct, frozen=True, omit_defaults=True, gc=False):
     """A site's lasting record, which has no name; see identities.py."""
 
     token_hash: str | None
@@ -220,7 +220,7 @@ class Identity(Struct, frozen=True, omit_defaults=True):
     paused: bool = False  # see pausing.py
 
 
-class Enrolment(Struct, frozen=True):
+class Enrolment(Struct, frozen=True, omit_defaults=True, gc=False):
     """A site at one model. Its token and its limits are copies of what its Identity says."""
 
     token_hash: str | None  # None once revoked

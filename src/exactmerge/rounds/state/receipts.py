@@ -14,7 +14,6 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.review import Measures
-from exactmerge.rounds import participation
 from exactmerge.rounds.state import books, key_of
 from exactmerge.rounds.state.facts import BlobId, Identity
 from exactmerge.rounds.state.ledger import Transaction
@@ -56,7 +55,7 @@ def key(round: int, index: int) -> str:
 
 
 def page_count(model: Model) -> int:
-    return participation.next_number(model.sites) // PAGE_SITES + 1
+    return model.next_number // PAGE_SITES + 1
 
 
 def last_filed(view: View, model: Model) -> int:

@@ -1,6 +1,6 @@
 """Running sets of a model's sites, so that neither a draw nor a status has to go through them all."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from hashlib import blake2b
 
 import numpy as np
@@ -13,6 +13,10 @@ from exactmerge.rounds.state.facts import MISSES, Enrolment, Entry, Refusals
 def name_hash(name: str) -> int:
     """Stands for a site in a Draw."""
     return int.from_bytes(blake2b(name.encode(), digest_size=7).digest())
+
+
+def last_number(sites: Mapping[str, Enrolment]) -> int:
+    return max((enrolment.number for enrolment in sites.values()), default=0)
 
 
 class Turnout:

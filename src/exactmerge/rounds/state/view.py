@@ -44,7 +44,7 @@ from exactmerge.rounds.state.facts import (
 )
 from exactmerge.rounds.state.ledger import Change, Is, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.state.lineage import INHERITED, STRETCH, Lineage, Position
-from exactmerge.rounds.state.site_sets import Roll, Turnout
+from exactmerge.rounds.state.site_sets import Roll, Turnout, last_number
 from exactmerge.rounds.state.tables import MODEL, TABLES, Table
 from exactmerge.rounds.state.totals import Sizes, Split, Tally
 
@@ -141,6 +141,7 @@ class Model(Roster):
     # Each site's latest receipt, in the order of the entries' revisions, whether they were watched or read at once.
     _by_round: defaultdict[int, list[Receipt]] = field(default_factory=lambda: defaultdict(list))
     _inputs: tuple[Round, str] | None = None
+    _last_number: int | None = field(default=None, compare=False)  # of its sites, until one is deleted
     _split: Split = field(default_factory=Split, compare=False)
     tally: Tally = field(default_factory=Tally, compare=False)  # brought up to date by obstacles.py
     roll: Roll = field(default_factory=Roll, compare=False)
@@ -180,6 +181,13 @@ class Model(Roster):
         """Of the round under way, as it stands."""
         measures = {receipt.site: self.entries[receipt.site].measures for receipt in self.accepted}
         return Receipts(tuple(self.counted), tuple(self.excluded), measures)
+
+    @property
+    def next_number(self) -> int:
+        """The number that its next site gets."""
+        if self._last_number is None:
+            self._last_number = last_number(self.sites)
+        return self._last_number + 1
 
     @property
     def valid_tokens(self) -> int:
@@ -349,6 +357,8 @@ class Model(Roster):
         if table == "site":
             (self.joined.discard if value is None or self.sites[item].unused else self.joined.add)(item)
             self.roll.note_enrolment(item, self.sites.get(item), self.drawn)
+            if self._last_number is not None:
+                self._last_number = None if value is None else max(self._last_number, self.sites[item].number)
         elif table == "policy":
             self.roll.awaited = None
         elif table == "model":

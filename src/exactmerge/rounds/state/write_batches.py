@@ -4,12 +4,13 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from exactmerge.rounds.state.checksums import CHECKSUM_BYTES
-from exactmerge.rounds.state.ledger import Put, Write
+from exactmerge.rounds.state.ledger import MOST_OPERATIONS, Put, Write
 
 T = TypeVar("T")
 
 BATCH_BYTES = 1_000_000  # The ledger takes half as much again, which is for what the caller and the writer add.
 BATCH_ITEMS = 40
+BATCH_OPERATIONS = MOST_OPERATIONS - 8  # The others are for the log, the lineage and the guards of a request.
 
 
 def write_bytes(write: Write) -> int:
@@ -17,14 +18,17 @@ def write_bytes(write: Write) -> int:
     return 4 * len(write.key.encode()) + (len(write.value) + CHECKSUM_BYTES if isinstance(write, Put) else 0)
 
 
-def cut(items: Iterable[T], size: Callable[[T], int], most: int = BATCH_ITEMS) -> Iterator[list[T]]:
-    """In order, and lazily. An item that is larger than a batch goes alone."""
-    batch, total = list[T](), 0
+def cut(
+    items: Iterable[T], size: Callable[[T], int], most: int = BATCH_ITEMS, weight: Callable[[T], int] = lambda _: 1
+) -> Iterator[list[T]]:
+    """In order, and lazily. A batch's weights add up to at most `most`. An item that is too large goes alone."""
+    batch, total_size, total_weight = list[T](), 0, 0
     for item in items:
-        if batch and (len(batch) == most or total + size(item) > BATCH_BYTES):
+        own_size, own_weight = size(item), weight(item)
+        if batch and (total_weight + own_weight > most or total_size + own_size > BATCH_BYTES):
             yield batch
-            batch, total = [], 0
+            batch, total_size, total_weight = [], 0, 0
         batch.append(item)
-        total += size(item)
+        total_size, total_weight = total_size + own_size, total_weight + own_weight
     if batch:
         yield batch

@@ -171,8 +171,7 @@ async def finish_restore(call: Call) -> None:
     # With many sites that takes seconds, which would cost the node its lease.
     finishing = await call.services.reporter.read(partial(backup.Finishing, saved=saved, now=host.wall()))
     for step in finishing.steps:
-        if step(mirror.view):
-            await mirror.transact(step)
+        await mirror.transact(step)
     if lifetime_s := expiry.lifetime_of(mirror.view, saved.id):
         await renewing.heed_other_signatures(call.services, lifetime_s)
     await mirror.transact(lambda view: finishing.end(view, host.wall(), accepts))

@@ -40,7 +40,6 @@ from exactmerge.server.gateway.services import Services
 from exactmerge.server.store.holdings import Finding
 from exactmerge.server.store.peers import ASK_S
 
-SITES_AT_ONCE = 40  # in one transaction, to stay within etcd's limit
 CHECK_S = 120.0
 CHECK_PASSES = 3
 CHECKS_AT_ONCE = 4  # on each node, so that it hashes one copy while it reads another
@@ -148,10 +147,8 @@ async def add_sites(call: Call) -> list[api.Enrolled]:
 
     done, now = 0, await dating(call, call.model.policy.token_lifetime_s)
     with unless_landed(landed):
-        fresh = admin.new_sites(call.model, sites)
-        for start in range(0, len(fresh), SITES_AT_ONCE):
-            batch = {site: sites[site] for site in fresh[start : start + SITES_AT_ONCE]}
-            await change(call, SITES, partial(enrol, batch), once=False)
+        for batch in admin.enrolment_batches(call.services.view, admin.new_sites(call.model, sites)):
+            await change(call, SITES, partial(enrol, {site: sites[site] for site in batch}), once=False)
             done += len(batch)
     return enrolled
 
