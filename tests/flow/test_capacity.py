@@ -34,6 +34,6 @@ def test_a_node_has_room_while_it_moves_little_and_no_upload_waits():
 
 
 def test_a_node_that_seems_a_little_quicker_is_given_no_more():
-    speeds = {"a": 100, "b": 100, "c": 100, "lucky": 130, "larger": 150, "slower": 80, "slow": 50}
+    speeds = {"a": 100, "b": 100, "c": 100, "lucky": 160, "larger": 180, "slower": 80, "slow": 50}
     found = weights({node: Capacity(flops) for node, flops in speeds.items()})
-    assert found == {"larger": 1.5, "slower": 0.75, "slow": 0.5}
+    assert found == {"larger": 1.75, "slower": 0.75, "slow": 0.5}

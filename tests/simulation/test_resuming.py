@@ -12,8 +12,10 @@ from benchmarks.crowd import MATRICES, WIDTH
 from exactmerge.arithmetic.types import Factors
 from exactmerge.client.http import uploading
 from exactmerge.client.http.transport import Transport
+from exactmerge.flow.constants import PASSED_OVER_S, UNCHECKED_S
 from exactmerge.formats.resumption import Sent
 from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.gateway.overload import admission
 from exactmerge.server.gateway.upload import starts
@@ -88,10 +90,11 @@ def test_a_hint_that_makes_no_sense_is_none(text):
 
 def with_lines_that_never_move(cluster):
     """Each node sends on what it can, and checks only the uploads that go first."""
-    model, claim = federation(cluster), Budget.claim
+    model, claim, tries = federation(cluster), Budget.claim, []
 
     def only_the_first(budget, amount, timeout_s, priority=0, party=""):
         is_stuck = budget._what == "checks" and priority < 1e6 * admission.RESUMED_S
+        tries.extend([host.now()] * is_stuck)
         return claim(Budget(0, "nothing") if is_stuck else budget, amount, timeout_s, priority, party)
 
     def fits(budget, claim, fits=Budget._fits):
@@ -99,8 +102,10 @@ def with_lines_that_never_move(cluster):
 
     Budget.claim, Budget._fits, admission.to_send_on = only_the_first, fits, lambda *figures: list(figures[-1])
     model.push("a")
-    return model.status().accepted, cluster.world.errors
+    return model.status().accepted, cluster.world.errors, max(tries) - min(tries)
 
 
-def test_an_upload_that_was_sent_on_goes_first_at_its_next_node_and_its_site_does_not_give_up():
-    assert simulate(with_lines_that_never_move) == (1, [])
+def test_an_upload_that_was_sent_on_jumps_no_line_until_it_starves_and_its_site_does_not_give_up():
+    accepted, errors, in_lines_s = simulate(with_lines_that_never_move)
+    assert (accepted, errors) == (1, [])
+    assert PASSED_OVER_S - UNCHECKED_S - 5 < in_lines_s <= PASSED_OVER_S

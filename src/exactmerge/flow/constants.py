@@ -13,7 +13,7 @@ LOOK_S = 0.25  # between looks at whether a transfer or a closed round is late; 
 # Capacity
 WEIGHT_STEP = 0.25  # Weights are multiples of this, so that noise moves no matrix. It is also the least weight.
 NEWS_SHARE = 0.125  # A capacity that changes by less is not worth a write to the ledger: it is half a step of weight.
-HEAVIER_FROM = 1.4  # times the median. Like machines differ by less, and the round ends with a node that has too much.
+HEAVIER_FROM = 1.75  # times the median. Like machines have shown 1.5, and the round ends with a node that has too much.
 HEAVIEST = 2.0  # A node that is faster still would take too much with it when it fails.
 PEERS_ASKED = 4  # for their load. The last to answer is not waited for, and the best of three is nearly the best.
 LARGE_BYTES = 16 * MIB  # From here on, asking where a copy should go costs little beside sending it.
@@ -49,6 +49,8 @@ RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
 REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, since each costs a handshake
 FULLER = 1.5  # times its peers' unchecked bytes, from which a node sends uploads on. It hears from only three.
 SENT_ON_A_TICK = 16  # at most. Each costs a handshake at two nodes, and a step of its bytes.
+UNCHECKED_S = 40.0  # after which an upload is told that the node is busy. At 50 s its site would count a failure.
+PASSED_OVER_S = 120.0  # after which an upload that was sent on goes first, so that longer ones cannot starve it
 MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands would leave it time for nothing else.
 
 # Crowds. See journal/overload.md.

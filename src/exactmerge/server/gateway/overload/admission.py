@@ -26,6 +26,7 @@ from exactmerge.flow.constants import (
     LONGEST_TURN_WAIT_S,
     MOST_QUEUED,
     TICK_S,
+    UNCHECKED_S,
 )
 from exactmerge.flow.retrying import Allowance
 from exactmerge.server import host
@@ -38,7 +39,7 @@ from exactmerge.server.store.meter import Meters
 
 T = TypeVar("T")
 
-RESUMED_S = 3600.0  # An upload's second try goes first. If that stood still too, its site would give up.
+RESUMED_S = 3600.0  # A resumed upload goes first, since its stored start hides its link's speed.
 
 
 @dataclass(eq=False)
@@ -136,13 +137,15 @@ class Admission:
 
         The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
         It keeps that place to its end. Otherwise all would end together, and the sums could begin only then.
+        Raises Unavailable if an upload's first check is so long in coming that its site would take the node for hung.
         """
         self._intake.count_checks(1)
         if upload := self._admitted.get(asyncio.current_task()):
             left_s = upload.link_s = max(upload.link_s, left_s)
             upload.waits = Unchecked(upload.size, host.now(), left_s)
+        wait_s = UNCHECKED_S if upload and upload.site and not upload.has_begun else None
         try:
-            async with self._checking.claim(1, None, priority=int(1e6 * left_s)):
+            async with self._checking.claim(1, wait_s, priority=int(1e6 * left_s)):
                 if upload and not upload.has_begun:
                     upload.has_begun = True
                     self._begun_bytes += upload.size

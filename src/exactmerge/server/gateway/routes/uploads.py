@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.flow.constants import PASSED_OVER_S
 from exactmerge.formats import upload
 from exactmerge.formats.api import UploadState
 from exactmerge.formats.manifest import Receipt
@@ -89,7 +90,7 @@ async def put_upload(call: Call) -> Receipt:
     size = offset + call.length(upload.largest_upload(layout))
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
-    is_resumed = offset > 0 or SENT_HEADER in call.request.headers  # One that was sent on begins again at 0.
+    is_resumed = offset > 0 or (asked.waited > PASSED_OVER_S and SENT_HEADER in call.request.headers)
     async with (
         services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed),
         aclosing(_resumed(call, blob, offset)) as chunks,
