@@ -11,7 +11,7 @@ from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds.archive.witness import Witness
 from exactmerge.server import host
-from exactmerge.server.asyncio_tools import all_of
+from exactmerge.server.asyncio_tools import all_of, spawn
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.peers import ASK_S, WITNESS_PATH, Peers
 from exactmerge.server.store.witness.ledger_checkpoint import Memory
@@ -24,15 +24,20 @@ GRACE_S = 0.25  # for the other nodes to say what they have seen, once one has
 class Hearing:
     def __init__(self, node: str, mirror: Mirror, memory: Memory, peers: Peers) -> None:
         self._node, self._mirror, self._memory, self._peers = node, mirror, memory, peers
-        self._asking, self._returns = asyncio.Lock(), 0  # of the mirror's, after which it has asked
+        self._returns = 0  # of the mirror's, after which it has asked
+        self._asking: asyncio.Task[None] | None = None
         mirror.ask_others = self.ask_after_a_return
 
     async def ask_after_a_return(self) -> None:
-        """Raises Unavailable if another node has seen more than the ledger has."""
-        if self._returns < (returns := self._mirror.returns):
-            async with self._asking:
-                if self._returns < returns:
-                    await self._ask_everyone()
+        """Raises Unavailable if another node has seen more than the ledger has.
+
+        Callers share the asking. A lock would let one go in each turn of the loop, and a slow node's turns are long.
+        """
+        returns = self._mirror.returns
+        while self._returns < returns:
+            if self._asking is None or self._asking.done():
+                self._asking = spawn(self._ask_everyone())
+            await asyncio.shield(self._asking)
 
     async def listen(self) -> None:
         """A node that has seen more holds no lease, and may be unable to read the ledger and so to notice anything."""
