@@ -73,5 +73,6 @@ async def test_a_head_is_repeated_in_one_job_with_its_first_tile(planner, tile_f
     head = next(shard.number for shard in layout.shards if shard.heads and shard.number not in node._assigned.own)
     node._arrange(behind=[head + 1] if tile_first else [])
     node._arrange(behind=[head])
+    assert all(job.shards for job in node._jobs)
     node._arrange()
     assert {head, head + 1} in [job.shards for job in node._jobs]

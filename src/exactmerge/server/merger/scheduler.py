@@ -175,9 +175,9 @@ class Scheduler:
 
     def _begin(self, shards: set[int]) -> set[int]:
         """Returns those that no job had, and the tiles that begin again beside their heads."""
-        fresh = shards.intersection(self._with_first_tiles([*shards.difference(*(job.shards for job in self._jobs))]))
-        for job in self._jobs:
-            job.shards -= fresh
+        held = set[int]().union(*(job.shards for job in self._jobs))
+        fresh = shards.intersection(self._with_first_tiles([*shards - held]))
+        self._keep(held - fresh)
         for group in groups(self._layout, fresh, self._tools.memory):
             job = Job(self._tools, self._model, self._layout, group)
             self._jobs[job] = spawn(job.run())
