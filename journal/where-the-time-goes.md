@@ -292,3 +292,12 @@ The same machines then ran a long round with that case mended, and with no real 
 
 The last nodes were mostly those that their hosts held back, by up to 292 core-seconds. A node's 632 CPU s are far more than the 364 of 0.9.0's long round, on other machines.
 0.9.0 did not run on these, so **we cannot tell how much of that is the hosts and the repeats, and how much is a regression.** That comparison is the next thing to run.
+
+## Beside 0.9.0 on the same machines
+
+Two questions need 16 servers again, since only many nodes on separate hosts repeat each other's shards as those did.
+
+1. Is a long round slower than on 0.9.0, and how much of a node's CPU goes to repeats?
+2. What keeps a short round's last uploads and last sums?
+
+Each has a slice of its own, on which 0.9.0 and 0.10.0 take turns. Every node logs its threads' CPU and its jobs' progress every two seconds.
