@@ -3,7 +3,6 @@
 import json
 import os
 import subprocess
-import time
 from pathlib import Path
 
 import numpy as np
@@ -62,12 +61,16 @@ class Operator:
     def hashes(self):
         return [version["manifest"] for version in json.loads(self.type("status --json"))["models"][0]["versions"]]
 
-    def wait_for_copies(self):
-        deadline = time.monotonic() + 150
-        while json.loads(self.type("status --json"))["blobs_short_of_copies"]:
-            if time.monotonic() > deadline:
-                raise RuntimeError("blobs stay short of copies")
-            time.sleep(1)
+    def wait_for_repair(self):
+        """The promises are for one lost disk at a time, and a host's disk holds its ledger member's data too."""
+
+        def is_whole():
+            status = json.loads(self.type("status --json"))
+            are_voting = all(member["state"] == "voting" for member in status["ledger_members"])
+            return are_voting and not status["blobs_short_of_copies"]
+
+        if not wait_until(is_whole, 150, interval_s=1):
+            raise RuntimeError("a member does not vote, or blobs stay short of copies")
 
     def survey(self, unreachable):
         def look():
@@ -115,7 +118,7 @@ def walk(folder):
     hosts[1].install(cluster)
     hosts[1].boot()
     wait_until_ready([hosts[1].url], ca)
-    operator.wait_for_copies()
+    operator.wait_for_repair()
     cut_power(hosts[:1])
     operator.round("its empty replacement catches up, and carries a round while another host is dead")
     hosts[0].boot()
@@ -164,7 +167,7 @@ def replace_under_a_new_name(operator, hosts, new, cluster):
     operator.verdict("the new host's member gets its vote, with no restart of the others", has_a_vote)
     operator.verdict("the ledger moves to its new members with no loss", operator.hashes() == hashes)
     wait_until_ready([a.url, c.url, new.url, URL], ca)
-    operator.wait_for_copies()
+    operator.wait_for_repair()
     operator.type(f"nodes forget {dead.name}")
     cut_power([a])
     operator.round("a host replaced under a new name carries a round while another is dead")
