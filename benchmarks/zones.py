@@ -109,13 +109,10 @@ class Host:
 
 
 class Cluster:
-    def __init__(self, folder: Path, fault: str) -> None:
+    def __init__(self, folder: Path) -> None:
         self.folder, self.began_s = folder, time.time()
         *self.hosts, self.spare = (Host(number, folder) for number in range(HOSTS + 1))
         self.change("init", *(host.place for host in self.hosts))
-        if fault == "standby":
-            self.change("add-standby", "h3")
-            self.hosts[3].set("ledger.toml", "replace_after_s = 8")
         for host in self.hosts:
             host.set("node.toml", f"threads = 2\nmemory_bytes = {8 << 30}")
             host.boot()
@@ -154,11 +151,6 @@ class Cluster:
         self.lost()
         self.replace_live()
 
-    def standby(self) -> None:
-        self.lost()
-        self.hosts[3].await_log("serving as voter")
-        self.say("the standby votes")
-
     def reboot(self) -> None:
         self.lost()
         time.sleep(8)
@@ -194,16 +186,14 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("dir", type=lambda name: Path(name).resolve(), help="a new folder, for the data and the logs")
     parser.add_argument("--round-trip-ms", type=float, default=0, help="between zones")
-    parser.add_argument(
-        "--fault", choices=["none", "lost", "replace", "replace_live", "standby", "reboot"], default="none"
-    )
+    parser.add_argument("--fault", choices=["none", "lost", "replace", "replace_live", "reboot"], default="none")
     parser.add_argument("--at", type=float, default=8, help="the fault's second in the first round")
     args, options = parser.parse_known_args()
     if os.getpid() != 1:
         parser.error("run it in namespaces of its own, as --help shows")
     args.dir.mkdir(parents=True)
     build_network(args.round_trip_ms / 1000)
-    cluster = Cluster(args.dir, args.fault)
+    cluster = Cluster(args.dir)
     access = {"URL": ",".join(cluster.urls), "CA": str(args.dir / "cluster/ca.pem")}
     access["TOKEN"] = (args.dir / "cluster/admin-token").read_text().strip()
     environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}

@@ -137,6 +137,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Starting an etcd member that may have forgotten](ledger-rejoin.md) (partly superseded)
 - [A silent member keeps its vote](silent-voters.md)
 - [Moving a seat](moving-seats.md)
+- [Only an order moves a seat](only-an-order-moves-a-seat.md)
 - [An orderly reboot beside a dead member](orderly-reboots.md)
 - [The ledger's members and recoveries under load](ledger-under-load.md)
 

@@ -1,5 +1,7 @@
 # Moving a seat
 
+The move with no operator has since been [withdrawn](only-an-order-moves-a-seat.md).
+
 ## The problem
 
 [Seats were fixed](ledger-seats.md), so a host at a new address needed a new ledger. In a trial under load that took five restarts, a refused `recover` and a `recover --from`,

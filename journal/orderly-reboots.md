@@ -47,6 +47,6 @@ and the member voted 7.5 s after its boot. Most of that is its two surveys and i
 
 ## What is left
 
-- A crash is still not told from a rollback. [A standby](moving-seats.md) ends that exposure after five minutes.
+- A crash is still not told from a rollback. [Replacing the dead host](moving-seats.md) ends that exposure.
 - The pledge lives in the giver's process. If that restarts meanwhile, or both reboot at once, they wait as before.
 - The unit passes `systemd-analyze verify`, and has not run under systemd. The Helm chart does not use the command.

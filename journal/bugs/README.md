@@ -802,9 +802,10 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 - [A running member with a long log passed for silent](busy-member-passes-for-silent.md)
 - [A newcomer copied the leader's flipped bit, and the two outvoted the sound member](damaged-leader-spreads.md)
-- [An old host's empty disk hid two moves from a member that was rolled back](empty-old-host-hides-moves.md)
+- [An old host's empty disk hid two moves from a member that was rolled back](empty-old-host-hides-moves.md) (superseded)
+- [A present member gave up its data to a ledger from before a move](member-joins-an-old-ledger.md)
 - [A recovery left a ledger serving on a silent member and a standby](recovery-overlooks-a-standby.md)
-- [A standby that had stepped in could not be replaced](seated-standby-not-replaced.md)
+- [A standby that had stepped in could not be replaced](seated-standby-not-replaced.md) (superseded)
 - [Three members of five waited for one that had no vote](emptied-voter-taken-for-the-silent-one.md)
 - [Failed rejoins pushed a member's real data out of `set-aside/`](failed-rejoins-delete-data.md)
 - [The first member to be upgraded from 0.6.0 could not rejoin](first-upgraded-member-cannot-rejoin.md)

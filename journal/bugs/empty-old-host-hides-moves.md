@@ -1,5 +1,7 @@
 # An old host's empty disk hid two moves from a member that was rolled back
 
+Superseded by [the withdrawal of standbys](../only-an-order-moves-a-seat.md).
+
 **Found by:** a model's reading of which disks the members' model lets fail at no cost.
 
 **How it showed:** Two standbys had taken the seats of b and c. c returned having heard nothing, b returned on an empty disk, and a was rolled back

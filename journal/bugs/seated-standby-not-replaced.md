@@ -1,5 +1,7 @@
 # A standby that had stepped in could not be replaced
 
+Superseded by [the withdrawal of standbys](../only-an-order-moves-a-seat.md).
+
 **Found by:** a model-run test of the operator's commands after a standby had stepped in.
 
 **How it showed:** `cluster add t --replaces s` said that the ledger would take t in. But t only stood by, until s had been silent for five minutes.

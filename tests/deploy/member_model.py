@@ -6,7 +6,7 @@ Any member may be silent at any decision, and may be running all the same. So ma
 """
 
 from functools import cache
-from itertools import combinations
+from itertools import combinations, product
 from random import Random
 from typing import NamedTuple
 
@@ -112,7 +112,9 @@ def log_of(ledger, member_id, length, ending):
 def charter_of(count, moves=(), hosts=0):
     seats = {f"m{i}": SEATS[i] for i in (moves[-1].seats if moves else range(count))}
     standbys, indexes = {f"m{i}": SEATS[i] for i in range(hosts) if f"m{i}" not in seats}, [2 * m.length for m in moves]
-    return Charter("1", seats, edition=len(moves), moves=tuple(indexes), standbys=standbys)
+    earlier = {*range(count)}.union(*(move.seats for move in moves))
+    retired = frozenset(SEATS[i] for i in earlier) - {*seats.values()}
+    return Charter("1", seats, edition=len(moves), moves=tuple(indexes), standbys=standbys, retired=retired)
 
 
 def standing(state, i):
@@ -193,21 +195,26 @@ def rebooted(state, i):
     return state.with_pledges(change).put(i, state.members[i]._replace(vouched=False))
 
 
-def faults(state, i):
-    """The old disk of a host without a seat is a failure until it has heard of every move. An empty one is none."""
-    member = state.members[i]
+def is_within_the_promise(state):
+    """At most a minority of the seats have a failed disk, and likewise of the seats that there were before each move.
+
+    There a disk counts only while it knows nothing of that move, and an empty one only if two seats have moved since.
+    """
+    for edition, seats in enumerate([range(state.count), *(move.seats for move in state.moves)]):
+        gone = set(seats) - set(state.seats)
+        failed = [i for i in seats if state.members[i].forgot and state.members[i].edition <= edition]
+        if sum(bool(state.members[i].id) or gone != {i} for i in failed) > state.count // 2:
+            return False
+    return True
+
+
+def faults(state, i, allowed=is_within_the_promise):
+    member, disks = state.members[i], [EMPTY._replace(forgot=True)]
     yield (state := rebooted(state, i))
-    unaware = {j for j, each in enumerate(state.members) if each.id and each.edition < len(state.moves)}
-    failed = {j for j in {*state.seats, *unaware} if state.members[j].forgot}
-    may_fail = len(failed | {i}) <= state.count // 2
-    if may_fail or i not in state.seats:
-        yield state.put(i, EMPTY._replace(forgot=True))
-    if may_fail:
-        for length in range(1, member.length):
-            for earlier in {member.id, i + 1}:
-                for edition in range(member.edition + 1):
-                    if not edition or state.moves[edition - 1].length <= length:
-                        yield state.put(i, Member(earlier, length, MARKED, False, True, edition))
+    for length, earlier, edition in product(range(1, member.length), {member.id, i + 1}, range(member.edition + 1)):
+        if not edition or state.moves[edition - 1].length <= length:
+            disks.append(Member(earlier, length, MARKED, False, True, edition))
+    yield from filter(allowed, (state.put(i, disk) for disk in disks))
 
 
 def shutdowns(state, i):
@@ -326,7 +333,7 @@ def walked(scope, walks, length=40):
                     yield (state := rng.choice(found))
 
 
-def after_unheard_moves(scope, seed):
+def after_unheard_moves(scope, seed, allowed=is_within_the_promise):
     """Each way for the disks to fail at the end of a calm path, and the starts that follow.
 
     Each old host has heard nothing since it left, which is seldom so on a random path.
@@ -338,7 +345,7 @@ def after_unheard_moves(scope, seed):
         last = last.put(i, voting[-1]) if voting else last
     seen = {last}
     for i in hosts:
-        seen |= {after for state in seen for after in faults(state, i)}
+        seen |= {after for state in seen for after in faults(state, i, allowed)}
     waiting = list(seen)
     while waiting:
         yield (state := waiting.pop())
@@ -372,3 +379,33 @@ def comes_back(state, silent=()):
             return True
         state = after_deciding(state, i, silent)
     return False
+
+
+def promised_silences(state):
+    """The hosts that may be silent while rounds go on, by the table in docs/promises.md as it was with fixed seats.
+
+    A member is sound unless its disk has failed or the operator has replaced it, and then again once it votes. A sound
+    majority is enough. If that needs one which has rebooted, so is every member that has a vote, as far as they know.
+    One that has missed a whole move is not sound, just as it had no data after a recovery that it had missed.
+    """
+    hosts, voters = range(len(state.members)), state.ledger[-1]
+    voting = {i for i in state.seats if state.members[i].id in voters and state.log(i).votes}
+    finished = [move for move in state.moves if any(len(each) == state.count for each in state.ledger[move.length :])]
+    whole_from = finished[-1].length if finished else 0
+    sound = {i for i in voting if not state.members[i].forgot and state.members[i].length >= whole_from}
+    removed = frozenset().union(*state.ledger) - voters
+    for silent in (set(each) for size in hosts for each in combinations(hosts, size)):
+        left = sound - silent
+        is_known = all(state.log(i).removed == removed for i in voting - silent)
+        awaited = {voter % ANEW - 1 for voter in voters} if is_known else state.seats
+        enough = [i for i in left if state.members[i].vouched or silent.isdisjoint(awaited)]
+        if len(enough) > state.count // 2:
+            yield silent
+
+
+def broken_promise(state):
+    if can_lose_a_write(state):
+        return "a write can be lost"
+    if len(state.ledger[-1]) < state.count - 1:
+        return "two seats have no vote"
+    return next((f"no leader without {each}" for each in promised_silences(state) if not comes_back(state, each)), "")

@@ -28,7 +28,7 @@ from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base
-from tests.deploy.common.bundle import contents
+from tests.deploy.common.bundle import contents, name_standbys
 from tests.ledger.members import eventually
 from tests.ops.tools import request
 
@@ -180,32 +180,26 @@ def test_only_a_change_of_an_only_members_seat_asks_for_a_new_ledger(tmp_path, c
         assert ("No other host must restart" in said) == (reseated and nodes != "b")
 
 
-def test_a_standby_gets_a_folder_is_rotated_with_the_rest_and_succeeds_a_member_that_is_removed(tmp_path):
+def test_a_standby_of_an_earlier_release_keeps_its_folder_and_is_never_named_as_a_successor(tmp_path):
+    """It may hold a seat already."""
+
     def hosts_of(name):
         config = load_member_config(tmp_path / "hosts" / name / "ledger.toml")
         return list(config.members), list(config.standbys), len(config.retired)
 
     bundle.init(tmp_path, list("abcde"))
-    for host in ("d", "far.example,name=f"):
-        assert run(["cluster", "add-standby", "--dir", str(tmp_path), host]) == 0
+    name_standbys(tmp_path, "d", "far.example,name=f")
     assert hosts_of("d") == hosts_of("a") == (["a", "b", "c"], ["d", "f"], 0)
     assert [folder.name for folder in bundle.read_record(tmp_path).folders(tmp_path)] == list("abcdef")
     before = contents(tmp_path)
-    for host in "ad":
-        with pytest.raises(Refused, match="used twice"):
-            bundle.add_standby(tmp_path, host)
+    with pytest.raises(Refused, match="f is a standby, and gets no successor"):
+        bundle.add(tmp_path, "g", replaces="f")
     assert contents(tmp_path) == before
-    assert bundle.add(tmp_path, "g", replaces="f").successor == "g"
-    assert bundle.remove(tmp_path, "b").successor == "d"
-    assert hosts_of("d") == (["a", "c", "d"], ["g"], 2)
-    assert bundle.remove(tmp_path, "g").successor is None
-    assert hosts_of("a") == (["a", "c", "d"], [], 3)
-
-
-def test_an_only_member_gets_no_standby(tmp_path):
-    bundle.init(tmp_path, ["a", "b"])
-    with pytest.raises(Refused, match="grow-ledger"):
-        bundle.add_standby(tmp_path, "b")
+    assert bundle.remove(tmp_path, "b").successor == "e"
+    assert hosts_of("d") == (["a", "c", "e"], ["d", "f"], 1)
+    assert bundle.remove(tmp_path, "f").successor is None
+    assert bundle.add(tmp_path, "g", replaces="d").successor is None
+    assert hosts_of("a") == (["a", "c", "e"], [], 3)
 
 
 @pytest.mark.parametrize("option", [["--recover"], ["--without", "b"]])

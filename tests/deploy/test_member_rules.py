@@ -1,6 +1,7 @@
 """The rules for a ledger member's start: in every state of a model, and in the cases that the model leaves out."""
 
 from itertools import combinations_with_replacement, permutations
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -15,10 +16,13 @@ from tests.deploy.member_model import (
     Move,
     Scope,
     after_unheard_moves,
+    broken_promise,
+    calm_path,
     can_lose_a_write,
     charter_of,
     comes_back,
     decided,
+    promised_silences,
     reachable,
     walked,
 )
@@ -33,17 +37,8 @@ def _rules_that_may_be_patched():
 def test_no_write_is_lost_and_a_minority_of_failed_members_needs_no_operator(count, entries, movers):
     without_the_removed = 0
     for state in reachable(Scope(count, entries, movers)):
-        assert not can_lose_a_write(state), state
-        voters, removed = state.ledger[-1], frozenset().union(*state.ledger) - state.ledger[-1]
-        assert len(voters) >= count - 1, state
-        sound = [
-            i for i, each in enumerate(state.members) if each.id in voters and state.log(i).votes and not each.forgot
-        ]
-        if len(sound) > count // 2:
-            assert comes_back(state), state
-        if len(sound) == len(voters) < count and all(state.log(i).removed == removed for i in sound):
-            assert comes_back(state, silent=set(range(count)) - set(sound)), state
-            without_the_removed += 1
+        assert not broken_promise(state), state
+        without_the_removed += len(state.ledger[-1]) < count and any(promised_silences(state))
     assert without_the_removed
 
 
@@ -89,39 +84,45 @@ def test_the_model_finds_a_loss_if_a_pledge_holds(monkeypatch, rule, broken):
 
 
 @pytest.mark.parametrize(
-    "scope, walks", [(MOVE, 40), (Scope(3, 9, 3, moves=2, standbys=1, leavers=4), 15), (Scope(5, 7, 2, 1, 1, 2), 3)]
+    "scope, walks", [(MOVE, 40), (Scope(3, 9, 3, moves=2, standbys=2, leavers=4), 15), (Scope(5, 7, 2, 1, 1, 2), 3)]
 )
-def test_no_write_is_lost_through_a_move_and_then_the_old_host_is_not_awaited(scope, walks):
+def test_what_fixed_seats_promise_holds_before_during_and_after_a_move(scope, walks):
     moved = 0
     for state in walked(scope, walks):
-        assert not can_lose_a_write(state), state
-        voters, unseated = state.ledger[-1], set(range(len(state.members))) - set(state.seats)
-        assert len(voters) >= scope.count - 1, state
-        current = [i for i in state.seats if state.members[i].id in voters and not state.members[i].forgot]
-        sound = [i for i in current if state.log(i).votes and not rules.missed_moves(state.log(i), state.charter())]
-        if state.moves and len(voters) == scope.count and len(sound) > scope.count // 2:
-            assert comes_back(state, silent=unseated), state
-            moved += 1
+        assert not broken_promise(state), state
+        moved += bool(state.moves) and len(state.ledger[-1]) == scope.count and any(promised_silences(state))
     assert moved
 
 
 @pytest.mark.parametrize(
-    "rule, broken",
-    [("missed_moves", lambda *_: 0), ("may_promote", lambda charter, seat, _: seat in charter.seats.values())],
+    "broken",
+    [
+        {"missed_moves": lambda *_: 0, "is_outdated": lambda *_: False},
+        {"may_promote": lambda charter, seat, _: seat in charter.seats.values()},
+    ],
+    ids=["any log counts", "nobody need know of the move"],
 )
-def test_the_model_finds_the_loss_that_each_rule_for_a_move_prevents(monkeypatch, rule, broken):
-    monkeypatch.setattr(rules, rule, broken)
+def test_the_model_finds_the_loss_that_each_rule_for_a_move_prevents(monkeypatch, broken):
+    for rule, answer in broken.items():
+        monkeypatch.setattr(rules, rule, answer)
     assert any(map(can_lose_a_write, walked(MOVE, 200)))
 
 
-def test_old_hosts_that_are_empty_or_unaware_lose_no_write_only_if_the_standbys_are_awaited(
-    monkeypatch,
-):
+def test_two_moves_lose_no_write_unless_most_of_the_earlier_seats_have_old_or_empty_disks():
     scope = Scope(3, 0, 3, moves=2, standbys=2)
     assert not any(map(can_lose_a_write, after_unheard_moves(scope, seed=1)))
-    decided.cache_clear()
-    monkeypatch.setattr(rules, "standbys_to_hear", lambda *_: {})
-    assert any(map(can_lose_a_write, after_unheard_moves(scope, seed=1)))
+
+    def spares_the_present_seats(state):
+        return sum(state.members[i].forgot for i in state.seats) <= 1
+
+    assert any(map(can_lose_a_write, after_unheard_moves(scope, seed=1, allowed=spares_the_present_seats)))
+
+
+def test_a_move_that_nobody_ordered_would_let_one_silent_host_stop_the_rounds():
+    """No disk has failed and nothing has rebooted, so only an order can excuse the old host's lost vote."""
+    vacant = next(state for state in calm_path(MOVE, Random(0)) if len(state.ledger[-1]) == 2)
+    assert all(vacant.members[i].vouched for i in range(3))
+    assert comes_back(vacant, silent={0}) and not comes_back(vacant, silent={1})
 
 
 def member(i, index, term=2, committed=0, **state):
@@ -161,6 +162,17 @@ def test_a_host_that_has_lost_its_seat_vouches_for_no_disk(second_giver, start):
     one = standing(1, moved, vouched=True, pledge="x")
     other = standing(second_giver, charter_of(5), vouched=True, pledge="y")
     assert starts(leaver, one, other)[0] == start
+
+
+@pytest.mark.parametrize("committed", [5, 50], ids=["before the move's index", "past it"])
+def test_a_log_that_went_on_with_the_old_host_is_not_the_newest(committed):
+    """The model has no such branches."""
+    moved, before, after = charter_of(3, (Move(5, (0, 1, 3)),)), frozenset({1, 2, 3}), frozenset({1, 2, 4})
+    places = frozenset((i + 1, SEATS[i].peer_url) for i in range(4))
+    strayed = Standing(SEATS[0], charter_of(3), Log(1, 1, (3, committed), 3, committed, before, before, places=places))
+    sound = [Standing(SEATS[i], moved, Log(i + 1, 1, (2, 20), 2, 20, after, after, places=places)) for i in (1, 3)]
+    assert starts(strayed, *sound) == ["wait", "resume", "resume"]
+    assert starts(replace(strayed, vouched=True), *sound)[0] == "stand back"
 
 
 def test_of_two_that_are_behind_one_starts_even_if_the_other_was_about_to():

@@ -1,4 +1,4 @@
-"""A seat moves to another host while the ledger goes on: on the operator's word, or to a standby."""
+"""A seat moves to another host while the ledger goes on, and only on the operator's word."""
 
 import re
 import shutil
@@ -11,7 +11,7 @@ from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.log import Log
 from exactmerge.deploy.member.upkeep import UPKEEP_S
 from tests.drivers.programs import is_stopped
-from tests.ledger.members import CRASHING, Scene, eventually, pause
+from tests.ledger.members import AS_A_STANDBY_DID, CRASHING, Scene, eventually, pause
 
 # Runs the command. It stops itself when it has caught up, and again when it is about to remove the old host.
 IN_STEPS = """
@@ -34,48 +34,43 @@ main()
 
 
 @pytest.fixture
-def scene(tmp_path, request):
+def scene(tmp_path):
     """The last host has no seat. The others never get new settings."""
-    count = getattr(request, "param", 3)
-    with Scene(tmp_path, count=count + 1) as scene:
-        scene.give_settings(range(count), *range(count))
-        scene.found(count)
+    with Scene(tmp_path, count=4) as scene:
+        scene.give_settings(range(3), *range(3))
+        scene.found(3)
         scene.write(0)
-        scene.check_whole(*range(count))
+        scene.check_whole(0, 1, 2)
         yield scene
 
 
-def order(scene, old, settings=""):
+def order(scene, old):
     """As `cluster add --replaces` does."""
     new, retired = len(scene.names) - 1, f'retired = ["{scene.config(old).seat.peer_url}"]\n'
-    scene.give_settings(set(range(new + 1)) - {old}, new, settings=f"reseated = 1\n{retired}{settings}")
+    scene.give_settings(set(range(new + 1)) - {old}, new, settings=f"reseated = 1\n{retired}")
 
 
-def stand_by(scene, settings="replace_after_s = 1\n", **options):
-    new = len(scene.names) - 1
-    scene.give_settings(range(new + 1), new, settings=settings)
-    path = scene.config_path(new)
-    path.write_text(path.read_text().replace(f"[members.ledger{new}]", f"[standbys.ledger{new}]"))
-    scene.start(new, **options)
-    eventually(lambda: scene.said(new, "it takes the seat of a member that is lost"))
+def order_two(scene, *old):
+    """The last two hosts succeed these."""
+    hosts, retired = range(len(scene.names)), [scene.config(i).seat.peer_url for i in old]
+    seats = set(hosts) - set(old)
+    scene.give_settings(seats, *seats.intersection(hosts[-2:]), settings=f"reseated = 2\nretired = {retired}\n")
 
 
-def start_standbys(scene, one, other):
-    scene.give_settings(range(len(scene.names)), one, other, settings="replace_after_s = 1\n")
-    for path in map(scene.config_path, (one, other)):
-        path.write_text(re.sub(rf"members(\.ledger[{one}{other}])", r"standbys\1", path.read_text()))
-    scene.start(one, other)
+def stand_by(scene, **options):
+    """With settings as 0.10.0 wrote them."""
+    scene.give_settings(range(4), *range(4), settings="replace_after_s = 0\n")
+    for path in map(scene.config_path, range(4)):
+        path.write_text(path.read_text().replace("[members.ledger3]", "[standbys.ledger3]"))
+    scene.start(3, **options)
 
 
 @pytest.fixture
-def with_two_standbys(tmp_path):
+def with_two_spare_hosts(tmp_path):
     with Scene(tmp_path, count=5) as scene:
         scene.give_settings(range(3), *range(3))
         scene.found(3)
         scene.write(0)
-        start_standbys(scene, 3, 4)
-        for i in range(3):
-            eventually(lambda i=i: len(Data(scene.config(i)).charter(Log()).standbys) == 2)
         yield scene
 
 
@@ -154,58 +149,69 @@ def test_a_silent_member_is_removed_only_once_no_write_to_it_hangs(tmp_path):
         await_seats(scene, *staying, 3)
 
 
-@pytest.mark.parametrize("scene", [3, 5], indirect=True)
-def test_a_standby_takes_a_lost_members_seat_and_that_stands_by_once_it_is_back(scene):
-    new = len(scene.names) - 1
+def test_a_standby_takes_no_seat_so_the_silent_member_makes_a_quorum_when_it_returns(scene):
     stand_by(scene)
-    scene.config_path(1).write_text("replace_after_s = 1\n" + scene.config_path(1).read_text())
-    scene.cut_power(1)
-    await_seats(scene, 0, *range(2, new + 1))
-    scene.start(1)
-    eventually(lambda: scene.said(1, "it takes the seat of a member that is lost"))
-    scene.cut_power(2)
-    await_seats(scene, 0, 1, *range(3, new + 1))
-
-
-def test_a_successor_finds_the_quorum_though_its_settings_lack_the_standby_that_is_in_it(tmp_path):
-    with Scene(tmp_path, count=5) as scene:
-        scene.give_settings(range(3), *range(3))
-        scene.found(3)
-        scene.give_settings([0, 1, 2, 4], 4, settings="replace_after_s = 1\n")
-        path = scene.config_path(4)
-        path.write_text(path.read_text().replace("[members.ledger4]", "[standbys.ledger4]"))
-        scene.start(4)
-        scene.kill(2)
-        await_seats(scene, 0, 1, 4)
-        scene.start(2)
-        eventually(lambda: scene.said(2, "it takes the seat of a member that is lost"))
-        scene.kill(0)
-        scene.give_settings([1, 2, 3], 3, settings=f'reseated = 1\nretired = ["{scene.config(0).seat.peer_url}"]\n')
-        scene.start(3)
-        await_seats(scene, 1, 3, 4)
-
-
-def test_a_standby_does_not_give_one_zone_most_of_the_seats(scene):
-    stand_by(scene, 'replace_after_s = 1\nzones = {ledger0 = "x", ledger1 = "y", ledger2 = "z", ledger3 = "x"}\n')
+    eventually(lambda: Data(scene.config(0)).charter(Log()).standbys)
+    scene.kill(2)
+    time.sleep(2 * UPKEEP_S)
+    assert scene.said(3, "replace_after_s has no effect") and not scene.said(3, "it catches up")
     scene.kill(1)
-    eventually(lambda: scene.said(3, "its own zone would then hold most of the seats"))
-    scene.start(1)
-    scene.wait(1)
-    scene.kill(0)
-    await_seats(scene, 1, 2, 3)
+    scene.start(2)
+    scene.write(0, 2)
 
 
-@pytest.mark.parametrize("step", ["after_member_added", "after_seat_vacated", "after_seat_moved"])
+def test_a_standby_that_has_a_seat_keeps_it_until_the_operator_removes_it(scene):
+    scene.kill(2)
+    stand_by(scene, program=("-c", AS_A_STANDBY_DID, "ledger2"))
+    await_seats(scene, 0, 1, 3)
+    scene.cut_power(0, 1, 3)
+    scene.start(0, 1, 2, 3)
+    await_seats(scene, 0, 1, 3)
+    eventually(lambda: scene.said(2, "the standby ledger3 has its seat"))
+    scene.kill(2)
+    scene.give_settings(range(3), 2, settings=f'reseated = 1\nretired = ["{scene.config(3).seat.peer_url}"]\n')
+    scene.start(2)
+    await_seats(scene, 0, 1, 2)
+
+
+def test_a_successor_with_outdated_settings_says_so_and_goes_on_with_the_current_ones(with_two_spare_hosts):
+    scene = with_two_spare_hosts
+    order_two(scene, 1, 2)
+    scene.give_settings([0, 1, 3], 3, settings=f'reseated = 1\nretired = ["{scene.config(2).seat.peer_url}"]\n')
+    scene.start(4)
+    eventually(lambda: scene.said(4, "serving as voter"))
+    scene.start(3)
+    eventually(lambda: scene.said(3, "give it the current one"))
+    scene.kill(3)
+    order_two(scene, 1, 2)
+    scene.start(3)
+    await_seats(scene, 0, 3, 4)
+
+
+@pytest.mark.parametrize("step", ["after_member_added", "after_seat_vacated"])
 def test_a_member_that_returns_to_a_move_that_was_cut_short_gets_its_seat_back(scene, step):
-    stand_by(scene, program=("-c", CRASHING, step))
-    scene.config_path(2).write_text("replace_after_s = 1\n" + scene.config_path(2).read_text())
     scene.cut_power(2)
+    order(scene, 2)
+    scene.start(3, program=("-c", CRASHING, step))
     eventually(lambda: not scene.supervisor(3))
     scene.cut_power(3)
     scene.write(0, 1)
     scene.start(2)
     scene.wait(2)
     await_seats(scene, 0, 1, 2)
+
+
+def test_the_seat_of_a_successor_that_dies_as_it_takes_it_goes_to_the_next(with_two_spare_hosts):
+    scene = with_two_spare_hosts
+    scene.cut_power(2)
+    scene.give_settings([0, 1, 3], 3, settings=f'reseated = 1\nretired = ["{scene.config(2).seat.peer_url}"]\n')
+    scene.start(3, program=("-c", CRASHING, "after_seat_moved"))
+    eventually(lambda: not scene.supervisor(3))
+    scene.cut_power(3)
+    scene.write(0, 1)
+    order_two(scene, 2, 3)
+    scene.start(4)
+    await_seats(scene, 0, 1, 4)
 
 
 @pytest.mark.parametrize("step", ["after_seat_moved", "before_member_promoted"])
@@ -246,7 +252,6 @@ def test_a_disk_from_before_a_move_makes_no_ledger_with_the_old_host(scene, is_b
 
 
 def test_a_host_that_the_operator_has_replaced_never_stands_by_even_on_an_empty_disk(scene):
-    scene.config_path(2).write_text("replace_after_s = 0\n" + scene.config_path(2).read_text())
     scene.cut_power(2)
     order(scene, 2)
     scene.start(3)
@@ -259,43 +264,52 @@ def test_a_host_that_the_operator_has_replaced_never_stands_by_even_on_an_empty_
     assert not scene.etcd(2) and "ledger2" not in scene.voters(0)
 
 
-def test_one_old_disk_makes_no_ledger_with_two_hosts_that_standbys_have_replaced(with_two_standbys):
-    """One of those has heard of no move, and the other comes back empty."""
-    scene = with_two_standbys
+@pytest.mark.parametrize("writes", [0, 200], ids=["before the moves' place in the log", "past it"])
+def test_old_hosts_that_serve_an_old_ledger_stop_once_a_present_member_reaches_them(with_two_spare_hosts, writes):
+    """Two of the first three disks have failed, which is past the promise, and the third has heard of no move."""
+    scene = with_two_spare_hosts
     scene.copy_disk(0)
     scene.kill(2)
-    eventually(lambda: len(scene.voters(0).keys() - {"ledger2"}) == 3)
-    scene.wipe(1)
-    await_seats(scene, 0, 3, 4)
-    scene.cut_power(0, 3, 4)
-    scene.roll_back(0)
-    scene.log(0).write_text("")
-    scene.start(0, 1, 2)
-    eventually(lambda: scene.said(0, "no word from ledger3, ledger4") or scene.etcd(0))
-    time.sleep(1)
-    assert not scene.etcd(0)
+    order_two(scene, 1, 2)
     scene.start(3, 4)
     await_seats(scene, 0, 3, 4)
+    scene.wipe(1)
+    scene.cut_power(0, 3, 4)
+    scene.roll_back(0)
+    scene.start(0, 1, 2)
+    scene.wait(0, 1, 2)
+    written, scene.written = scene.written, {}
+    scene.write(0, count=writes)
+    scene.written = written
+    scene.start(3)
+    eventually(lambda: not scene.etcd(1) and not scene.etcd(2))
+    scene.start(4)
+    await_seats(scene, 3, 4, 0)
+    assert not scene.said(3, "its earlier data") and not scene.said(4, "its earlier data")
 
 
-@pytest.mark.xfail(strict=True, reason="etcd cannot exchange two voters in one step")
-def test_the_old_host_makes_a_quorum_with_one_member_while_its_seat_is_empty(scene):
-    stand_by(scene, program=("-c", CRASHING, "after_seat_vacated"))
-    scene.kill(2)
+def test_a_member_that_dies_while_a_seat_is_empty_leaves_the_recovery_that_fixed_seats_always_needed(scene):
+    order(scene, 2)
+    scene.start(3, program=("-c", CRASHING, "after_seat_vacated"))
     eventually(lambda: not scene.supervisor(3))
-    scene.kill(1, 3)
-    scene.start(2, 3)
-    eventually(lambda: scene.serves(0), timeout_s=5)
+    scene.write(0, 1)
+    scene.cut_power(1, 3)
+    scene.give_settings([0, 1, 3], 0, settings=f'reseated = 1\nretired = ["{scene.config(2).seat.peer_url}"]\n')
+    scene.start(3)
+    scene.recover(0, 3)
+    scene.start(1)
+    await_seats(scene, 0, 1, 3)
 
 
-def test_five_seats_lose_no_write_when_two_old_disks_meet_the_two_hosts_that_standbys_have_replaced(tmp_path):
+def test_five_seats_lose_no_write_when_two_old_disks_meet_the_two_hosts_that_were_replaced(tmp_path):
     with Scene(tmp_path, count=7) as scene:
         scene.give_settings(range(5), *range(5))
         scene.found(5)
         scene.copy_disk(0)
         scene.copy_disk(1)
-        start_standbys(scene, 5, 6)
         scene.kill(3, 4)
+        order_two(scene, 3, 4)
+        scene.start(5, 6)
         await_seats(scene, 0, 1, 2, 5, 6)
         scene.cut_power(0, 1, 2, 5, 6)
         for i in (0, 1):

@@ -206,11 +206,11 @@ class SeveralHosts(Scene):
         for name in names:
             shutil.copytree(self.cluster.dir / "hosts" / name, self.home(name), dirs_exist_ok=True)
 
-    def start(self, *names):
+    def start(self, *names, program=EXACTMERGE):
         self.install(*names)
         for name in names:
             command, file = ("ledger-member", "ledger.toml") if name.startswith("m") else ("node", "node.toml")
-            arguments = [*EXACTMERGE, command, "--config", self.home(name) / file]
+            arguments = [*program, command, "--config", self.home(name) / file]
             self.programs[name] = Program(arguments, self.folder / f"{name}.log")
             self.programs[name].start()
 

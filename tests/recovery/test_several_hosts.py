@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
@@ -15,7 +16,9 @@ from exactmerge.deploy.member.founding import Seats
 from exactmerge.deploy.member.memory import note_path
 from exactmerge.server.node.seats import LEARNT
 from tests.client.roles import auditor
+from tests.deploy.common.bundle import name_standbys
 from tests.drivers import programs
+from tests.ledger.members import AS_A_STANDBY_DID
 from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts, recover, recovering
 
@@ -162,22 +165,16 @@ def seats_of(hosts):
     return len(voting) == len(status.ledger_members) and voting, [each.name for each in status.ledger_standbys]
 
 
-def test_hosts_are_replaced_and_a_standby_steps_in_while_no_other_host_gets_new_settings(hosts):
+def test_hosts_are_replaced_while_no_other_host_gets_new_settings(hosts):
     before = busy(hosts)
     hosts.kill("mc")
     assert bundle.add(hosts.cluster.dir, *hosts.seats("md"), replaces="mc").successor == "md"
     hosts.start("md")
     until(lambda: seats_of(hosts) == (["ma", "mb", "md"], []), "the successor's vote")
 
-    assert bundle.add_standby(hosts.cluster.dir, *hosts.seats("ms")).successor == "ms"
-    settings = hosts.cluster.dir / "hosts/ms/ledger.toml"
-    settings.write_text("replace_after_s = 1\n" + settings.read_text())
-    hosts.start("ms")
-    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], ["ms"]), "the standby")
-    hosts.kill("mb")
-    until(lambda: seats_of(hosts) == (["ma", "md", "ms"], ["mb"]), "the standby's vote")
-    hosts.start("mb")
-    hosts.wait_until_reachable()
+    assert bundle.add(hosts.cluster.dir, *hosts.seats("me"), replaces="mb").successor == "me"
+    hosts.start("me")
+    until(lambda: seats_of(hosts) == (["ma", "md", "me"], []), "the vote of a live host's successor")
     assert hosts.recover()["founded_from"] is None
 
     # No member that the nodes' settings name has a vote after this.
@@ -192,22 +189,19 @@ def test_hosts_are_replaced_and_a_standby_steps_in_while_no_other_host_gets_new_
 
     before = hosts.state()
     hosts.lose("md")
-    hosts.start("ma", "mb", "md")
+    hosts.start("ma", "md")
     hosts.wait_until_reachable()
     hosts.recover("--from", hosts.furthest())
     hosts.unlock()
     assert_whole(hosts, before)
-    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], ["ms"]), "the seats of the settings")
+    until(lambda: seats_of(hosts) == (["ma", "md", "me"], []), "the seats of the settings")
 
 
 def step_in(hosts):
-    """The standby ms takes the seat of mc."""
-    bundle.add_standby(hosts.cluster.dir, *hosts.seats("ms"))
-    settings = hosts.cluster.dir / "hosts/ms/ledger.toml"
-    settings.write_text("replace_after_s = 1\n" + settings.read_text())
-    hosts.start("ms")
-    until(lambda: seats_of(hosts) == (["ma", "mb", "mc"], ["ms"]), "the standby")
+    """The standby ms takes the seat of mc, as under 0.10.0."""
+    name_standbys(hosts.cluster.dir, *hosts.seats("ms"))
     hosts.kill("mc")
+    hosts.start("ms", program=(sys.executable, "-c", AS_A_STANDBY_DID, "mc"))
     until(lambda: seats_of(hosts) == (["ma", "mb", "ms"], ["mc"]), "the standby's vote")
 
 
@@ -227,12 +221,14 @@ def test_a_recovery_is_refused_while_a_silent_standby_may_have_a_quorum_with_a_s
     assert_whole(hosts, before)
 
 
-def test_a_standby_that_has_stepped_in_is_replaced_like_any_member(hosts):
+def test_a_standby_that_has_stepped_in_gives_way_to_the_lost_hosts_successor_once_it_is_removed(hosts):
     step_in(hosts)
     before = busy(hosts)
-    bundle.add(hosts.cluster.dir, *hosts.seats("mt"), replaces="ms")
+    assert hosts.recover()["founded_from"] is None
+    bundle.remove(hosts.cluster.dir, "ms")
+    bundle.add(hosts.cluster.dir, *hosts.seats("mt"), replaces="mc")
     hosts.start("mt")
-    until(lambda: seats_of(hosts) == (["ma", "mb", "mt"], ["mc"]), "the successor's vote")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "mt"], []), "the successor's vote")
     assert_whole(hosts, before)
 
 

@@ -67,9 +67,6 @@ def register(commands: Commands) -> None:
     add.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
     add.add_argument("--replaces", metavar="NAME", help="a lost host, whose node and ledger member this one takes over")
 
-    standby = add_command(group, "add-standby", "write the folder of a host that replaces a lost member", _add_standby)
-    standby.add_argument("host", metavar="HOST", help=f"a node's name, or {HOST_FORM}")
-
     down = add_command(group, "shut-down", "stop this host's ledger member, just before its machine stops", _shut_down)
     down.add_argument("--config", type=Path, required=True, help="its ledger.toml")
 
@@ -96,7 +93,7 @@ def register(commands: Commands) -> None:
         metavar="NAME",
         help="do not wait for these hosts; one that falls two passes behind is cut off until it has its folder",
     )
-    for command in (standby, remove, shown, renew, rotate):
+    for command in (remove, shown, renew, rotate):
         command.add_argument("--dir", type=Path, required=True, help="the folder that `cluster init` wrote")
 
 
@@ -145,13 +142,6 @@ def _set_up(written: "Written") -> Iterator[str]:
         yield "The ledger then takes that host in by itself, as `exactmerge status` shows. No other host must restart."
     if others := [folder.name for folder in written.folders if folder not in urgent]:
         yield f"These folders have changed too, so copy each before its host's next restart: {' '.join(others)}"
-
-
-def _add_standby(args: argparse.Namespace) -> None:
-    from exactmerge.deploy.bundle import add_standby
-
-    written = add_standby(args.dir, args.host)
-    show(args, written, "\n".join(_set_up(written)))
 
 
 def _shut_down(args: argparse.Namespace) -> None:

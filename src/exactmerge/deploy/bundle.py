@@ -54,7 +54,7 @@ class Record(Struct, frozen=True, kw_only=True):
     nodes: list[Host]
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
-    standbys: list[Host] = []
+    standbys: list[Host] = []  # Only 0.10.0 named any. Each may hold a seat, which this record does not show.
     reseated: int = 0  # as in ledger.toml
     removed: list[str] = []  # the names of hosts that were removed or replaced
     site_tls: dict[str, str] | None = None  # as in node.toml
@@ -67,6 +67,11 @@ class Record(Struct, frozen=True, kw_only=True):
     @property
     def ledger_hosts(self) -> list[Host]:
         return [*self.members, *self.standbys]
+
+    @property
+    def spare_nodes(self) -> list[Host]:
+        """Those beside which a new member may go, if they have none."""
+        return [node for node in self.nodes if all(node.name != each.name for each in self.standbys)]
 
     def certified(self, name: str) -> list[str]:
         """The names and addresses in a host's certificate."""
@@ -96,7 +101,7 @@ class Written(Struct, frozen=True):
     admin_token_file: str
     folders: list[Folder]
     new_seats: bool  # whether `exactmerge recover` must move the ledger to them
-    successor: str | None  # the host that takes a seat, or stands by for one, as soon as it runs
+    successor: str | None  # the host that takes a seat as soon as it runs
     warning: str | None
 
 
@@ -138,44 +143,27 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     before, authority = _read(dir)
     new = hosts.parse_host(host, hosts.NODE_PORT, before.data)
     nodes = [node for node in before.nodes if node.name != replaces]
-    members = [member for member in before.ledger_hosts if member.name != replaces]
-    lost = [member for member in before.ledger_hosts if member.name == replaces]
-    was_node = len(nodes) < len(before.nodes)
-    if replaces is not None and not was_node and not lost:
+    members = [member for member in before.members if member.name != replaces]
+    was_node, was_member = len(nodes) < len(before.nodes), len(members) < len(before.members)
+    if replaces is not None and replaces not in before.addresses:
         raise Refused(f"no host is named {quote(replaces)}; the names are those of the folders in {dir / 'hosts'}")
-    if was_node or not lost:
+    if replaces is not None and not was_node and not was_member:
+        raise Refused(f"{replaces} is a standby, and gets no successor; run `exactmerge cluster remove {replaces}`")
+    if was_node or not was_member:
         nodes.append(new)
-        members += [hosts.member_beside(new, members) for _ in lost]
+        members += [hosts.member_beside(new, [*members, *before.standbys])] * was_member
     else:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
-    standbys = [each for each in before.standbys if each not in lost]
-    standbys += members[-1:] if len(standbys) < len(before.standbys) else []
-    return _write(dir, authority, before, _reseated(before, nodes, members, standbys), replaced=replaces)
+    return _write(dir, authority, before, _reseated(before, nodes, members, replaces), replaced=replaces)
 
 
-def _reseated(before: Record, nodes: list[Host], ledger_hosts: list[Host], standbys: list[Host]) -> Record:
-    hosts.check_apart(nodes, ledger_hosts)
-    left = [old for old in before.ledger_hosts if _seat(old) not in map(_seat, ledger_hosts)]
-    members = [each for each in ledger_hosts if each not in standbys]
-    retired, reseated = before.retired + left, before.reseated + len(left)
-    return replace(before, nodes=nodes, members=members, standbys=standbys, retired=retired, reseated=reseated)
-
-
-def add_standby(dir: Path, host: str) -> Written:
-    """A host that takes the seat of a lost member: beside the node of that name, or on its own."""
-    before, authority = _read(dir)
-    if len(before.members) < FEWEST_SEATS:
-        raise Refused("a standby needs a ledger of 3 or 5 members; run `exactmerge cluster grow-ledger` first")
-    new = _ledger_host(before, host, before.ledger_hosts)
-    record = _reseated(before, before.nodes, [*before.ledger_hosts, new], [*before.standbys, new])
-    # An address that is used again must first be struck from the ledger's retired hosts.
-    is_reused = _seat(new) in map(_seat, before.retired)
-    return _write(dir, authority, before, replace(record, reseated=record.reseated + is_reused))
-
-
-def _ledger_host(record: Record, text: str, others: Sequence[Host]) -> Host:
-    beside = next((node for node in record.nodes if node.name == text), None)
-    return hosts.member_beside(beside, others) if beside else hosts.parse_host(text, hosts.MEMBER_PORT, record.data)
+def _reseated(before: Record, nodes: list[Host], members: list[Host], replaced: str | None) -> Record:
+    record = replace(
+        before, nodes=nodes, members=members, standbys=[each for each in before.standbys if each.name != replaced]
+    )
+    hosts.check_apart(nodes, record.ledger_hosts)
+    left = [old for old in before.ledger_hosts if _seat(old) not in map(_seat, record.ledger_hosts)]
+    return replace(record, retired=before.retired + left, reseated=before.reseated + len(left))
 
 
 def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
@@ -185,10 +173,12 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
         raise Refused("the ledger has 5 members, which is the most")
     if len(members) not in (0, 2):
         raise Refused(f"a ledger grows by two members at a time, so name two hosts or none, not {len(members)}")
-    free = [node for node in before.nodes if all(node.name != each.name for each in before.standbys)]
-    grown = list(before.members) if members else hosts.more_members(before.members, free, 2)
+    grown = list(before.members) if members else hosts.more_members(before.members, before.spare_nodes, 2)
     for text in members:
-        grown.append(_ledger_host(before, text, [*grown, *before.standbys]))
+        beside = next((node for node in before.nodes if node.name == text), None)
+        grown.append(
+            hosts.member_beside(beside, grown) if beside else hosts.parse_host(text, hosts.MEMBER_PORT, before.data)
+        )
     if len(grown) < len(before.members) + 2:
         raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
     hosts.check_apart(before.nodes, [*grown, *before.standbys])
@@ -196,22 +186,21 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
 
 
 def remove(dir: Path, name: str) -> Written:
-    """The host gets nothing from now on. Its seat in the ledger, if it has one, goes to a standby or beside a node."""
+    """The host gets nothing from now on. Its seat in the ledger, if it has one, goes beside another node."""
     before, authority = _read(dir)
     if name not in before.addresses:
         raise Refused(f"no host is named {quote(name)}; the names are those of the folders in {dir / 'hosts'}")
     nodes = [node for node in before.nodes if node.name != name]
-    members, standbys = ([each for each in kind if each.name != name] for kind in (before.members, before.standbys))
-    if left := [member for member in before.members if member.name == name]:
-        standbys.sort(key=lambda each: each.zone != left[0].zone)
-        members = [*members, standbys.pop(0)] if standbys else hosts.more_members(members, nodes, 1)
+    members = [member for member in before.members if member.name != name]
+    spare = [node for node in before.spare_nodes if node.name != name]
+    members = hosts.more_members(members, spare, len(before.members) - len(members))
     if len(nodes) < before.copies or len(members) < len(before.members):
         raise Refused(
             f"the cluster needs at least {before.copies} of its nodes and {len(before.members)} of its ledger's hosts, "
             f"so {name} needs a successor: run `exactmerge cluster add HOST --replaces {name}`",
             "conflict",
         )
-    return _write(dir, authority, before, _reseated(before, nodes, [*members, *standbys], standbys), replaced=name)
+    return _write(dir, authority, before, _reseated(before, nodes, members, name), replaced=name)
 
 
 def set_site_certificate(dir: Path, certificate: str, key: str) -> Written:
@@ -327,8 +316,7 @@ def _write(
     urls = [url_of(node.address, node.port, tls=True) for node in record.nodes]
     copies, members = min(3, len(record.nodes)), len(record.members)
     last = before or record
-    kinds = ((record.members, last.members), (record.standbys, last.standbys))
-    newcomers = [each.name for now, then in kinds for each in now if _seat(each) not in map(_seat, then)]
+    newcomers = [each.name for each in record.members if _seat(each) not in map(_seat, last.members)]
     can_move = len(last.members) == members >= FEWEST_SEATS
     new_seats, successor = bool(newcomers) and not can_move, newcomers[0] if newcomers and can_move else None
     warning = majority_warning([member.zone or member.address for member in record.members])

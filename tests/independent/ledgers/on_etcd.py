@@ -436,26 +436,16 @@ class OnGrownEtcd(OnEtcd):
 
 
 class OnMovingEtcd(OnEtcd):
-    """Three seats on four hosts, of which one stands by, and a further host for each replacement."""
+    """Three seats on four hosts, and a further host for each replacement."""
 
     faults = (
-        *("standby_then_old", "standby_then_empty", "old_disk_from_before_a_move", "reboots_during_a_move"),
-        *("dead_host_replaced", "live_host_replaced", "needless_recovery"),
+        *("lost_host_replaced_then_old", "lost_host_replaced_then_empty", "old_disk_from_before_a_move"),
+        *("reboots_during_a_move", "live_host_replaced", "needless_recovery"),
     )
 
     def __init__(self, args):
-        super().__init__("abcd", args, seats="abc", spare="ef")
+        super().__init__("abcd", args, seats="abc", spare="efghi")
         self.minority = 1
-        run(*EXACTMERGE, "cluster", "add-standby", "--dir", self.cluster, self.hosts[-1].name)
-        for host in self.hosts:
-            self.install(host)
-            if host is not self.hosts[-1]:
-                host.kill_program("ledger")
-            host.start("ledger")
-
-    def install(self, host):
-        shutil.copytree(self.cluster / "hosts" / host.name, host.settings, dirs_exist_ok=True)
-        (path := host.settings / "ledger.toml").write_text(f"replace_after_s = {self.away_s}\n{path.read_text()}")
 
     def seated(self):
         """The hosts that vote, in a random order."""
@@ -464,36 +454,44 @@ class OnMovingEtcd(OnEtcd):
             return [host for host in self.rng.sample(self.hosts, len(self.hosts)) if host.name in names]
         return []
 
-    def await_repair(self):
-        super().await_repair()
-        self.expect(lambda: self.load.admin.status().ledger_standbys, "no host stands by")
+    def order(self, old):
+        """With the one command. No other host restarts or gets new settings. Returns the successor."""
+        new = self.spare.pop()
+        place = f"{new.name},data={new.disk.mount}"
+        run(*EXACTMERGE, "cluster", "add", "--dir", self.cluster, place, "--replaces", old.name)
+        new.install(self.cluster)
+        self.hosts.append(new)
+        self.at(new.boot)
+        return new
 
     def await_move(self, old):
         self.expect(lambda: len(now := self.seated()) == 3 and old not in now, "its seat has not moved", REPAIR_S)
         self.counts["move"] += 1
         self.rounds("the seat has moved")
 
-    def standby(self, how):
+    def lost_host_replaced(self, how):
+        """Its node goes on afterwards, since the sites know its address."""
         lost, *_ = self.seated()
         self.snapshot([lost])
         self.at(partial(cut_power, [lost]))
+        self.order(lost)
         self.await_move(lost)
         self.boot([lost], how)
 
-    def standby_then_old(self):
-        self.standby("old")
+    def lost_host_replaced_then_old(self):
+        self.lost_host_replaced("old")
 
-    def standby_then_empty(self):
-        self.standby("empty")
+    def lost_host_replaced_then_empty(self):
+        self.lost_host_replaced("empty")
 
     def old_disk_from_before_a_move(self):
         """With the old host, which has run on behind a cut, it would be a majority of the old seats."""
-        old, victim, _ = self.seated()
-        others = [host for host in self.hosts if host not in (old, victim)]
+        old, victim, other = self.seated()
         self.copy_members([victim])
         with old.firewall.rules(drop(f"tcp {end} {PEER_PORT + i}" for end in ("sport", "dport") for i in (-1, 0, 1))):
+            new = self.order(old)
             self.await_move(old)
-            killed = storm.kill_programs([victim, *others], "ledger")
+            killed = storm.kill_programs([victim, other, new], "ledger")
             self.at(partial(next, killed), "uploading")
             self.spoil_member(victim, "old")
         victim.start("ledger")
@@ -502,41 +500,24 @@ class OnMovingEtcd(OnEtcd):
         next(killed, None)
 
     def reboots_during_a_move(self):
-        """Of the standby, as it catches up."""
-        lost, *rest = self.seated()
-        (standby,) = set(self.hosts) - {lost, *rest}
-        before = self.logged(CATCHING_UP)
+        """Of the successor, as it catches up."""
+        lost, *_ = self.seated()
         self.at(partial(cut_power, [lost]))
-        self.expect(lambda: self.logged(CATCHING_UP) > before, "the standby does not begin")
+        new = self.order(lost)
+        self.expect(lambda: CATCHING_UP in (new.folder / "ledger.log").read_text(), "the successor does not begin")
         for how in (None, "empty", None):
             time.sleep(self.rng.uniform(1, 8))
-            standby.kill_program("ledger")
+            new.kill_program("ledger")
             if how:
-                self.spoil_member(standby, how)
-            standby.start("ledger")
+                self.spoil_member(new, how)
+            new.start("ledger")
         self.await_move(lost)
         self.boot([lost])
 
-    def replace(self, is_dead):
-        """With the one command. No other host restarts or gets new settings."""
-        old, new = self.seated()[0], self.spare.pop()
-        if is_dead:
-            self.at(partial(cut_power, [old]))
-        place = f"{new.name},data={new.disk.mount}"
-        run(*EXACTMERGE, "cluster", "add", "--dir", self.cluster, place, "--replaces", old.name)
-        self.install(new)
-        self.hosts.append(new)
-        self.at(new.boot)
-        self.await_move(old)
-        if is_dead:
-            self.boot([old], "empty")  # Its node goes on, since the sites know its address.
-        self.hosts.remove(old)
-
-    def dead_host_replaced(self):
-        self.replace(is_dead=True)
-
     def live_host_replaced(self):
-        self.replace(is_dead=False)
+        old, *_ = self.seated()
+        self.order(old)
+        self.await_move(old)
 
 
 def count_members(host):

@@ -35,7 +35,7 @@ class Charter(Struct, frozen=True):
     is_recovered: bool = False  # A recovery gives it its facts, so no node may take it for a new cluster's.
     edition: int = 0  # how often the fields below, or the seats, have changed since the founding
     moves: tuple[int, ...] = ()  # for each move of a seat, an index in the log at which its last voter had left
-    standbys: dict[str, Seat] = {}
+    standbys: dict[str, Seat] = {}  # hosts that have no seat yet
     zones: dict[str, str] = {}  # by name
     retired: frozenset[Seat] = frozenset()  # hosts that the operator has replaced or removed
     ordered: int = 0  # `reseated` of the settings that said so
@@ -65,10 +65,7 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     name: str
     cluster: str  # tells this cluster's members from those of any other
     members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
-    # Hosts that take the seat of a lost member, with no operator. None by default, since each is one more machine, and
-    # the seat has no vote for a moment. Add one if a member may stay dead for days. See journal/moving-seats.md.
-    standbys: dict[str, Seat] = {}
-    replace_after_s: Annotated[float, Meta(ge=0)] = 300.0  # of silence, before this host as a standby does so
+    standbys: dict[str, Seat] = {}  # Only 0.10.0 named any. One that has taken a seat keeps it until it is removed.
     zones: dict[str, str] = {}  # by name
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
     reseated: int = 0  # how often 0.7.0 or later has changed the seats in `members`
@@ -79,6 +76,7 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     program: str = "etcd"
     quota_bytes: Annotated[int, Meta(ge=MIB)] = 2048 * MIB
     remove_after_s: float | None = None  # Files of 0.7.0 may have it.
+    replace_after_s: float | None = None  # Files of 0.10.0 may have it.
     tls: Tls | None = None
 
     @property

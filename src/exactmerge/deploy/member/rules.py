@@ -11,7 +11,6 @@ one thing true: for each committed write, the members that may run and lack it a
 
 A member that was shut down in order counts under rule 2 while the pledges of the others hold (pledges.py). A host that
 has lost its seat may still run, unheard, so it counts as behind beside each log that is from before the move.
-An empty disk may be that of such a host, and so hide a move. Rule 3 then waits for the standbys too.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -26,7 +25,7 @@ from exactmerge.deploy.member.log import Log
 
 RECOVER = "run `exactmerge recover`"
 RETIRED = f"its ledger is retired; if no other is being founded, {RECOVER}"
-FEWEST_AWARE = 2  # of the seats that know of each move, and have not failed
+BEFORE_A_MOVE = "its log is from before a seat was moved"
 NO_SEAT = "the ledger has no seat for it; unless this host was replaced or removed, give it its current ledger.toml"
 
 
@@ -44,7 +43,7 @@ class Standing(Struct, frozen=True):
     supervisor: str = ""  # drawn by each process, to tell two machines that claim one seat apart
     listed: dict[str, Seat] = {}  # by its settings
     retired: frozenset[str] = frozenset()  # the ids of the ledgers that it has retired
-    silent_s: dict[str, float] | None = None  # how long it has not heard from each seat; None before 0.10.0
+    silent_s: dict[str, float] | None = None  # Always empty. Releases that cannot follow a move send None.
     tokens: frozenset[str] = frozenset()  # of the pledges that it was given when its log ended as it does
     pledge: str = ""  # the token of the one that it has given, while that holds
 
@@ -109,6 +108,22 @@ def missed_moves(log: Log, charter: Charter) -> int:
     return sum(log.committed < index for index in charter.moves)
 
 
+def is_outdated(log: Log, charter: Charter) -> bool:
+    """Whether this voter's log could make a majority with hosts that have lost their seats, or shows that it has.
+
+    Such a log counts as none, since it may have gone on in a ledger that was rolled back.
+    """
+    if not charter.moves or not log.votes:
+        return False
+    if missed := missed_moves(log, charter):
+        return missed >= len(charter.seats) // 2
+
+    def at(seats: Collection[Seat]) -> set[int]:
+        return {member for member, url in log.places if any(url == seat.peer_url for seat in seats)}
+
+    return bool(log.voters & at(charter.retired) - at(charter.seats.values()))
+
+
 def may_promote(charter: Charter, seat: Seat, held: Mapping[Seat, Charter]) -> bool:
     """Whether the learner at this seat may vote, given the charters on the others' disks.
 
@@ -129,23 +144,11 @@ def beside_quorum(own: Standing, quorum: Quorum, charter: Charter) -> Decision:
         return Decision(Start.REJOIN, "its log is not that of a current voter")
     if log.position >= quorum.position or log.committed >= quorum.position[1]:
         return Decision(Start.REJOIN, "its log has writes that the ledger has lost")
-    if missed_moves(log, charter):
-        return Decision(Start.REJOIN, "its log is from before a seat was moved")
+    if missed_moves(log, charter) or is_outdated(log, charter):
+        return Decision(Start.REJOIN, BEFORE_A_MOVE)
     if own.damaged:
         return Decision(Start.REJOIN, "its data is damaged or was rolled back")
     return Decision(Start.RESUME, "the others hold every write without it")
-
-
-def standbys_to_hear(own: Standing, heard: Mapping[Seat, Standing]) -> dict[str, Seat]:
-    """The silent ones, if the ledger may have moved to them unknown to all that have answered."""
-    if not own.charter or own.vouched:
-        return {}
-    charter = own.charter.latest(each.charter for each in heard.values())
-    answers = [heard[seat].charter for seat in charter.seats.values() if seat in heard]
-    has_an_empty_seat = not all(each and each.id == charter.id for each in answers)
-    silent = {name: seat for name, seat in charter.standbys.items() if seat not in heard}
-    is_in_doubt = has_an_empty_seat and len(silent) + len(charter.seats) - len(answers) >= FEWEST_AWARE
-    return silent if is_in_doubt else {}
 
 
 def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
@@ -165,6 +168,8 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     ledger = _Ledger(charter, heard)
     if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):
         return Decision(Start.STAND_BACK, "another member must start in its place")
+    if own.vouched and is_outdated(own.log, charter):
+        return Decision(Start.STAND_BACK, BEFORE_A_MOVE)
     if own.vouched and own.log.member_id in own.log.voters | own.log.next_voters and not own.damaged:
         return Decision(Start.RESUME, "its log is as it was left")
     if any(charter.id in each.retired for each in heard.values()):
@@ -173,9 +178,6 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         advice = "start those members, and copy the current ledger.toml to every host"
         return Decision(Start.WAIT, f"no word from {awaited}, to which the ledger may have moved; {advice}")
     if ledger.is_complete and own in ledger.wanted() and ledger.admits(own, ledger.may_run):
-        if awaited := ", ".join(sorted(standbys_to_hear(own, heard))):
-            advice = f"start those standbys; if they are lost, {RECOVER}"
-            return Decision(Start.WAIT, f"no word from {awaited}, to which seats may have moved; {advice}")
         return Decision(Start.RESUME, "its log is among the newest")
     if silent:
         why = "which could elect a leader with it" if ledger.is_complete else "whose log may be the newest"
@@ -217,7 +219,7 @@ class _Ledger:
         seats = charter.seats.values()
         self.next_seats = {name: seat for listed in moves for name, seat in listed.items() if seat not in seats}
         self.may_run = [each for each in members if each.vouched or each.claims]
-        self._voting = [each for each in members if each.log.votes]
+        self._voting = [each for each in members if each.log.votes and not is_outdated(each.log, charter)]
         # A damaged log counts as none, if a majority answers that has all that it knew as committed.
         if len(ends := [each.log.position[1] for each in self._voting if not each.damaged]) > self._minority:
             self._voting = [each for each in self._voting if not each.damaged or each.log.committed > max(ends)]

@@ -49,7 +49,6 @@ class Member:
         self.charter: Charter | None = None  # as of the last look at its data
         self.retired = set(data.retired())
         self.invited: Charter | None = None  # another member's, in which this host has a seat or stands by
-        self.heard_s: dict[Seat, float] = {}  # when each of the others last answered a greeting, or was first greeted
         self._pledge: Pledge | None = None
         self._listens_until_s = time.monotonic() + LISTEN_S
         self._founding: Charter | None = None  # Never on disk, where it could be rolled back to.
@@ -142,9 +141,7 @@ class Member:
             self.charter = charter if is_current else None
         state = (vouched or runs, self._claims, runs, self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
         known = (self._calls.asker.supervisor, self._config.members, frozenset(self.retired))
-        now_s, seats = time.monotonic(), self.charter.seats if self.charter else {}
-        silent_s = {name: now_s - self.heard_s[seat] for name, seat in seats.items() if seat in self.heard_s}
-        return Standing(self._config.seat, self.charter, found, *state, *known, silent_s, tokens)
+        return Standing(self._config.seat, self.charter, found, *state, *known, {}, tokens)
 
     def found(self, charter: Charter, found: Log) -> None:
         self._data.begin(charter, found)
@@ -217,7 +214,6 @@ class Member:
         heard = await self._calls.survey([seat, *self.others], may_start=own.has_seat)
         if seat in heard and heard[seat].supervisor != self._calls.asker.supervisor:
             return own, _wait(f"another machine answers at {seat.supervisor_url}, so this was replaced"), None, None
-        heard |= await self._calls.survey(rules.standbys_to_hear(own, heard).values(), may_start=own.has_seat)
         everyone = (*heard.values(), own)
         told = [each.charter for each in everyone]
         editions = {each.log.cluster_id: each.charter.latest(told) for each in everyone if each.charter}
@@ -358,6 +354,11 @@ class Member:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
         while (charter := self.charter) and not self._is_outgrown(charter):
             await asyncio.sleep(SLOWEST_POLL_S)
+            with suppress(OSError):  # Even beside a leader, which may be that of a ledger that was rolled back.
+                if (own := await self.standing()).log.votes and not own.has_seat:
+                    return "another host has taken its seat"
+                if own.charter and rules.is_outdated(own.log, own.charter):
+                    return rules.BEFORE_A_MOVE
             with suppress(CallFailed):
                 if (await self._calls.status(self._config.seat.client_url)).leader:
                     self._wait = self._hindrance = ""
@@ -366,8 +367,6 @@ class Member:
             with suppress(OSError, CallFailed):
                 own, decision, _, quorum = await self._decide()
                 is_joining = not own.log.member_id
-                if own.log.votes and not own.has_seat:
-                    return "another host has taken its seat"
                 if decision.start is Start.STAND_BACK:
                     return decision.reason
                 if quorum and own.log.member_id and all(each.id != own.log.member_id for each in quorum.members):

@@ -1,6 +1,9 @@
-"""Which seat a host that has none may take. These rules decide when a move is worth it; voters.py makes it safe."""
+"""Which seat a successor takes. It stands by until then, and voters.py makes the move safe.
 
-from collections import Counter
+Only the operator's order moves a seat, since every move has a moment at which two sound members of three are no
+quorum. See journal/only-an-order-moves-a-seat.md.
+"""
+
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -30,39 +33,31 @@ def amended(charter: Charter, config: MemberConfig) -> Charter:
 def seat_to_take(charter: Charter, config: MemberConfig, heard: Mapping[Seat, Standing]) -> tuple[str, str]:
     """The name of the member whose seat this standby should take now, if any; and otherwise what holds it back."""
     seats, own = charter.seats, config.name
+    if own not in config.members:
+        return "", ""
+    if config.reseated < charter.ordered:
+        return "", "the seats have been changed since its ledger.toml was written; give it the current one"
     answers = {name: heard[seat] for name, seat in seats.items() if seat in heard}
     running = {name for name, each in answers.items() if each.running and each.log.votes}
-
-    def is_lost(name: str) -> bool:
-        """By the word of most members, since this host alone may be unable to reach it."""
-        reports = ((each.silent_s or {}).get(name, -1.0) for each in answers.values())
-        return name not in answers and sum(each >= config.replace_after_s for each in reports) > len(seats) // 2
-
-    # The settings do not know which standbys have stepped in, so the successor of such a host is a standby in them.
-    awaits_another = not {*config.members.values()} <= {*charter.hosts.values()}
-    is_successor = (own in config.members or not awaits_another) and config.reseated >= charter.ordered
-    ordered = [name for name, seat in seats.items() if is_successor and seat in charter.retired]
     # A successor that has kept its predecessor's name can have no other seat.
-    due = [name for name in seats if (name in ordered or is_lost(name)) and (own == name or own not in seats)]
-    hindrance = ""
+    due = [name for name, seat in seats.items() if seat in charter.retired and (own == name or own not in seats)]
+    holder = min(seats.keys() & config.standbys.keys(), default="")
+    hindrance = holder and f"the standby {holder} has its seat; to give it back, run `exactmerge cluster remove`"
     for name in sorted(due, key=lambda name: (name in running, _has_a_vote(seats[name], answers))):
         if earlier := [other for other, each in answers.items() if other != name and each.silent_s is None]:
             hindrance = f"it takes the seat of {name} once {', '.join(earlier)} runs this release"
         elif len(running - {name}) <= len(seats) // 2:
             away = ", ".join(sorted(seats.keys() - running - {name}))
             hindrance = f"it cannot take the seat of {name}, since the others have no quorum without {away}"
-        elif not (name in ordered and own in config.members) and _crowds_a_zone(charter, own, name):
-            hindrance = f"it leaves the seat of {name} alone, since its own zone would then hold most of the seats"
         else:
             return name, ""
     return "", hindrance
 
 
 def moved(charter: Charter, old: str, new: str, index: int) -> Charter:
-    """The old host stands by from now on, unless it has been retired."""
     seats, standbys = dict(charter.seats), dict(charter.standbys)
-    left, seats[new] = seats.pop(old), standbys.pop(new)
-    standbys |= {} if left in charter.retired or old == new else {old: left}
+    del seats[old]
+    seats[new] = standbys.pop(new)
     return replace(charter, seats=seats, standbys=standbys, moves=(*charter.moves, index), edition=charter.edition + 1)
 
 
@@ -70,9 +65,3 @@ def _has_a_vote(seat: Seat, answers: Mapping[str, Standing]) -> bool:
     """A seat without one comes first, since no other may give up its vote meanwhile."""
     newest = max((each.log for each in answers.values()), key=lambda log: log.position, default=None)
     return bool(newest and any((voter, seat.peer_url) in newest.places for voter in newest.next_voters))
-
-
-def _crowds_a_zone(charter: Charter, new: str, old: str) -> bool:
-    zones = {name: charter.zones.get(name, name) for name in charter.hosts}  # By default each host is a zone.
-    held = Counter(zones[name] for name in charter.seats)
-    return zones[new] != zones[old] and held[zones[new]] >= len(charter.seats) // 2

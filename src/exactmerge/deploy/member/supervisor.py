@@ -4,7 +4,6 @@ import asyncio
 import logging
 import shutil
 import signal
-import time
 from collections.abc import Set
 from contextlib import aclosing, nullcontext, suppress
 from pathlib import Path
@@ -32,10 +31,9 @@ def run(config_path: Path) -> None:
     config = load_member_config(config_path)
     require_etcd(config.program)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
-    if config.remove_after_s is not None:
-        log.warning(
-            "remove_after_s has no effect, since a silent member keeps its vote; delete it from %s", config_path
-        )
+    for key in ("remove_after_s", "replace_after_s"):
+        if getattr(config, key) is not None:
+            log.warning("%s has no effect, since a silent member keeps its vote; delete it from %s", key, config_path)
     with suppress(asyncio.CancelledError):
         asyncio.run(_serve(config))
 
@@ -120,8 +118,6 @@ class _Supervisor:
             own, config = self._member.charter, self._config
             seats = {*self._member.others, *config.members.values(), *config.retired_seats.values()} - {config.seat}
             answers = await answers_of(seats, lambda seat: self._calls.ask(seat, "hello", list[Charter], charter=own))  # noqa: B023
-            now_s, before = time.monotonic(), self._member.heard_s
-            self._member.heard_s = {seat: now_s if seat in answers else before.get(seat, now_s) for seat in seats}
             for charter in (charter for charters in answers.values() for charter in charters):
                 with suppress(OSError):
                     await self._give_way_to(charter)

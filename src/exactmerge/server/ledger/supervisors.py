@@ -17,7 +17,7 @@ HEALTH = "health"  # the call
 CHARTER = "charter"  # the key that has the seats, from their first change on
 PORTS_ON = 2  # from a member's client port to its supervisor's
 ASK_S = 1.0
-STANDS_BY = "it takes the seat of a member that is lost"  # which is no trouble
+STANDS_BY = "it has no seat, and takes none by itself"  # which is no trouble
 
 T = TypeVar("T")
 
