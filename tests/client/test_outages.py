@@ -184,6 +184,28 @@ def test_a_push_gets_through_a_proxy_that_resets_large_bodies(cluster, tmp_path,
     assert federation.close().sites == 1
 
 
+LATE_CALLBACK = """
+import asyncio, atexit, ctypes, sys
+atexit.register(lambda: print(admin.whoami().role))  # It runs after every handler of the package.
+from exactmerge import Admin
+
+libc = ctypes.CDLL(None)
+libc["__cxa_atexit"](libc.sleep, ctypes.c_void_p(2), None)  # The process outlives its interpreter, as on a busy machine.
+
+async def tick():
+    asyncio.get_running_loop().call_later(0.5, lambda: asyncio.ensure_future(tick()))
+
+admin = Admin(*sys.argv[1:])
+admin.run(tick())
+"""
+
+
+def test_a_callback_that_comes_after_the_interpreter_has_ended_does_not_crash_the_program(cluster):
+    command = [sys.executable, "-c", LATE_CALLBACK, cluster.url, cluster.admin_token]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "admin\n", "")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="libuv joins the parent's threads when a process exits")
 def test_a_forked_child_can_end_as_a_program_does(cluster):
     script = (

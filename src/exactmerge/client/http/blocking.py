@@ -1,6 +1,7 @@
 """Runs the async core for callers that are not async: scripts, notebooks and any number of threads."""
 
 import asyncio
+import atexit
 import concurrent.futures
 import contextlib
 import functools
@@ -28,11 +29,29 @@ HELPERS = 32  # threads, for the loop's work on files
 _starting = threading.Lock()
 
 
+class _Parker:
+    """Parks the loop's thread for good when it is dropped. A callback after the interpreter's end would crash."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop, self._process = loop, os.getpid()
+
+    def __del__(self) -> None:
+        def park() -> None:
+            parked.set()
+            threading.Event().wait()
+
+        if os.getpid() == self._process:
+            parked = threading.Event()
+            self._loop.call_soon_threadsafe(park)
+            parked.wait(CLOSE_S)
+
+
 @functools.cache
 def _start_loop(_process: int) -> asyncio.AbstractEventLoop:
     loop = new_loop()
     loop.set_default_executor(Threads(HELPERS, f"{THREAD_NAME}-helper"))
     threading.Thread(target=loop.run_forever, name=THREAD_NAME, daemon=True).start()
+    atexit.register(id, _Parker(loop))  # atexit drops it after the last handler, and any of them may use a client.
     return loop
 
 
