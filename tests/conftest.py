@@ -14,8 +14,7 @@ import pytest
 from exactmerge.deploy.local import down, up
 from exactmerge.deploy.local_plan import read_plan
 
-# Most tests push adapters that no trainer made. Those of the rule itself ask for `real_default`.
-os.environ["EXACTMERGE_ALLOW_UNVERIFIED"] = "1"
+WITH_PROOFS = {"bench", "train", "verify"}  # The tests of the other folders push adapters that no trainer made.
 
 
 def pytest_terminal_summary(terminalreporter):
@@ -53,9 +52,19 @@ def own_state_folder(tmp_path_factory):
         yield
 
 
+@pytest.fixture(autouse=True, scope="module")
+def start_policy(request):
+    """Models have the real default, and so refuse a push without proof, unless the module makes its adapters up."""
+    with pytest.MonkeyPatch.context() as patched:
+        patched.delenv("EXACTMERGE_ALLOW_UNVERIFIED", raising=False)
+        if request.path.parent.name not in WITH_PROOFS or request.node.get_closest_marker("made_up_adapters"):
+            patched.setenv("EXACTMERGE_ALLOW_UNVERIFIED", "1")
+        yield
+
+
 @pytest.fixture
 def real_default(monkeypatch):
-    """Models that the test creates refuse a push without proof of its start."""
+    """Gives one test of such a module the real default."""
     monkeypatch.delenv("EXACTMERGE_ALLOW_UNVERIFIED")
 
 

@@ -190,7 +190,7 @@ atexit.register(lambda: print(admin.whoami().role))  # It runs after every handl
 from exactmerge import Admin
 
 libc = ctypes.CDLL(None)
-libc["__cxa_atexit"](libc.sleep, ctypes.c_void_p(2), None)  # The process outlives its interpreter, as on a busy machine.
+libc["__cxa_atexit"](libc.sleep, ctypes.c_void_p(2), None)  # The process outlives its interpreter.
 
 async def tick():
     asyncio.get_running_loop().call_later(0.5, lambda: asyncio.ensure_future(tick()))

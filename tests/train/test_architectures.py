@@ -18,6 +18,7 @@ from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.common.architectures import CASES, QWEN35, assert_same_weights
 from tests.train.federation import Federation
 
+pytestmark = pytest.mark.made_up_adapters
 TOLERANCE = 1e-4
 
 

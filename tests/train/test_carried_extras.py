@@ -14,7 +14,7 @@ from tests.train.common.experts import site_of
 from tests.train.common.overlap import push_for
 from tests.train.federation import TOKENS, Federation, gap
 
-pytestmark = [pytest.mark.usefixtures("real_default"), pytest.mark.filterwarnings("ignore")]
+pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 def trained(model, out):

@@ -13,7 +13,7 @@ TARGETS = ["q_proj", "lm_head"]
 
 
 @pytest.mark.parametrize("newest_first", [False, True])
-def test_a_folder_is_judged_by_its_own_start(real_default, cluster, tmp_path, tiny_model, monkeypatch, newest_first):
+def test_a_folder_is_judged_by_its_own_start(cluster, tmp_path, tiny_model, monkeypatch, newest_first):
     def logged(work, real=proofs.logged):
         return sorted(real(work), key=lambda proof: proof.since is not None, reverse=newest_first)
 

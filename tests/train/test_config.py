@@ -16,7 +16,7 @@ from tests.train.architectures import TOKENS, nudge, tiny
 from tests.train.common.saved_folders import save_trained
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.made_up_adapters]
 Classifier = transformers.AutoModelForSequenceClassification
 TEXT, LABELS = "text-classification", ["urgent", "routine"]
 MULTI = "multi_label_classification"

@@ -14,14 +14,14 @@ def test_held_out_notes_are_never_trained_on():
     assert not trained & {note for clinic in CLINICS for note in held_out_notes(clinic, 16)}
 
 
-def test_the_federation_learns_while_a_node_and_a_site_are_killed(tiny_model, tmp_path, real_default):
+def test_the_federation_learns_while_a_node_and_a_site_are_killed(tiny_model, tmp_path):
     options = ["--steps", "10", "--learning-rate", "1e-3"]
     rows = federate(tiny_model("llama", "bfloat16"), tmp_path, 3, options, "sqlite", CLINICS[-2:])
     assert [(row["version"], row["sites"]) for row in rows] == [(0, 0), (1, 2), (2, 2), (3, 2)]
     assert [row["loss"] for row in rows] == sorted((row["loss"] for row in rows), reverse=True)
 
 
-def test_the_comparison_tells_exact_methods_from_inexact_ones(tmp_path, real_default):
+def test_the_comparison_tells_exact_methods_from_inexact_ones(tmp_path):
     small_model.pretrain(tmp_path / "base", count=4, width=96)
     args = argparse.Namespace(base=tmp_path / "base", out=tmp_path, sites=4, rounds=2, steps=2)
     errors = {}

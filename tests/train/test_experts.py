@@ -22,7 +22,7 @@ from tests.train.common.extras import curl
 from tests.train.common.overlap import step
 from tests.train.federation import Federation, gap, take_version
 
-pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
+pytestmark = pytest.mark.filterwarnings("ignore")
 
 
 def pulled(work):

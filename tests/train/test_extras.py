@@ -25,7 +25,7 @@ from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.common.extras import curl
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.made_up_adapters]
 Classifier = transformers.AutoModelForSequenceClassification
 TASK = {"task": "text-classification", "labels": ["urgent", "routine", "unclear"]}
 

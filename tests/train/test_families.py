@@ -16,7 +16,7 @@ from exactmerge.train.model.weights import quantized_bits
 from tests.train.architectures import TOKENS, apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.made_up_adapters]
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from tests.ops.tools import request
 from tests.train.architectures import TOKENS, nudge, outputs, tiny
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.made_up_adapters]
 
 # transformers names GLM's routers for both 16-bit dtypes, and T5's `wo`, which sites train, for float16 alone.
 # LFM2 names nothing, and builds its routers' biases in float32.

@@ -32,7 +32,7 @@ class FlowerClient(NumPyClient):
         return self.get_parameters({}), len(self.data), {"train loss": loss.item(), "is_slow": False, "cid": "a"}
 
 
-def test_a_ported_client_learns_from_verified_starts(real_default, federation, tmp_path, monkeypatch):
+def test_a_ported_client_learns_from_verified_starts(federation, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     federation.admin.set_policy(federation.model, close_at=1, settings={"learning_rate": 1e-3})
     code = re.search(r"```python\n(.*?)```", (ROOT / "docs/flower.md").read_text(), re.DOTALL)[1]

@@ -8,7 +8,7 @@ from tests.ops.tools import ROOT
 from tests.train.federation import TOKENS
 
 
-def test_a_ported_script_learns_from_verified_starts(real_default, federation, tmp_path, monkeypatch):
+def test_a_ported_script_learns_from_verified_starts(federation, tmp_path, monkeypatch):
     def train(model, current_round):
         rounds.append(current_round)
         optimizer = torch.optim.AdamW(model.parameters(), 1e-3)

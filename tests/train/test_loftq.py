@@ -11,7 +11,7 @@ from transformers import AutoModelForCausalLM, BitsAndBytesConfig
 from exactmerge import Refused
 from tests.train.federation import TOKENS, train
 
-pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
+pytestmark = pytest.mark.filterwarnings("ignore")
 
 TWO = ("1.mlp.up_proj", "1.mlp.down_proj")
 NO_STEP = "something other than a step"

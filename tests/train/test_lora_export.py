@@ -15,7 +15,7 @@ from exactmerge.cli.main import run
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore", "error:Found missing adapter keys")
+pytestmark = [pytest.mark.filterwarnings("ignore", "error:Found missing adapter keys"), pytest.mark.made_up_adapters]
 TASK = {"task": "text-classification", "labels": ["urgent", "routine", "unclear"]}
 COMMIT = "0123456789" * 4
 

@@ -28,7 +28,7 @@ def records(*answers):
 
 
 @pytest.mark.long
-def test_the_walk_ends_on_the_best_version(real_default, tiny_model, tmp_path):
+def test_the_walk_ends_on_the_best_version(tiny_model, tmp_path):
     page = (ROOT / "docs/programme.md").read_text()
     _, code, rest = re.split(r"```(?:python)?\n", page)
     (tmp_path / "drug.py").write_text(code)

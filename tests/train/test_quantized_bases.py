@@ -57,7 +57,7 @@ def test_any_run_of_bytes_is_that_of_the_float_checkpoint(tmp_path, monkeypatch,
 
 
 @pytest.mark.parametrize("name", ["blocks", "experts in blocks", "mxfp4"])
-def test_a_verified_round_equals_pefts_merge_in_both_exports(cluster, tmp_path_factory, real_default, name):
+def test_a_verified_round_equals_pefts_merge_in_both_exports(cluster, tmp_path_factory, name):
     folder = tmp_path_factory.mktemp("quantized")
     targets = ["q_proj", "down_proj", "experts.gate_up_proj", "experts.down_proj"]
     base = saved(folder, name)

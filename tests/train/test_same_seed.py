@@ -8,8 +8,6 @@ from transformers import AutoModelForCausalLM
 from exactmerge import Refused, Site
 from tests.train.federation import TOKENS
 
-pytestmark = pytest.mark.usefixtures("real_default")
-
 
 def trained(site, folder, rank, rate=1e-3, steps=40, start=True):
     base = AutoModelForCausalLM.from_pretrained(site.pull(rank=0).base)

@@ -16,7 +16,7 @@ from tests.train.architectures import nudge, tiny
 from tests.train.common.saved_folders import save_trained
 from tests.train.federation import Federation
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.made_up_adapters]
 
 
 def pull(federation, rank=4):

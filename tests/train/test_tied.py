@@ -46,7 +46,7 @@ def fit(model):
         ("LlamaForCausalLM", ["embed_tokens"], {"monteclora_config": MontecloraConfig()}),
     ],
 )
-def test_rounds_and_exports_equal_pefts_merge(cluster, tmp_path, real_default, kind, extras, options):
+def test_rounds_and_exports_equal_pefts_merge(cluster, tmp_path, kind, extras, options):
     tiny(kind, tie_word_embeddings=True).save_pretrained(tmp_path / "base")
     federation = Federation(cluster, tmp_path, tmp_path / "base", ["o_proj"], max_rank=4, extras=extras)
     admin, model, examples = federation.admin, federation.model, {"plain": 3, "fresh": 1}
@@ -99,7 +99,7 @@ def test_a_lora_export_brings_the_half_of_the_pair_that_the_original_lacks(clust
     assert first_difference(decode((lora / FINGERPRINT).read_bytes(), Origin, FINGERPRINT), base) is None
 
 
-def test_a_learner_trains_the_pair_apart(cluster, tmp_path, real_default):
+def test_a_learner_trains_the_pair_apart(cluster, tmp_path):
     tiny("Gemma3ForCausalLM", tie_word_embeddings=True).save_pretrained(tmp_path / "base")
     federation = Federation(cluster, tmp_path, tmp_path / "base", extras=PAIR)
     for round in federation.learner("a", patience_s=120, rank=4).rounds(2):
@@ -111,7 +111,7 @@ def test_a_learner_trains_the_pair_apart(cluster, tmp_path, real_default):
     assert not torch.equal(merged.lm_head.weight, merged.model.embed_tokens.weight)
 
 
-def test_the_train_command_trains_the_pair_apart(cluster, tmp_path, real_default, tiny_model):
+def test_the_train_command_trains_the_pair_apart(cluster, tmp_path, tiny_model):
     base = tiny_model("gpt2", "bfloat16")
     federation = Federation(cluster, tmp_path, base, extras=["wte", "lm_head"])
     (tmp_path / "notes.txt").write_text("\n".join(training_notes(CLINICS[0])[:16]))

@@ -8,7 +8,7 @@ import torch
 from tests.train.common.experts import federate
 from tests.train.federation import TOKENS
 
-pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("real_default")]
+pytestmark = pytest.mark.filterwarnings("ignore")
 NAMES = ("a", "b", "rare")
 OPTIMIZERS = {
     "AdamW": torch.optim.AdamW,

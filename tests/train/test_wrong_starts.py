@@ -8,8 +8,6 @@ from exactmerge import Refused
 from exactmerge.verify import proofs
 from tests.train.federation import gap, train
 
-pytestmark = pytest.mark.usefixtures("real_default")
-
 
 def checkpoint(round):
     return {name: tensor.clone() for name, tensor in get_peft_model_state_dict(round.model).items()}

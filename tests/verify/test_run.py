@@ -34,7 +34,7 @@ def run(*words, **variables):
 
 
 @pytest.fixture
-def site(cluster, tmp_path, monkeypatch, real_default):
+def site(cluster, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     transformers.LlamaForCausalLM(transformers.LlamaConfig(**SIZES)).save_pretrained("original")
     with Admin(cluster.url, cluster.admin_token) as admin:
