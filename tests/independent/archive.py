@@ -51,6 +51,7 @@ def keep_backups(load):
             audit = _command(load, event, "audit", load.model)
             # Status 5 says that the uploads have expired meanwhile.
             event.update(version=audit.get("version"), verdict=event["status"] != 5 and audit.get("verdict"))
+            event.update(problems=audit.get("problems", []))
         load.stopping.wait(BACKUP_EVERY_S)
         if load.stopping.is_set():
             return

@@ -100,7 +100,21 @@ def misreport_the_loss(events):
 
 
 def fail_an_audit(events):
-    add(events, "audit", version=1, verdict="mismatch", output="")
+    add(events, "audit", version=1, verdict="mismatch", output="", problems=[])
+
+
+def fail_an_audit_beside_an_emptied_folder(events, problem="the merge is off", began=0.0):
+    add(events, "fault", name="emptied folder of a (held)", began=began, ended=9e9, outage=False, tolerated=False)
+    problems = ["the copy of blob 0f on a.example.org was damaged", problem]
+    add(events, "audit", version=1, verdict="failed", output="", problems=problems, began=1.0, ended=2.0)
+
+
+def blame_another_hosts_copy(events):
+    fail_an_audit_beside_an_emptied_folder(events, "the copy of blob 0f on b.example.org was damaged")
+
+
+def blame_a_copy_too_early(events):
+    fail_an_audit_beside_an_emptied_folder(events, "the copy of blob 1f on a.example.org was damaged", began=3.0)
 
 
 def count_the_excluded(events):
@@ -294,7 +308,12 @@ CORRUPTIONS = {
     rounding.stated: [understate_a_versions_error],
     rounding.unbiased: [round_towards_zero],
     rounding.reported: [misreport_a_share, misreport_a_norm, misreport_the_loss],
-    rounding.audited: [fail_an_audit],
+    rounding.audited: [
+        fail_an_audit,
+        fail_an_audit_beside_an_emptied_folder,
+        blame_another_hosts_copy,
+        blame_a_copy_too_early,
+    ],
     decisions.set_aside: [count_the_excluded, set_aside_unasked, forget_who_was_set_aside, leave_it_out_of_the_log],
     decisions.told: [do_not_tell_the_site, give_the_old_receipt],
     decisions.held: [

@@ -1,5 +1,7 @@
 """Verdicts on each round's own step, on rounded uploads and on what is reported of them. No I/O."""
 
+import re
+
 import numpy as np
 
 from tests.independent import oracle
@@ -170,10 +172,19 @@ def reported(seen):
     return faults, rows, "rows"
 
 
+def _has_met_an_emptied_folder(seen, audit):
+    """Whether all that it reports are copies on a host whose folder was emptied meanwhile, which is the truth."""
+    faults = (e for e in seen.done("fault") if e["began"] < audit["ended"] and audit["began"] < e["ended"])
+    hosts = [found[1] for e in faults if (found := re.match(r"emptied folder of (\w+)", e["name"]))]
+    named = [re.match(r"the copy of blob \w+ on (\w+)\S* was damaged", text) for text in audit["problems"]]
+    return bool(named) and all(found and found[1] in hosts for found in named)
+
+
 def audited(seen):
     """The audit agrees with a sound version"""
     audits = [e for e in seen.done("audit") if e["verdict"]]
-    return [f"version {e['version']}: {e['output']}" for e in audits if e["verdict"] != "passed"], len(audits), "audits"
+    wrong = [e for e in audits if e["verdict"] != "passed" and not _has_met_an_emptied_folder(seen, e)]
+    return [f"version {e['version']}: {e['output']}" for e in wrong], len(audits), "audits"
 
 
 PROMISES = [steps, sole_rounder, as_sent, stated, unbiased, reported, audited]
