@@ -78,6 +78,16 @@ One node in each zone makes a shard's, so no byte crosses a zone for it. If that
 Our first key for that cache named no real blob, and so the end of a fold swept it away and each syndrome was made twice. It is now named after its version's blob, and goes when that does.
 Chunks that a node only passes on have no place in that cache, where they would push out what it has made.
 
+That cache is a thirty-sixth of the memory. A pilot's syndromes take four times as much, so each site that came by itself had them all made again, at 22 ns a weight against 2 for serving the whole grid.
+
+| Option | Outcome |
+|---|---|
+| Say that there is none, once it has been pushed out | It costs more than it saves. At list prices, making a billion weights' syndrome is $0.0003, and the 0.3 GB that it spares are $0.015. |
+| Write it to the disk when it is pushed out | The cache would have to hold it until that write has ended. |
+| **Write it to the disk when it is made** | Kept. It is one nameless file for each model, which is never synced. |
+
+The file takes only room that even a third copy could have, and goes as soon as a write would leave less. Each item is checked against a hash in memory, and made again if that fails.
+
 ## On a fast link
 
 At first every shard took its syndrome, which made a pull on a fast link four times slower. A young model paid the same and gained nothing: the nodes made each syndrome, and the site read the header and took the whole grid.
@@ -95,10 +105,24 @@ Shards now take the first lane that is free, and one lane fetches whole grids or
 A lane that stayed open cost 31 MB at 30 Mbit/s, so it closes once the catch-ups have overtaken it. While it is far ahead they get no further lanes, which spares the cores.
 The first four shards still wait for their syndromes, so the fastest links lose about one shard's making and decoding, and their share of the cores.
 
+We tried [two changes](code/wider_whole_lane.patch) against that: the other way takes over the last catch-ups when it is far ahead, and it opens up to four lanes meanwhile.
+[The script](code/catch_up_links.py) has a like model, whose whole grids take 82 MB and whose syndromes 53. These are medians of four or five runs, with the whole grid's in brackets, which ran in turns with them.
+The machine had two to three times as much work as cores, and its load differed between the columns. The nodes' own traffic shared the link, which counts against syndromes.
+
+| Seconds, MB | As it is | Taking over | Four lanes | Both |
+|---|---|---|---|---|
+| Loopback | 2.6 (1.6), 76 | 2.2 (1.1), 82 | 2.4 (1.6), 79 | 1.6 (1.4), 82 |
+| 1 Gbit/s | 2.3 (1.3), 76 | 2.4 (1.2), 80 | 2.3 (1.3), 77 | 1.2 (0.9), 81 |
+| 300 Mbit/s | 3.1 (2.5), 73 | | 3.0 (2.5), 78 | 2.5 (2.4), 83 |
+| 100 Mbit/s | 6.3 (7.2), 68 | | | 7.1 (7.1), 81 |
+
+Each alone gained nothing. Together they close most of the gap, but only by fetching the whole grid on every link: four lanes take the bandwidth that the catch-ups would need to overtake them.
+Fewer bytes are what the step is for, so we kept it as it is.
+
 ## What stands in the way
 
 Decoding takes 20 to 50 ns a weight on a busy Xeon, against 9 for a whole grid. Eight cores keep up with 100 Mbit/s, but on a link of 1 Gbit/s the whole grid is ready sooner.
 A pass over one plane of a tile takes 3 ns and is bound by memory, and a tile takes three to seven passes. Blocks that fit the cache, each with a check of its own, should halve that for 0.02 bits. We did not build them.
-A node keeps syndromes in a thirty-sixth of its memory, at 0.55 bytes a weight. If its share is larger, each site that comes by itself has them all made again, at 22 ns a weight against 2 for serving the whole grid.
-That runs behind merges and uploads, and a site waits at most 6 s for it, but nothing limits how often. Eight real sites that were 9 versions behind a model of 52 million weights pulled at once from three nodes, of which one was killed meanwhile.
+
+Eight real sites that were 9 versions behind a model of 52 million weights pulled at once from three nodes, of which one was killed meanwhile.
 Each fetched 6.9 MB. A client of 0.9.0 with the same absence fetched 23.7 MB, and all had the same start.

@@ -120,5 +120,7 @@ That is 4.4 and 5.4 bytes a weight, and more than the manual said. None of these
 | A dense residual in every fourth fold, and the exact moves as factors of about 2 GB between | About 200 GB, and a quarter of the fold's time on the disk, computed | A kept version would hold an expired one's residual, and a pinned one for ever |
 | A dense residual for the newest version, and factors that lead back from it | About 200 GB, computed | One damaged blob would take all versions, so no rollback could mend it. A pin needs a new job that makes its version whole, and the fold writes more |
 
+Only the room for the next version can shrink with no new format. At a version's usual size in place of the worst, it would save 39 to 46 GB, and a round that needed more would fail for want of room. Even with none at all the pilot takes 303 GB.
+
 The fold moves about 63 GB, which at 125 MB/s is its 514 s. Of those, 38 are reads of the base, the last residual and its grid, and every way that renews a grid needs them.
 So a design that meets the disk's goal has to give up that a version is self-contained. The last row is the one that keeps retention's promise, and is where we would begin.

@@ -99,6 +99,8 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 - [A rollback that had to wait starved other models](stuck-rollback-starves-other-models.md)
 - [An export waited two minutes for a fold that had not begun](export-waits-for-a-crowd.md)
 - [Quick rounds showed no bytes](quick-rounds-show-no-bytes.md)
+- [A round's bytes stopped counting after a restart](bytes-after-a-restart.md)
+- [Folded versions had no turnaround](folded-versions-have-no-turnaround.md)
 
 ## Receipts and repeated pushes
 

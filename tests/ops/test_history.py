@@ -12,6 +12,7 @@ from tests.client.federation import Federation
 from tests.ops.tools import request, until
 
 VERSION = Version("m", "b", 100, closed_at=50.0, published_at=52.0, error=1e-7, download_bytes=9, restores=None)
+NEEDS = [("head", "head_patch"), history.GRID_FILES]
 
 
 def test_turnaround_runs_from_the_last_upload_to_each_sites_first_whole_download():
@@ -19,9 +20,9 @@ def test_turnaround_runs_from_the_last_upload_to_each_sites_first_whole_download
     one = {"upload": {"0": 10.0, "1": 40.0}, "head": {site: 53.0 + int(site) for site in sites}, "base": {"0": 500.0}}
     other = {"upload": {"1": 45.0, "2": 70.0}, "patch": dict.fromkeys(sites, 60.0), "head": {"98": 900.0}}
     steps = history.earliest([one, other])
-    assert history.turnaround(steps, VERSION, sites) == Turnaround(100, p50_s=102 - 40, p99_s=151 - 40)
-    assert history.turnaround(steps, VERSION, ["0", "silent"]) == Turnaround(1, 20, 20)
-    assert history.turnaround({"head": {"0": 60.0}}, VERSION, sites) is None
+    assert history.turnaround(steps, VERSION, sites, NEEDS) == Turnaround(100, p50_s=102 - 40, p99_s=151 - 40)
+    assert history.turnaround(steps, VERSION, ["0", "silent"], NEEDS) == Turnaround(1, 20, 20)
+    assert history.turnaround({"head": {"0": 60.0}}, VERSION, sites, NEEDS) is None
 
 
 def test_history_outlives_versions_within_a_bound_and_keeps_the_fuller_measure():

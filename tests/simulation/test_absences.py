@@ -173,26 +173,42 @@ def test_a_site_takes_the_whole_grid_while_large_uploads_leave_no_room_and_no_no
     simulate(without_room)
 
 
-def in_a_small_cache(cluster):
+def in_a_small_cache(cluster, befalls):
+    """How many syndromes are made for two sites, if this befalls the nodes between their pulls."""
     model, made = federation(cluster, zones=1, cache_bytes=1 << 15), counting(derived, "encode_syndrome")
     rounds(model, 1)
-    sites = [model.site(folder=f"away{number}") for number in range(2)]
+    first, second = sites = [model.site(folder=f"away{number}") for number in range(2)]
     for site in sites:
         site.pull(rank=0)
         site.close()
     rounds(model, 5)
-    for site in sites:
-        pulled(site, model)
+    stores = [node.node.store for node in cluster.nodes]
+    size = pulled(first, model)
+    first.close()
+    assert sum(store.disk.cached_bytes for store in stores)
+    for node, store in zip(cluster.nodes, stores, strict=True):
+        assert not node.disk.names(store.disk.folder / "partial")
+        node.disk.is_full = befalls == "full disks"
+        for kept in store.writer.disk_cache._by_model.values() if befalls == "damage" else ():
+            kept.file[0]._inode.data.reverse()
+    time.sleep(2)
+    assert any(store.disk.cached_bytes for store in stores) == (befalls != "full disks")
+    for node in cluster.nodes:
+        node.disk.is_full = False
+    assert pulled(second, model) == size < sum(result.grid.size for result in model.manifest().shards)
+    second.close()
+    rounds(model, 3)
+    assert not any(store.disk.cached_bytes for store in stores)
     return made["encode_syndrome"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each site has the syndromes made again")
-def test_each_syndrome_is_made_once_although_they_do_not_all_fit_the_cache():
-    assert simulate(in_a_small_cache) <= SHARDS
+@pytest.mark.parametrize("befalls", ["nothing", "full disks", "damage"])
+def test_syndromes_that_outgrow_the_memory_are_made_once_while_a_disk_can_keep_them(befalls):
+    assert (simulate(in_a_small_cache, befalls) <= SHARDS) == (befalls == "nothing")
 
 
 def over_links(cluster, moved, speeds):
-    """For each speed in Mbit/s, how many of 40 shards come by a syndrome. Making one takes a second."""
+    """For each speed in Mbit/s, how many of 40 shards come by a syndrome, and the seconds. Making one takes one."""
     folded.SHAPES.clear()
     folded.SHAPES[folded.CUT], folded.TILE_WEIGHTS, machine.cores = (40 * 256, 256), 256 * 256, lambda: 8
     cluster.add_nodes(2)
@@ -206,23 +222,31 @@ def over_links(cluster, moved, speeds):
     encode, calls = derived.encode_syndrome, counting(syndromes, "decode_syndrome")
     derived.encode_syndrome = lambda *arguments: time.sleep(1) or encode(*arguments)
     rounds(model, 3)
-    start, tried = model.start(), []
+    start, tried, took_s = model.start(), [], []
     for site, mbit in zip(sites, speeds, strict=True):
         calls.clear()
         cluster.world.running.machine.hardware = link(mbit, 100, 0.002)
+        began_at = cluster.world.now
         assert contents(site.pull(rank=0).base) == start
+        took_s.append(cluster.world.now - began_at)
         site.close()
         tried.append(calls["decode_syndrome"])
-    return tried
+    return tried, took_s
 
 
 def test_a_fast_link_does_not_wait_for_syndromes_and_a_slow_one_takes_few_whole_grids():
-    fast, slow = simulate(over_links, 8 * USUAL, [1000, 0.1])
+    (fast, slow), _ = simulate(over_links, 8 * USUAL, [1000, 0.1])
     assert fast <= syndromes.FIRST_AT_ONCE and slow >= 37
 
 
 def test_no_syndrome_is_made_while_the_whole_grid_is_small():
-    assert simulate(over_links, SMALL / 4, [0.1]) == [0]
+    assert simulate(over_links, SMALL / 4, [0.1])[0] == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first shards wait for their syndromes")
+def test_a_fast_link_has_all_shards_before_one_syndrome_could_be_made():
+    _, (took_s,) = simulate(over_links, 8 * USUAL, [1000])
+    assert took_s < 1
 
 
 def any_absences(cluster, count):

@@ -1,12 +1,13 @@
 """A few figures for each recent round, which outlive the versions. One ledger key a model: history/MODEL."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
 
 from exactmerge.formats.documents import encode
+from exactmerge.formats.manifest import Manifest
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import Version
 from exactmerge.rounds.state.ledger import Put, Transaction
@@ -17,6 +18,8 @@ LONGEST_REST_S = 300.0
 
 # When each step of a round first happened for each site: "upload" began; the end of a file was sent.
 Steps = dict[str, dict[str, float]]
+AHEAD = "ahead"  # The site was sent the end of the last version's fold, which has this version's grid.
+GRID_FILES = ("patch", "grid", "base")
 
 
 class Turnaround(Struct, frozen=True, array_like=True):
@@ -75,13 +78,22 @@ def earliest(reports: Iterable[Steps]) -> Steps:
     return merged
 
 
-def turnaround(steps: Steps, version: Version, counted: Iterable[str]) -> Turnaround | None:
-    def sent(site: str, *files: str) -> float:
+def needs_of(manifest: Manifest) -> list[tuple[str, ...]]:
+    """A site that held the last version has this one once it has had a step of each group."""
+    wanted = {kind for result in manifest.shards for kind in result.wanted}
+    groups = ("head", "head_patch"), ("spill",), (*GRID_FILES, *[AHEAD] * manifest.deferred)
+    return [group for group in groups if wanted.intersection(group)]
+
+
+def turnaround(
+    steps: Steps, version: Version, counted: Iterable[str], needs: Sequence[Sequence[str]]
+) -> Turnaround | None:
+    def sent(site: str, files: Sequence[str]) -> float:
         return min(steps.get(file, {}).get(site, math.inf) for file in files)
 
     uploads = steps.get("upload", {})
     began = max((at for at in uploads.values() if at <= version.closed_at), default=version.closed_at)
-    ends = (max(sent(site, "head", "head_patch"), sent(site, "patch", "grid", "base")) for site in counted)
+    ends = (max((sent(site, files) for files in needs), default=math.inf) for site in counted)
     waits = sorted(round(max(0.0, end - began), 3) for end in ends if end < math.inf)
     if not waits:
         return None

@@ -41,6 +41,7 @@ from exactmerge.server.merger.tools import Tools
 from exactmerge.server.node.config import NodeConfig
 from exactmerge.server.node.membership import Membership
 from exactmerge.server.node.openings import keep_openings, load_openings
+from exactmerge.server.node.saved_traffic import SAVE_TRAFFIC_S, SavedTraffic
 from exactmerge.server.node.seats import Seats
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store.blobs import Store
@@ -78,6 +79,7 @@ class Node:
             config.name, mirror, disk, Peers(config.name, mirror, config.peer_secret, host.connector), meters
         )
         mirror.openings = load_openings(self.store)
+        self._traffic = SavedTraffic(self.store)
         memory = plan_for(min(host.memory_bytes, config.memory_bytes or host.memory_bytes), config.cache_bytes)
         catalog = Catalog(self.store, config.cache_bytes or memory.cache, memory.documents, memory.merging)
         self._tools = Tools(self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers)
@@ -143,7 +145,7 @@ class Node:
         """Until `stop` is done. Raises Refused if the node may not go on."""
         mirror, services = self.store.mirror, self.services
         history = forever(lambda: keep_history(services), 0, "keeping the figures of rounds")
-        work = _work(self._membership, self._tools, services)
+        work = _work(self._membership, self._tools, services, self._traffic)
         following = [self._seats.follow(mirror)] if self._seats else []
         listening = forever(self.store.hearing.listen, 0, "asking the other nodes what they have seen")
         warning = forever(self.store.hearing.warn, TICK_S, "telling the other nodes what this one has seen")
@@ -175,10 +177,11 @@ class Node:
                 await asyncio.wait_for(self.store.memory.save_last(), STOP_S)
                 await asyncio.wait_for(services.audit_writer.save_last(), STOP_S)
                 await asyncio.wait_for(services.presence.save(), STOP_S)
+                await asyncio.wait_for(self._traffic.save(), STOP_S)
             await self.store.peers.close()
 
 
-async def _work(membership: Membership, tools: Tools, services: Services) -> None:
+async def _work(membership: Membership, tools: Tools, services: Services, traffic: SavedTraffic) -> None:
     await membership.take_up(services.hold_back)
     await persist(partial(tools.store.memory.take_up, services.hold_back), "reading this node's notes")
     for rule in (migration.next_write, audit_log.chain_loose_lines):
@@ -188,6 +191,7 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         for step in plan(tools.store.mirror.view):
             await persist(partial(tools.store.mirror.transact, step), "migrating the ledger")
     await services.presence.load()
+    await traffic.load()
     await membership.join()
     log.info("joined the cluster as incarnation %d", tools.store.holdings.incarnation)
     await all_of(
@@ -199,6 +203,8 @@ async def _work(membership: Membership, tools: Tools, services: Services) -> Non
         forever(tools.store.memory.keep_witness, 1, "saving what this node has seen"),
         forever(tools.store.memory.keep_note, 0, "saving this node's note of the ledger"),
         forever(lambda: keep_openings(tools.store), 1, "noting when the rounds opened"),
+        forever(traffic.save, SAVE_TRAFFIC_S, "saving the rounds' counts of bytes"),
+        forever(tools.store.writer.disk_cache.make_way, 1, "tidying the cache on disk"),
         forever(lambda: renewing.note_seen(services), renewing.NOTE_EVERY_S, "noting renewals of tokens"),
         forever(services.presence.keep, 0, "keeping the sites' presence"),
         forever(services.audit_writer.flush, 1, "logging refused calls"),

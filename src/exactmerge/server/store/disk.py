@@ -136,6 +136,7 @@ class Disk:
         self._warm_bytes = 0
         self._full_until = self._tight_until = 0.0
         self.staged_bytes = 0  # of bodies that arrive in pieces
+        self.cached_bytes = 0  # of `DiskCache`
         self.left_bytes = 0  # of files that only a history which a recovery has left still has
         self.added_at: dict[BlobId, float] = {}
         self._bad_starts: set[Path] = set()
@@ -344,7 +345,8 @@ class Disk:
     @property
     def used_bytes(self) -> int:
         pending = sum(partial.size for partial in self.arriving) + sum(size for _, size in self.cut.values())
-        return self._stored_bytes + pending + self.staged_bytes + self.left_bytes + sum(self._litter.copy().values())
+        others = self.staged_bytes + self.cached_bytes + self.left_bytes + sum(self._litter.copy().values())
+        return self._stored_bytes + pending + others
 
     @property
     def awaited_bytes(self) -> int:

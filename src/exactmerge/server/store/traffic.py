@@ -17,12 +17,12 @@ class TrafficMeter:
 
     def note_to_site(self, model_id: str, version: int, size: int) -> None:
         self.site_bytes += size
-        self._add(model_id, version, Traffic(site_bytes=size))
+        self.add(model_id, version, Traffic(site_bytes=size))
 
     def note_cross_zone(self, method: str, path: str, size: int) -> None:
         self.cross_zone_bytes[method, path.partition("?")[0].partition("/")[0]] += size
         if blob := BLOB.search(path):
-            self._add(blob[1], int(blob[2]), Traffic(cross_zone_bytes=size))
+            self.add(blob[1], int(blob[2]), Traffic(cross_zone_bytes=size))
 
     def report(self) -> dict[str, dict[int, Traffic]]:
         """The newest rounds, and all that have passed since the last report."""
@@ -30,7 +30,7 @@ class TrafficMeter:
         self.by_round = {model_id: dict(sorted(rounds.items())[-KEPT_ROUNDS:]) for model_id, rounds in reported.items()}
         return reported
 
-    def _add(self, model_id: str, number: int, more: Traffic) -> None:
+    def add(self, model_id: str, number: int, more: Traffic) -> None:
         rounds = self.by_round.setdefault(model_id, {})
         rounds[number] = rounds.get(number, Traffic()) + more
         if len(rounds) > ROUNDS:

@@ -21,6 +21,7 @@ from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.replica.mirror import Mirror
 from exactmerge.server.store import intake
 from exactmerge.server.store.disk import STEP_BYTES, Disk, Partial
+from exactmerge.server.store.disk_cache import DiskCache
 from exactmerge.server.store.health import Health
 from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.intake import Source
@@ -65,6 +66,7 @@ class Writer:
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
         self.refused: dict[Need, Request] = {}  # the last of each kind that copies should make way for
         self.drop_staged: Callable[[str, Request], Awaitable[None]] | None = None  # for a write of that name
+        self.disk_cache = DiskCache(self._node, mirror, disk)
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
@@ -83,6 +85,7 @@ class Writer:
 
     async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> Reserve:
         """Returns what the write must leave free."""
+        await self.disk_cache.make_way(size)
         reserve = disk_room.reserve(self._mirror.view, self._node, need, None if need is Need.EXTRA else model_id)
         if self.drop_staged and self._disk.staged_bytes and need is not Need.EXTRA:
             await self.drop_staged(FIRST if need is Need.URGENT else name, Request(size, reserve))

@@ -239,7 +239,8 @@ async def _measure(services: Services, model: Model, number: int) -> history.Tur
     version, receipts = model.versions[number], await services.catalog.receipts(model, number)
     reports = await services.store.peers.ask_all("GET", f"timings/{model.name}/{number}", history.Steps)
     steps = history.earliest([services.timings.steps(model.name, number), *reports.values()])
-    return history.turnaround(steps, version, (receipt.site for receipt in receipts.counted))
+    needs = history.needs_of(await services.catalog.manifest(model, number))
+    return history.turnaround(steps, version, (receipt.site for receipt in receipts.counted), needs)
 
 
 async def _measure_unfinished(services: Services, view: View, model: Model, traffic: TrafficByModel) -> None:

@@ -1,6 +1,6 @@
 """A shard's syndrome and its history, which are made from a version's grid when a site first asks for them.
 
-One node in each zone makes them, and the others read from it. They are only ever in a cache, and any node makes the
+One node in each zone makes them, and the others read from it. They are only ever in its caches, and any node makes the
 same bytes. See journal/catching-up.md.
 """
 
@@ -49,19 +49,23 @@ async def _chosen(services: Services, model: Model, number: int, file: str) -> t
 
 def _made_here(services: Services, model: Model, number: int, file: str, shard: Shard, grid: str) -> Address:
     """A history's size is not known yet, so it counts as its plain half byte a weight."""
-    is_history = file.startswith("history")
+    is_history, blob, on_disk = file.startswith("history"), model.version_blob(number), services.store.writer.disk_cache
 
     async def make() -> memoryview:
+        if kept := await on_disk.get(blob, file):
+            return memoryview(kept)
         # Large uploads claim from the same budget, and go first.
         async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S, priority=-1, party="derived"):
             data = await services.catalog.piece(model, number, shard.number, "grid")
             if (await _chosen(services, model, number, file))[1] != grid:
                 raise Unavailable(f"version {number} has just been merged again")
             encode = encode_history if is_history else encode_syndrome
-            return memoryview(await services.threads.run(lambda: encode(grids_in(data, shard), shard)))
+            made = memoryview(await services.threads.run(lambda: encode(grids_in(data, shard), shard)))
+            await on_disk.put(blob, file, made)
+            return made
 
     size = shard.weights // 2 if is_history else plane_offsets(shard)[-1]
-    return Address(model.version_blob(number), 0, size, file, make)
+    return Address(blob, 0, size, file, make)
 
 
 async def _part(cache: PieceCache, address: Address, start: int, end: int) -> memoryview:

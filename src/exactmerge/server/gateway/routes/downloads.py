@@ -21,7 +21,7 @@ from exactmerge.formats.scores import Goal
 from exactmerge.rounds import rules, sampling, settings
 from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.identity import erasure
-from exactmerge.rounds.reports import status
+from exactmerge.rounds.reports import history, status
 from exactmerge.rounds.review import exposure
 from exactmerge.rounds.scores import asking, filing, ranking
 from exactmerge.rounds.state import key_of
@@ -274,8 +274,11 @@ async def _send(
         return response
     if call.request.method != "HEAD":
         await _send_pieces(call, file, start, end, begin, is_ahead=bool(call.site) and is_exact)
-    if call.site and end == size and call.request.method != "HEAD" and not (is_exact or "-" in call.path("file")):
-        call.services.timings.note(call.path("model"), call.number("version"), call.path("file"), call.site)
+    if call.site and end == size and call.request.method != "HEAD" and "-" not in (name := call.path("file")):
+        if not is_exact:
+            call.services.timings.note(call.path("model"), call.number("version"), name, call.site)
+        elif name in history.GRID_FILES:
+            call.services.timings.note(call.path("model"), call.number("version") + 1, history.AHEAD, call.site)
     return await begin()
 
 
