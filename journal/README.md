@@ -207,6 +207,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [A version that is prepared beside the training](prepared-versions.md)
 - [Fetching the next version's patch while the site trains](fetching-ahead.md)
 - [Catching up in one step](catching-up.md)
+- [Where the goals for fewer bytes stand](fewer-bytes.md)
 - [Sending a version's pieces before it is published](sealed-pieces.md)
 - [Filling a clinic's link](clinic-link.md)
 - [Getting through a hospital's network](proxies.md)

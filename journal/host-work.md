@@ -1,7 +1,7 @@
 # The host's work in a Learner's step
 
 **The problem.** A GPU waits whenever the host is slower at launching work than the device is at doing it, and at each value that the host reads. A model of 62 layers has over 5,000 modules and 868 factors.
-The aim was under 20 ms of our own work in a step, and reads in batches. **The first is still missed, at about 25 ms.**
+The aim was under 20 ms of our own work in a step, and reads in batches. **The first is still missed: it takes 18 to 24 ms on one machine, and 25 to 36 on another.**
 
 ## The first attempt
 
@@ -76,9 +76,26 @@ The passes now take the host as long as PEFT's, with the verifier's look in them
 | Work | ms |
 |---|---|
 | A sum of each of the base's 563 tensors. torch has no call that sums the integers of many tensors | 8 |
-| The outline, and the code in the libraries' files. This mostly waits for memory | 6 |
+| The outline, and the code in the libraries' files | 6 |
 | The addresses and versions of 2,300 tensors, and the adapter's settings | 6 |
 | Two sums of the factors | 4 |
 | The check for casts | 1 |
 
 Looking less often would miss a write that is undone in between.
+
+## A last try
+
+On a Xeon with twice as much work as cores, the same code added 18, 18, 22, 18, 19, 19, 24, 22 and 20 ms. That is the machine and no gain.
+We then timed each way below in turns with what it would replace, inside that benchmark's steps. None was kept.
+
+| Way | ms, before and after |
+|---|---|
+| The base's sums with no check of shapes or alignment at all, which bounds any tidying of them | 6.4 and 4.7 |
+| The adapter's settings from PEFT's private attributes | 1.1 and 0.9 |
+| Prefetching the outline's tables | 2.3 and 2.2 for each of two looks |
+| Comparing the outline with a plain array of addresses | 2.7 and 2.4 |
+
+We had taken the outline to be bound by memory. A second look straight after the first is only a tenth to a fifth quicker, so its time is that of walking 110,000 entries of dicts.
+Together these would save under 3 ms, which is less than the runs differ by. Keeping views of the base between steps would save more, but would hold its memory after a script has moved the model.
+
+[A script](code/step_cost.py) times the step on a GPU in turns with plain PEFT. No GPU could be had for it, so the joined layer has still run only on CPUs.
