@@ -175,5 +175,6 @@ def test_a_full_node_sends_on_half_of_its_surplus_from_the_end_of_the_line():
     assert to_send_on(10, 165, 1, peers_with(80), waiting) == [3, 5]
     assert to_send_on(10, 1000, 1, peers_with(0), waiting) == [3, 5, 9, 80]
     assert to_send_on(10, 1000, 50, peers_with(0), waiting) == [3, 5, 9]  # The last would end sooner here.
+    assert to_send_on(10, 1000, 500, peers_with(0), waiting) == [3, 5]  # Their waits belie that rate.
     for peers in (peers_with(110), peers_with(0, has_queue=True), []):
         assert to_send_on(10, 165, 1, peers, waiting) == []

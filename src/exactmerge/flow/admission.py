@@ -239,13 +239,14 @@ def to_send_on(
     """The uploads that a node gives up in one tick, if it has more unchecked bytes than its peers.
 
     A slow node gets through its own more slowly, so that needs no weights. They are the last in line, if their links
-    can send them again in half the time that the line takes at `bytes_per_s`.
+    can send them again in half the time that the line takes at `bytes_per_s`, or in the time that they have waited.
     """
     if all(load.has_queue for load in peers):
         return []
     surplus_bytes, chosen = own_bytes - FULLER * statistics.fmean(load.unchecked_bytes for load in peers), list[K]()
     for key, upload in sorted(waiting.items(), key=lambda item: item[1].link_s):
-        gains = now > upload.asked_at + HEDGE_S and 2 * upload.link_s * bytes_per_s < own_bytes
+        waited_s = now - upload.asked_at
+        gains = waited_s > HEDGE_S and (2 * upload.link_s * bytes_per_s < own_bytes or upload.link_s < waited_s)
         if gains and 2 * upload.size <= surplus_bytes and len(chosen) < SENT_ON_A_TICK:
             chosen.append(key)
             surplus_bytes -= 2 * upload.size  # A peer gains what this node loses.
