@@ -66,6 +66,18 @@ The model's limit on failed disks is that assumption: a minority of the seats, a
 
 The model has no terms and no branches of the log. [That bug](bugs/member-joins-an-old-ledger.md) was found only on real processes.
 
+## Under load
+
+`benchmarks/zones.py`, two runs each, on a machine with a load of about 60 on 32 cores. A healthy round took 33.6 to 36.9 s.
+
+| Fault | Longest gap between receipts, s | The round, s | From its boot to its vote, s |
+|---|---|---|---|
+| A live host is replaced | 0.9, 0.7 | 44.4, 33.8 | 2.1, 1.7 |
+| A lost host is replaced | 2.4, 0.6 | 38.6, 39.2 | 12.9, 12.9 |
+| One is dead, and another reboots in order | 17.4, 10.0 | 53.3, 42.5 | 8.5, 7.4 |
+
+The clients' record held in `etcd-moving` with seeds 1 and 2, the first before [the fix](bugs/member-joins-an-old-ledger.md). Its faults are those of before, with an order in place of each standby's wait.
+
 ## Standbys that exist
 
 Their settings and charters are still read. One that holds a seat keeps it, since to hand it back at the upgrade would be a move that nobody ordered. `cluster remove` is the order.
