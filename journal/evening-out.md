@@ -64,6 +64,7 @@ With the lease's 3 s and the finishing, a loss at the close therefore costs 15 s
 
 On 16 servers, eleven pushes in two rounds ended with "gave up after 57 s without progress". Each had been sent on, and then stood at the end of another line. Its second try sent no byte that the first had not, so its client saw no progress.
 A second try now goes first, like a resume. The next round had no such failure. The price is that small uploads which have moved pass middling ones: of those whose links need 20 s, 90% were in at 73 s, where it had been 52 to 57.
+That price proved too high, and the rule [was replaced](last-uploads.md).
 
 We also tried both rules for sending on together, by unchecked bytes and by the whole backlog. That round took 145 s, against 136, on hosts that took 9% where they had taken 5%. It showed no gain, and the second rule was dropped.
 

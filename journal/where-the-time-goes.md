@@ -301,3 +301,33 @@ Two questions need 16 servers again, since only many nodes on separate hosts rep
 2. What keeps a short round's last uploads and last sums?
 
 Each has a slice of its own, on which 0.9.0 and 0.10.0 take turns. Every node logs its threads' CPU and its jobs' progress every two seconds.
+
+The servers were AMD EPYC of the Zen 5 family, and their hosts took 8 to 11% of the cores. There were no real sites, so the figure is turnaround. Each column is one round, and every matrix was within 8e-8 by the probes.
+
+| | 0.9.0, long | 0.10.0, long | 0.9.0, short | 0.10.0, short |
+|---|---|---|---|---|
+| **Turnaround p99** | **219** | **170** | **162** | **152** |
+| Uploads, merge, downloads | 157, 12, 50 | 127, 8, 36 | 129, 11, 22 | 103, 19, 29 |
+| Sites have their receipts: half, 90% | 57, 93 | 46, 76 | 55, 88 | 47, 78 |
+| A node's CPU s: on the clock, until the publish | 398, 320 | 344, 289 | 327, 290 | 312, 268 |
+| Of those, sums | 138 | 134 | 134 | 126 |
+| Checks | 58 | 55 | 53 | 54 |
+| The event loop | 52 | 42 | 44 | 38 |
+| Sockets and TLS | 37 | 28 | 32 | 26 |
+| The disk | 25 | 21 | 23 | 20 |
+
+**There was no regression.** Repeats were about a tenth of the sums. The rounds waited for [a few late uploads](last-uploads.md), which has the causes and the changes. With the first two of those changes, the same machines gave these:
+
+| | Short | Short | A node lost at the close | The same |
+|---|---|---|---|---|
+| Changes | The order of second tries | And the shared asking | The order | Both |
+| **Turnaround p99** | **142** | **142** | **149** | **151** |
+| Uploads, merge, downloads | 113, 7, 23 | 97, 24, 21 | 91, 37, 21 | 91, 38, 22 |
+
+The second column ran on the long rounds' slice. In it and the last, three quarters of the servers tried [other settings](last-uploads.md#what-gained-nothing).
+
+### The processor decides
+
+One more question was whether the sums end closer together if a node also sends uploads on by its whole backlog. The next cluster could not answer it, but it explained the 632 CPU s.
+Its servers had the same name and AVX-512 VNNI too, and were of the Zen 4 family, whose vector units are half as wide. Their sums took 240 to 260 CPU s, and all the rest about half as long again as before.
+Two short rounds took **202 and 219 s**, with 491 and 530 CPU s on the clock and merges of 71 and 77 s. The slow long round above looked just like that, though we did not note its processors' family.
