@@ -80,6 +80,38 @@ def test_an_upload_and_its_copies_take_a_fraction_of_a_write_and_of_a_request():
     assert revisions < SITES / 4 and requests < SITES
 
 
+def many_models(cluster):
+    nodes, admin, sites = cluster.add_nodes(3), cluster.admin(), []
+    crowd.create_model(admin, base := cluster.folder / "base", 1)
+    for name in map("m{}".format, range(10)):
+        admin.create_model(name, base=base)
+        manifest = admin.latest(name).manifest
+        sites += [(site, name, manifest, token) for site, token in admin.add_sites(name, list("abcdefghij")).items()]
+    time.sleep(10)
+    b, a = np.random.default_rng(0).normal(0, 5e-3, (2, WIDTH, RANK)).astype(np.float32)
+
+    async def push(site, name, manifest, token):
+        records = [Factors(b, np.ascontiguousarray(a.T), 1.0, 0)] * MATRICES
+        header, buffers = upload_buffers(Cover(site, 0, manifest, 10, True), records)
+        async with Transport(cluster.urls[:1], token, None) as transport:
+            return await insist(lambda: send_upload(transport, name, 1, header.name, buffers))
+
+    async def push_all():
+        return await asyncio.gather(*(push(*each) for each in sorted(sites)))
+
+    batches, put = [], nodes[0].node.store.writer.put_uploads
+    nodes[0].node.store.writer.put_uploads = lambda packs: batches.append(list(packs)) or put(packs)
+    receipts, view = cluster.world.wait_for(push_all()), cluster.ledger.view()
+    blobs = {str(view.model(each.model).blob(each.upload, 1)) for each in receipts}
+    assert len(blobs) == len(sites) and fewest_copies(cluster, nodes, blobs) >= 2
+    return batches
+
+
+def test_the_uploads_of_many_models_share_their_batches():
+    batches = simulate(many_models)
+    assert 0 < len(batches) < 10 and max(len({blob.model_id for blob in each}) for each in batches) > 1
+
+
 def uploads_to_slow_disks(cluster):
     one = Crowd(cluster)
 

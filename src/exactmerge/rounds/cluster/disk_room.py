@@ -77,6 +77,15 @@ def _fold_to_come(view: View, model: Model) -> int:
     return max(0, usual + usual * (deferred - len(model.folds)) // deferred - model.round.version_bytes)
 
 
+def _has_begun(model: Model) -> bool:
+    return bool(model.accepted) or not model.round.open or model.is_folding
+
+
+def idle_versions(view: View) -> dict[str, int]:
+    """By id, for the models whose first upload would add that much to every `reserve`."""
+    return {model.id: model.round.version_bytes for model in view.models.values() if not _has_begun(model)}
+
+
 def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> Reserve:
     """Room for the rounds and folds that have begun, and for one more version: of this model, or else of any.
 
@@ -87,7 +96,7 @@ def reserve(view: View, node: str, need: Need, model_id: str | None = None) -> R
     begun, idle = 0, [0]
     for model in view.models.values():
         size = model.round.version_bytes + (_uploads_to_come(view, model) if need is Need.EXTRA else 0)
-        if model.version >= 0 and (model.accepted or not model.round.open or model.is_folding):
+        if model.version >= 0 and _has_begun(model):
             begun += size + _fold_to_come(view, model)
         elif model.version >= 0 and model_id in (None, model.round.model_id):
             idle.append(size)

@@ -6,7 +6,7 @@ from collections import Counter
 from exactmerge.rounds.reports.history import ROUNDS, Traffic
 
 KEPT_ROUNDS = 4  # of each model, once they have been reported. The older ones have ended.
-BLOB = re.compile(r"[/=]([0-9A-Za-z]+)\.([0-9]+)\.")  # in the path of a call to a peer: its model's id and its round
+BLOB = re.compile(r"[/=,]([0-9A-Za-z]+)\.([0-9]+)\.")  # in the path of a call to a peer: its model's id and its round
 
 
 class TrafficMeter:
@@ -21,8 +21,9 @@ class TrafficMeter:
 
     def note_cross_zone(self, method: str, path: str, size: int) -> None:
         self.cross_zone_bytes[method, path.partition("?")[0].partition("/")[0]] += size
-        if blob := BLOB.search(path):
-            self.add(blob[1], int(blob[2]), Traffic(cross_zone_bytes=size))
+        blobs = Counter(BLOB.findall(path))
+        for (model_id, number), count in blobs.items():  # A batch of small uploads may be of several models.
+            self.add(model_id, int(number), Traffic(cross_zone_bytes=size * count // blobs.total()))
 
     def report(self) -> dict[str, dict[int, Traffic]]:
         """The newest rounds, and all that have passed since the last report."""

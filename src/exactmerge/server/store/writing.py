@@ -70,18 +70,19 @@ class Writer:
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
         """By default the blob is one that is written for the first time."""
-        reserve = await self._check_can_hold(blob, size, need or disk_room.need_of(self._mirror.view, blob, kind))
+        reserve = await self._check_can_hold([blob], size, need or disk_room.need_of(self._mirror.view, blob, kind))
         is_cold = kind == "version" and size > COLD_BYTES
         return self._disk.begin(blob, size, reserve, is_cold, is_extra=need is Need.EXTRA)
 
-    async def _check_can_hold(self, blob: BlobId, size: int, need: Need) -> Reserve:
+    async def _check_can_hold(self, blobs: Sequence[BlobId], size: int, need: Need) -> Reserve:
+        """The first blob's model must be the one that needs most room."""
         if not self._holdings.incarnation:
             raise Unavailable("the node is still starting", "not_ready")
         if self._mirror.is_refusing:
             raise Unavailable(f"the node refuses the ledger: {self._mirror.problem}", "not_ready")
-        if blob.model_id in self._mirror.view.gone:
+        if any(blob.model_id in self._mirror.view.gone for blob in blobs):
             raise Unavailable("the blob's model is deleted, as far as this node knows", "behind")
-        return await self.check_room(blob.model_id, size, need, blob.hash)
+        return await self.check_room(blobs[0].model_id, size, need, blobs[0].hash)
 
     async def check_room(self, model_id: str | None, size: int, need: Need, name: str) -> Reserve:
         """Returns what the write must leave free."""
@@ -200,12 +201,12 @@ class Writer:
             copying.cancel()
 
     async def put_uploads(self, packs: Mapping[BlobId, Buffer]) -> dict[str, int]:
-        """Make small, checked uploads to one round durable together. Returns their holders' incarnations.
+        """Make small, checked uploads durable together. Returns their holders' incarnations.
 
-        All of a round's go to one partner. So mergers and third copies find many in one place, however many the nodes.
+        The first one's round picks the partner, so mergers and third copies find many in one place.
         """
         first, size = next(iter(packs)), sum(map(len, packs.values()))
-        reserve = await self._check_can_hold(first, size, Need.NEW)
+        reserve = await self._check_can_hold(list(packs), size, Need.NEW)
         buffers = [b"".join(packs.values())] if size <= SEND_BYTES else list(packs.values())
         shipment = _Shipment(packs_path(packs), size, functools.partial(_chunks, buffers), first, "upload")
         copying = spawn(self._send_out(shipment, first.round, here=True))
@@ -216,9 +217,9 @@ class Writer:
             copying.cancel()
 
     async def take_in_uploads(self, blobs: Sequence[BlobId], data: bytes, need: Need) -> None:
-        """Make small uploads to one round, which lie end to end, durable on this node."""
+        """Make small uploads, which lie end to end, durable on this node."""
         packs = await self._disk.run(functools.partial(intake.checked_packs, data, blobs))
-        reserve = await self._check_can_hold(blobs[0], len(data), need)
+        reserve = await self._check_can_hold(blobs, len(data), need)
         are_new = retention.is_under_way(self._mirror.view, blobs[0])
         await self._disk.keep(packs, reserve, are_new, are_extra=need is Need.EXTRA)
 

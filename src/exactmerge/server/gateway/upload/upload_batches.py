@@ -1,7 +1,7 @@
 """Small uploads that come in a crowd are checked, stored and copied in batches. See journal/upload-batches.md.
 
 Each trip to a thread or a peer costs more than all of such an upload's bytes. A batch's uploads become durable in the
-same turn of the loop, so they share their write to the ledger too.
+same turn of the loop, so they share their write to the ledger too. They may be of any models.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from exactmerge.flow.constants import (
     MOST_WAITS,
     NODES_A_WAIT,
 )
+from exactmerge.rounds.cluster import disk_room
 from exactmerge.rounds.state.facts import BlobId, Placed
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Signal, spawn
@@ -60,7 +61,7 @@ class UploadBatches:
     def __init__(self, store: Store, admission: Admission) -> None:
         self._mirror, self._writer, self._disk, self._admission = store.mirror, store.writer, store.disk, admission
         self._arrivals = deque[float](maxlen=CROWD_PER_S)
-        self._gathering: dict[tuple[str, int], list[_Upload]] = {}  # by model id and round
+        self._gathering: dict[str, list[_Upload]] = {}  # by model id while a disk is short of room, else all under ""
         self._filled = Signal()
         self._size = 0
 
@@ -83,7 +84,10 @@ class UploadBatches:
 
     async def place(self, blob: BlobId, pack: bytes, run: Run, inspection: Inspection | None) -> Placed:
         """Makes the upload durable, if its one run of parts passes the checks."""
-        key, upload = blob[:2], _Upload(blob, pack, run, inspection, asyncio.get_running_loop().create_future())
+        upload = _Upload(blob, pack, run, inspection, asyncio.get_running_loop().create_future())
+        # Models need different room, and one that is refused must not keep the others out.
+        is_tight = self._disk.is_tight or any(each.tight for each in self._mirror.view.presence.values())
+        key = blob.model_id if is_tight else ""
         if key not in self._gathering:
             spawn(self._run(key, self._gathering.setdefault(key, [])))
         self._gathering[key].append(upload)
@@ -96,7 +100,7 @@ class UploadBatches:
         finally:
             self._size -= 1
 
-    async def _run(self, key: tuple[str, int], batch: list[_Upload]) -> None:
+    async def _run(self, key: str, batch: list[_Upload]) -> None:
         error: Exception = Unavailable("the node is stopping")
         try:
             if not await self._filled.until(partial(_is_full, batch), self._waits * BATCH_WAIT_S):
@@ -112,6 +116,9 @@ class UploadBatches:
         for number, fault in (await self._admission.compute(size, partial(_faults, batch, self._disk))).items():
             resolve(batch[number].placed, fault)
         if sound := [upload for upload in batch if not upload.placed.done()]:
+            # Each holder keeps the room that the first one's model needs.
+            idle = disk_room.idle_versions(self._mirror.view)
+            sound.sort(key=lambda upload: -idle.get(upload.blob.model_id, 0))
             holders = await self._writer.put_uploads({upload.blob: upload.pack for upload in sound})
             for upload in sound:
                 resolve(upload.placed, Placed(upload.blob, len(upload.pack), holders))
