@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.state.group_commit import OPERATIONS, Group
-from exactmerge.rounds.state.ledger import Transaction
+from exactmerge.rounds.state.ledger import Is, Transaction
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import spawn
 from exactmerge.server.batching import fail, resolve
@@ -22,8 +22,9 @@ class _Waiting(NamedTuple):
 
 
 class Committer:
-    def __init__(self, send: Callable[[Transaction], Awaitable[int | None]]) -> None:
-        self._send = send
+    def __init__(self, send: Callable[[Transaction], Awaitable[int | None]], revision_of: Callable[[str], int]) -> None:
+        """`revision_of` tells when a key was last written, as far as the node has heard."""
+        self._send, self._revision_of = send, revision_of
         self._queue: list[_Waiting] = []
         self._is_sending = False
 
@@ -48,9 +49,17 @@ class Committer:
         members = [first, *(other for other in others if not other.is_alone and group.add(other.transaction))]
         return group.transaction, members
 
+    def _still_waiting(self) -> list[_Waiting]:
+        """A write that another node has forestalled meanwhile, as happens to closes, would fail its whole group."""
+        for each in self._queue[:OPERATIONS] if self._queue[1:] else ():
+            guards = (guard for guard in each.transaction.guards if isinstance(guard, Is))
+            if not each.is_alone and any(self._revision_of(guard.key) > guard.revision for guard in guards):
+                resolve(each.outcome, None)
+        return [each for each in self._queue if not each.outcome.done()]
+
     async def _send_all(self) -> None:
         try:
-            while waiting := [each for each in self._queue if not each.outcome.done()]:
+            while waiting := self._still_waiting():
                 self._queue = waiting
                 await self._send_next()
         finally:

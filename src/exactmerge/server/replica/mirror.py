@@ -75,7 +75,7 @@ class Mirror:
         self.openings: dict[Which, float] = {}  # of rounds, by this node's own time of day, as its last run noted them
         self._node, self._witness = node, replace(witness, node=node)
         self._stretch, self._written = host.token(6), NOWHERE  # its last write, until the view shows it
-        self._committer = Committer(self._send)
+        self._committer = Committer(self._send, lambda key: self.view.revision_of(key))
         self._absent_since: dict[str, float] = {}
         self._awaited: Counter[str] = Counter()  # the hashes of blobs that work is waiting for a holder of
         self._holders_changed = Signal()  # of those blobs, or the nodes
