@@ -8,7 +8,6 @@ A member whose disk hangs passes that probe, so one that lets a call run out of 
 import asyncio
 import random
 import ssl
-import string
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager
@@ -20,6 +19,7 @@ from typing import Any, TypeVar
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds.state.ledger import Change, Guard, Snapshot, Transaction
+from exactmerge.rounds.state.tables import TABLES
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
@@ -33,8 +33,8 @@ RETRY_PAUSE_S = 0.05
 STUCK_PROBES = 5  # How often a member may be found ahead of its own silent watch
 MOST_CALLS = 64
 PAGE_KEYS, MOST_PAGE_KEYS, QUICK_PAGE_S = 2000, 16_000, 0.5
-# A large ledger is read in ranges, which part its tables by their first letters.
-EDGES, RANGES_AT_ONCE = (*(wire.ROOT + letter.encode() for letter in string.ascii_lowercase), wire.END), 4
+# A large ledger is read in ranges, one for each table.
+EDGES, RANGES_AT_ONCE = (*sorted(wire.ROOT + table.encode() for table in TABLES), wire.END), 6
 
 T = TypeVar("T")
 
