@@ -180,10 +180,12 @@ def forget_closes(view: View) -> Transaction | None:
 
 
 def forget_trainings(view: View) -> Transaction | None:
-    """The guards of past rounds' trainings, by their ids' first digits. No publish waits for so many changes."""
-    keys = (key.rpartition("/") for key in view.raw if key.startswith("training/"))
+    """The guards of past rounds' trainings, a large round's by their first digits. No publish waits for so many."""
+    keys = [key.rpartition("/") for key in view.raw if key.startswith("training/")]
+    sizes = Counter(start for start, _, _ in keys if "/" in start)
+    pieces = Counter((start, id[:1] * (sizes[start] > KEYS_AT_ONCE)) for start, _, id in keys if start in sizes)
     guards, writes, count = dict[str, Guard](), list[Write](), 0
-    for (start, digit), size in sorted(Counter((start, id[:1]) for start, _, id in keys if "/" in start).items()):
+    for (start, digit), size in sorted(pieces.items()):
         _, name, number = start.split("/")
         if name in view.models and int(number) != view.models[name].round.number:
             guards[name] = view.unchanged(key_of.model(name))  # A restore could bring that round back.

@@ -319,6 +319,10 @@ class Model(Roster):
         """A result from before 0.6.0 does not name its weights."""
         return recorded.inputs in (self.inputs, self.inputs.partition(" ")[0])
 
+    def note_loss(self) -> None:
+        """Of a change to this model alone, after which its round may lack an input or a result."""
+        self.spoilt = self.unreachable = self.unreachable_for_fold = None
+
     def drop_totals(self) -> None:
         self._split, self.tally, self.earlier_uploads = Split(), Tally(), None
         self.turnout, self.roll.awaited = Turnout(), None
@@ -404,7 +408,7 @@ class View:
     admins: dict[str, Person] = field(default_factory=dict)
     outcomes: dict[str, Outcome] = field(default_factory=dict)
     raw: dict[str, Change] = field(default_factory=dict)
-    losses: int = field(default=0, compare=False)  # changes after which a round may lack an input or a result
+    losses: int = field(default=0, compare=False)  # changes of the nodes, after which any round may lack something
     stated_founding: Founding | None = None
     _names: dict[str, str] = field(default_factory=dict, compare=False)  # the last that each model id has had
 
@@ -529,7 +533,9 @@ class View:
                     self._apply(table, rest, change.value)
             except ValueError as error:
                 raise DamagedFact(change.key) from error
-            self.losses += table in ("model", "policy") or (table == "result" and change.key in self.raw)
+            may_lack = table in ("model", "policy") or (table == "result" and change.key in self.raw)
+            if may_lack and (model := self.models.get(rest.partition("/")[0])):
+                model.note_loss()
             if change.value is None:
                 self.raw.pop(change.key, None)
             else:
@@ -575,8 +581,10 @@ class View:
         owner, _, name = rest.split("/")
         _put(self.blobs, blob := BlobId.parse(f"{owner}.{name}"), None if value is None else _decode_copies(value))
         _put_under(self.blobs_by_model, blob.model_id, blob, self.blobs.get(blob))
-        self.losses += not self.live_holders(blob)
-        if (model := self.models.get(self._names.get(blob.model_id, ""))) and model.earlier_uploads:
+        model = self.models.get(self._names.get(blob.model_id, ""))
+        if model and not self.live_holders(blob):
+            model.note_loss()
+        if model and model.earlier_uploads:
             model.earlier_uploads.resize(blob, self.upload_copies(blob).size)
 
     def _apply(self, table: str, rest: str, value: bytes | None) -> None:

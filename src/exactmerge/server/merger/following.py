@@ -24,6 +24,7 @@ from exactmerge.server.store.slices import read_slices
 
 # A wave takes a request to each holder, so it has so many uploads for each so many nodes, up to so many times.
 WAVE_UPLOADS, WAVE_NODES, MOST_TIMES = 256, 6, 4
+BUSY_MODELS = 10  # that can each have a wave in every GATHER_S
 HEADER_ROW_BYTES = float(ROW.size)  # A simulation scales it like the limits that it counts against.
 
 
@@ -67,6 +68,11 @@ class Shares:
         evenly = max(self._by_changes[None].share, changed.share) * size
         by_rank = (1 if measures.rounding_error else 4) * rank * changed.adapted_sides + 4 * changed.whole_values
         return min(size, max(evenly, by_rank))
+
+
+def _gather_s(view: View) -> float:
+    """Longer with many busy models, whose small waves would otherwise take more of a node than their uploads."""
+    return GATHER_S * max(1.0, sum(bool(model.accepted) for model in view.models.values()) / BUSY_MODELS)
 
 
 async def _read_wave(
@@ -120,7 +126,7 @@ async def follow(
     held_bytes = deque[float]()  # of the wave that the caller has, and of those
     news = Signal()  # of a wave that has come, or of the round
     note = partial(store.health.note_trouble, mirror.view.model(name).round.model_id, number)
-    started, next_wave_at = 0, host.now() + GATHER_S
+    started, next_wave_at = 0, host.now() + _gather_s(mirror.view)
     gathered, sizes, gathered_bytes = list[Receipt](), dict[BlobId, float](), 0.0  # for the next wave
 
     async def read(receipts: list[Receipt], sizes: dict[BlobId, float]) -> list[Slice]:
@@ -151,7 +157,7 @@ async def follow(
             is_worth_it = len(sizes) >= most or gathered_bytes >= min(room, GATHER_BYTES)
             if not is_worth_it and model.round.open and host.now() < next_wave_at:
                 break
-            next_wave_at = host.now() + GATHER_S
+            next_wave_at = host.now() + _gather_s(mirror.view)
             waves.append(spawn(read(gathered, sizes)))
             waves[-1].add_done_callback(lambda _: news.fire())
             held_bytes.append(gathered_bytes)
@@ -174,6 +180,9 @@ async def follow(
                 await news.wait(None)
             else:
                 await (news if waves else signals.milestone).wait(WAVE_LOOK_S)
+                model = mirror.view.model(name)
+                if not waves and model.round.open and started + len(sizes) == len(model.counted):
+                    await signals.changed.wait(max(0.0, next_wave_at - host.now()))  # Nothing new has come.
     finally:
         for task in waves:
             task.cancel()

@@ -9,7 +9,7 @@ from itertools import groupby
 
 from exactmerge.arithmetic.sums.accumulate import Accumulator, most_put_off
 from exactmerge.errors import ExactMergeError
-from exactmerge.flow.constants import LONGEST_PAUSE_S, SAMPLES, TICK_S
+from exactmerge.flow.constants import FEWEST_SAMPLES, LONGEST_PAUSE_S, SAMPLES, TICK_S
 from exactmerge.flow.memory import Urgency, few_components, record_bytes, sum_bytes
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
@@ -68,8 +68,8 @@ class Job:
         model = view.models.get(self.name)
         if model is None or model.round.number != self.round.number:
             return 0
-        done = len(self.summed)
-        sizes = [self._shares.bytes_of(view, model, receipt) for receipt in model.counted[done : done + SAMPLES]]
+        done, most = len(self.summed), max(FEWEST_SAMPLES, SAMPLES // max(1, len(self._tools.summing)))
+        sizes = [self._shares.bytes_of(view, model, receipt) for receipt in model.counted[done : done + most]]
         return (len(model.counted) - done) * statistics.fmean(sizes) if sizes else 0
 
     async def run(self) -> None:
