@@ -8,10 +8,17 @@ it ended when a present member reached them. Now the old hosts served on. Worse,
 **Cause:** A recovery gives the ledger a new id, and a move does not. So the old ledger passed for the present one. And a host looked whether it had lost its seat only while its etcd had no leader.
 
 **Fix:** A quorum counts only if its stored charter has every move that the asker knows of. A member stops, with or without a leader, once it hears that it has no seat or that its log is outdated.
-That is a log which has missed so many moves that the old hosts make a majority with it, or one that is past them and still has a retired host as a voter. It no longer counts as the newest.
+That is a log which has missed so many moves that the old hosts make a majority with it, or one that is past them and still has a host without a seat as a voter. It no longer counts as the newest.
 
 With five seats, a log that has missed one move still counts. A member that was paused during a move may be needed to finish it.
 
-**What remains:** With five seats, a member can take its sound log for outdated if a retired address gets a seat again, and it has heard of neither the order nor the move. It then rejoins.
+**Two faults in that fix,** both seen on real etcd:
+
+- It looked only for retired hosts. A host that lost its seat to a standby of 0.10.0 is not retired, so the two members with old and empty disks served on. Now any host without a seat counts.
+- With five seats, one member's charter can lack a move that its log has. If that move was to a retired address, the log looked outdated. Restarted alone, the member stood back, which drops its note in memory,
+  and three sound members were then no quorum. Now it stands back only once a majority has answered, of which one knows of the move.
+
+**What remains:** If such a member is running, it may restart its etcd once. It keeps its data and its vote.
 
 **Test:** `test_old_hosts_that_serve_an_old_ledger_stop_once_a_present_member_reaches_them` in `tests/ledger/test_moves.py`, and `test_a_log_that_went_on_with_the_old_host_is_not_the_newest` in `tests/deploy/test_member_rules.py`.
+The test after that one has the five seats.

@@ -84,7 +84,13 @@ def test_the_model_finds_a_loss_if_a_pledge_holds(monkeypatch, rule, broken):
 
 
 @pytest.mark.parametrize(
-    "scope, walks", [(MOVE, 40), (Scope(3, 9, 3, moves=2, standbys=2, leavers=4), 15), (Scope(5, 7, 2, 1, 1, 2), 3)]
+    "scope, walks",
+    [
+        (MOVE, 40),
+        (Scope(3, 9, 3, moves=2, standbys=1, leavers=4), 15),  # The second move is to the first one's old host.
+        (Scope(3, 9, 3, moves=2, standbys=2, leavers=4), 15),
+        (Scope(5, 7, 2, 1, 1, 2), 3),
+    ],
 )
 def test_what_fixed_seats_promise_holds_before_during_and_after_a_move(scope, walks):
     moved = 0
@@ -164,15 +170,29 @@ def test_a_host_that_has_lost_its_seat_vouches_for_no_disk(second_giver, start):
     assert starts(leaver, one, other)[0] == start
 
 
+@pytest.mark.parametrize("was_ordered", [True, False], ids=["by an order", "by a standby of 0.10.0"])
 @pytest.mark.parametrize("committed", [5, 50], ids=["before the move's index", "past it"])
-def test_a_log_that_went_on_with_the_old_host_is_not_the_newest(committed):
+def test_a_log_that_went_on_with_the_old_host_is_not_the_newest(committed, was_ordered):
     """The model has no such branches."""
     moved, before, after = charter_of(3, (Move(5, (0, 1, 3)),)), frozenset({1, 2, 3}), frozenset({1, 2, 4})
+    moved = moved if was_ordered else replace(moved, retired=frozenset(), standbys={"m2": SEATS[2]})
     places = frozenset((i + 1, SEATS[i].peer_url) for i in range(4))
     strayed = Standing(SEATS[0], charter_of(3), Log(1, 1, (3, committed), 3, committed, before, before, places=places))
     sound = [Standing(SEATS[i], moved, Log(i + 1, 1, (2, 20), 2, 20, after, after, places=places)) for i in (1, 3)]
     assert starts(strayed, *sound) == ["wait", "resume", "resume"]
     assert starts(replace(strayed, vouched=True), *sound)[0] == "stand back"
+
+
+def test_a_member_that_has_not_heard_of_a_retired_hosts_return_still_makes_a_majority_of_five():
+    """Its log has that move, and its charter does not. Had it stood back, it would need all five."""
+    moves, voters = (Move(5, (0, 1, 2, 3, 5)), Move(9, (0, 1, 2, 3, 4))), frozenset(range(1, 6))
+    places = frozenset((i + 1, SEATS[i].peer_url) for i in range(5))
+    unaware, *others = (
+        Standing(SEATS[i], charter_of(5, known), Log(i + 1, 1, (2, 50), 2, 50, voters, voters, places=places), True)
+        for i, known in enumerate([moves[:1], moves, moves])
+    )
+    assert starts(unaware) == ["wait"]
+    assert starts(unaware, *others) == ["resume"] * 3
 
 
 def test_of_two_that_are_behind_one_starts_even_if_the_other_was_about_to():

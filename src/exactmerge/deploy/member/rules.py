@@ -121,7 +121,7 @@ def is_outdated(log: Log, charter: Charter) -> bool:
     def at(seats: Collection[Seat]) -> set[int]:
         return {member for member, url in log.places if any(url == seat.peer_url for seat in seats)}
 
-    return bool(log.voters & at(charter.retired) - at(charter.seats.values()))
+    return bool(log.voters & at({*charter.retired, *charter.standbys.values()}) - at(charter.seats.values()))
 
 
 def may_promote(charter: Charter, seat: Seat, held: Mapping[Seat, Charter]) -> bool:
@@ -169,7 +169,9 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
     if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):
         return Decision(Start.STAND_BACK, "another member must start in its place")
     if own.vouched and is_outdated(own.log, charter):
-        return Decision(Start.STAND_BACK, BEFORE_A_MOVE)
+        if ledger.is_complete:
+            return Decision(Start.STAND_BACK, BEFORE_A_MOVE)
+        own = replace(own, vouched=False)  # It keeps its note: the silent may know of a move that explains its log.
     if own.vouched and own.log.member_id in own.log.voters | own.log.next_voters and not own.damaged:
         return Decision(Start.RESUME, "its log is as it was left")
     if any(charter.id in each.retired for each in heard.values()):
