@@ -174,6 +174,19 @@ def test_a_standby_that_has_a_seat_keeps_it_until_the_operator_removes_it(scene)
     await_seats(scene, 0, 1, 2)
 
 
+def test_a_successor_finds_the_quorum_though_its_settings_lack_the_standby_that_is_in_it(with_two_spare_hosts):
+    scene = with_two_spare_hosts
+    scene.kill(2)
+    stand_by(scene, program=("-c", AS_A_STANDBY_DID, "ledger2"))
+    await_seats(scene, 0, 1, 3)
+    scene.start(2)
+    eventually(lambda: scene.said(2, "the standby ledger3 has its seat"))
+    scene.kill(0)
+    scene.give_settings([1, 2, 4], 4, settings=f'reseated = 1\nretired = ["{scene.config(0).seat.peer_url}"]\n')
+    scene.start(4)
+    await_seats(scene, 1, 3, 4)
+
+
 def test_a_successor_with_outdated_settings_says_so_and_goes_on_with_the_current_ones(with_two_spare_hosts):
     scene = with_two_spare_hosts
     order_two(scene, 1, 2)
