@@ -48,3 +48,21 @@ A node then started in 39 s, so the goal of 10 s is missed. Timed apart on that 
 
 Starting from the node's own note would save the first row. We did not build it: the second row alone is over the goal, and the note's log would become something that answers depend on.
 So the way to 10 s is fewer keys for a site, or a view that decodes a site only when it is asked for.
+
+### A second look, in 0.10.1
+
+`code/node_start.py` copies one real model of 10,000 sites 20 times, to 1,001,845 keys in one member, and times the two large steps.
+
+| Step | Measured | Its floor |
+|---|---|---|
+| The read, by letters and four at once | 12.1, 14.3 and 12.9 s | |
+| By tables, four at once | 11.7, 15.7 and 11.2 s | |
+| **By tables, six at once** | 9.9, 11.1 and 12.1 s. Eight took 11.5, 11.0 and 10.0 | `etcdctl` reads the same keys by gRPC in 2.7 to 3.7 s, with 2 to 4 CPU s in etcd where the gateway takes 17 to 35 |
+| `View.of` | 9.2 CPU s with a node's settings for the collector, and 11 to 16 without | Decoding the facts is about 1 s of it |
+
+Those reads ran in turns on a busy machine, and each has about 3 s that a node does not pay. Our first guess was a slow reader, but it was `asyncio.run` spelling out the task's result.
+Without that, and on a quieter machine, the chosen read took 6.0 to 7.4 s.
+
+The steps add up to about 18 s, so the goal of 10 s is still missed. We did not time a whole start again.
+The profile of `View.of` is flat: 22% is the loop and the table of raw facts, 19% the checksums and 20% the models' own tables. Tuning might save a quarter.
+gRPC would need a compiled dependency or an HTTP/2 client of our own, on the path by which a node judges its ledger, and would still leave 14 s. So the conclusion above stands.
