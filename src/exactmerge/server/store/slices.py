@@ -14,7 +14,7 @@ from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server._batch import join
 from exactmerge.server.asyncio_tools import all_of, persist
 from exactmerge.server.store.blobs import Store
-from exactmerge.server.store.disk import Disk
+from exactmerge.server.store.disk import SHORT_BYTES, Disk
 from exactmerge.server.store.intake import Cut
 from exactmerge.server.store.lanes import Unreachable
 from exactmerge.server.store.peers import NoneLeft
@@ -139,10 +139,14 @@ class _Reading:
             )
 
     async def _read_here(self, blobs: Sequence[BlobId]) -> None:
-        disk = self._store.disk
+        disk, parts = self._store.disk, self._parts
         try:
-            data = await disk.slices(blobs, self._parts)
-            slices = await _unpacked(disk, [data], blobs, self._parts)
+            if sum(map(self._sizes.__getitem__, blobs)) > len(blobs) * len(parts) * SHORT_BYTES:
+                # Long parts gain nothing from a worker, so they take one trip and are not joined.
+                paths = list(map(disk.path, blobs))
+                slices = await disk.read(paths, lambda: [disk.read_parts(blob, parts)[1] for blob in blobs])
+            else:
+                slices = await _unpacked(disk, [await disk.slices(blobs, parts)], blobs, parts)
         except ExactMergeError as error:
             self._suspects.update(blobs)
             raise Damaged(str(error)) from error
