@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from itertools import count
 
 import numpy as np
 import pytest
@@ -109,3 +110,35 @@ def test_an_upload_that_was_sent_on_jumps_no_line_until_it_starves_and_its_site_
     accepted, errors, in_lines_s = simulate(with_lines_that_never_move)
     assert (accepted, errors) == (1, [])
     assert PASSED_OVER_S - UNCHECKED_S - 5 < in_lines_s <= PASSED_OVER_S
+
+
+def with_a_line_that_stops_halfway(cluster):
+    """Returns the offset of each try, and how many the node still holds once the site has its receipt."""
+    cluster.add_nodes(1, copies=1)
+    manifest, tokens = crowd.create_model(cluster.admin(), cluster.folder / "base", 2)
+    intake.STEP_BYTES = STEP_BYTES
+    b, a = np.random.default_rng(0).normal(0, 1e-3, (2, WIDTH, RANK)).astype(np.float32)
+    records = [Factors(b, np.ascontiguousarray(a.T), 1.0, 0)] * MATRICES
+    header, buffers = upload_buffers(Cover("site0", 0, manifest, 10, True), records)
+    claim, send, checks, offsets, full = Budget.claim, uploading.Body.send, count(1), [], Budget(1, "checks")
+    full.lent = 1
+
+    def stuck_at_the_second(budget, *arguments, **options):
+        return claim(full if budget._what == "checks" and next(checks) == 2 else budget, *arguments, **options)
+
+    def noted(self, attempt, method, path, headers, offset, **options):
+        offsets.append(offset)
+        return send(self, attempt, method, path, headers, offset, **options)
+
+    async def push():
+        async with Transport(cluster.urls, tokens["site0"]) as transport:
+            return await uploading.send_upload(transport, "m", 1, header.name, buffers)
+
+    Budget.claim, uploading.Body.send = stuck_at_the_second, noted
+    assert cluster.world.wait_for(push()) in cluster.ledger.view().model("m").accepted
+    return offsets, full.waiting
+
+
+def test_a_try_leaves_the_line_of_checks_before_its_site_abandons_it_and_the_next_goes_on_from_there():
+    offsets, still_in_line = simulate(with_a_line_that_stops_halfway)
+    assert still_in_line == 0 and len(offsets) == 2 and offsets[1] > STEP_BYTES

@@ -137,13 +137,13 @@ class Admission:
 
         The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
         It keeps that place to its end. Otherwise all would end together, and the sums could begin only then.
-        Raises Unavailable if an upload's first check is so long in coming that its site would take the node for hung.
+        Raises Unavailable if an upload's check is so long in coming that its site would take the node for hung.
         """
         self._intake.count_checks(1)
         if upload := self._admitted.get(asyncio.current_task()):
             left_s = upload.link_s = max(upload.link_s, left_s)
             upload.waits = Unchecked(upload.size, host.now(), left_s)
-        wait_s = UNCHECKED_S if upload and upload.site and not upload.has_begun else None
+        wait_s = UNCHECKED_S if upload and upload.site else None
         try:
             async with self._checking.claim(1, wait_s, priority=int(1e6 * left_s)):
                 if upload and not upload.has_begun:

@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass
 
 from exactmerge import limits
+from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import SMALL_UPLOAD_BYTES
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import Buffer, Header
@@ -110,7 +111,11 @@ class Arrival:
             on = functools.partial(
                 services.admission.compute, source.stream.seconds_for(partial.size - partial.written)
             )
-            await partial.append(functools.partial(prepare, parts, chunks, judge), on)
+            try:
+                await partial.append(functools.partial(prepare, parts, chunks, judge), on)
+            except Unavailable as error:
+                partial.abandon(keep=error.code == "busy" and partial.written > 0)
+                raise
             lead.clear()
             self.check_wanted()
         if self.inspection:
