@@ -122,7 +122,8 @@ def test_a_snapshot_with_a_gap_takes_no_erased_upload_over(federation, folder, s
     assert any(f"snapshot {standing_in} has model" in each.getMessage() for each in caplog.get_records("setup"))
     restore(other := admin_of(start_cluster(nodes=1)), folder)
     (model,) = facts_of(other, look=True).models
-    assert model.sets_aside("leaver") and not model.lost and "leaver" not in valid(other, model.name)
+    assert model.round.sets_aside("leaver", model.round.number)
+    assert not model.lost and "leaver" not in valid(other, model.name)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gap-keeps-an-erased-site.md")

@@ -91,7 +91,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
             current = lineage.forked(current, now, accepts_exposure, returning.reached(view, model.id))
         put(Put(key_of.model(model.name), encode(current)))
     if not is_lossless:  # A revocation may be among the losses.
-        ids = {model.round.model_id for each in views for model in each.models.values()}.union(view.deletions)
+        ids = {model.id for each in views for model in each.models.values()}.union(view.deletions)
         for model_id in sorted(ids):
             put(tokens.lock(model_id))
         for name in sorted(old.models.keys() - view.models.keys()):
@@ -107,7 +107,7 @@ def first_view(survey: Survey, chosen: Candidate, new: Cluster, now: float, acce
     continues = (old.founding.id, *old.founding.continues) if is_lossless else ()
     founding = Founding(new.id, tuple(sorted(survey.ledgers)), continues, chosen.word or chosen.source)
     rivals = (other.view for other in survey.candidates if other.is_whole and not other.is_settled_by(old))
-    living = {model.round.model_id for rival in rivals for model in rival.models.values()}
+    living = {model.id for rival in rivals for model in rival.models.values()}
     deleted = tuple(sorted(retention.deleted_for_good(old) - living))
     put(Put("founding", encode(replace(founding, known=survey.known_beside(view), deleted_for_good=deleted))))
     return view

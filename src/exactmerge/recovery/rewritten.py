@@ -31,7 +31,7 @@ def _is_restored_from_it(view: View, later: View, name: str) -> bool:
     if (theirs := later.models.get(name)) is None or name not in view.models:
         return False
     model_id, deletions = view.generation(view.models[name])
-    lives = backup.lives_of(later, theirs) if theirs.round.model_id == model_id else ()
+    lives = backup.lives_of(later, theirs) if theirs.id == model_id else ()
     return any(life.deletions == deletions and life.lineage.includes(view.position) for life in lives)
 
 
@@ -118,8 +118,8 @@ def let_go(view: View, later: View) -> Iterator[Delete]:
     Those stay that a fold is still to sum, since nothing else has that version's weights.
     """
     needed = {blob for model in view.models.values() for blob in folding.inputs(view, model)}
-    published = {view.models[name].round.model_id: view.models[name].version for name in _continued(view, later)}
-    erased_in = {(model.round.model_id, number) for model, number in _with_other_receipts(view, later)}
+    published = {view.models[name].id: view.models[name].version for name in _continued(view, later)}
+    erased_in = {(model.id, number) for model, number in _with_other_receipts(view, later)}
     for blob, copies in view.blobs.items():
         is_over = blob.round <= published.get(blob.model_id, -1) or (blob.model_id, blob.round) in erased_in
         if copies.kind == "upload" and is_over and blob not in later.blobs and blob not in needed:
@@ -132,7 +132,7 @@ def expired(view: View, later: View, present: Container[str]) -> Iterator[tuple[
     broken = {(blob.model_id, blob.round) for blob in gone if str(blob) not in present}
     for model in (view.models[name] for name in _continued(view, later)):
         for number in retention.dispensable_versions(model):
-            if (model.round.model_id, number) in broken and number not in later.models[model.name].versions:
+            if (model.id, number) in broken and number not in later.models[model.name].versions:
                 yield model, number
 
 

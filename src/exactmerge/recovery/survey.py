@@ -355,7 +355,7 @@ def _needed_blobs(view: View) -> Iterator[str]:
         yield from (str(model.blob(receipt.upload)) for receipt in model.counted)
         yield from (str(blob) for blob in folding.inputs(view, model) if blob.round == model.version)
         for blob, copies in view.blobs.items():
-            if blob.model_id == model.round.model_id and copies.kind == "version" and blob.round in model.versions:
+            if blob.model_id == model.id and copies.kind == "version" and blob.round in model.versions:
                 yield str(blob)
 
 
@@ -363,7 +363,7 @@ def _lacking(view: View, other: View, volumes: bound.Volumes) -> Iterator[str]:
     unlisted = other.blobs.keys() - view.blobs.keys()
     for name, theirs in other.models.items():
         own = view.models.get(name)
-        if own is None or own.round.model_id != theirs.round.model_id:
+        if own is None or own.id != theirs.id:
             yield f"model {name}"
         else:
             yield from _lacking_of_model(own, theirs, unlisted, receipts.counted_in(view, own, theirs.round.number))

@@ -70,11 +70,11 @@ def check_policy(policy: Policy) -> None:
 def is_created(view: View, name: str, model_id: str) -> bool:
     """Whether this very creation has begun. Refuses if the name belongs to a finished model."""
     model = view.models.get(name)
-    if model and model.round.model_id != model_id and model.version >= 0:
+    if model and model.id != model_id and model.version >= 0:
         raise Refused(f"model {name} already exists; choose another name", "conflict")
-    if any(other.round.model_id == model_id and other is not model for other in view.models.values()):
+    if any(other.id == model_id and other is not model for other in view.models.values()):
         raise Refused(f"another model already has the id {model_id}", "conflict")
-    return model is not None and model.round.model_id == model_id
+    return model is not None and model.id == model_id
 
 
 def check_not_deleted(view: View, name: str, model_id: str) -> None:
@@ -86,7 +86,7 @@ def check_not_deleted(view: View, name: str, model_id: str) -> None:
 def leftovers(model: Model) -> list[Write]:
     """Deletes all of a model's keys but its round and its policy."""
     owned = (table for table in tables.owned_by(tables.MODEL) if table.name not in ("model", "policy"))
-    return [table.deletion(MODEL=model.name, MODELID=model.round.model_id) for table in owned]
+    return [table.deletion(MODEL=model.name, MODELID=model.id) for table in owned]
 
 
 def create_model(
@@ -119,7 +119,7 @@ def delete_model(view: View, name: str, model_id: str, now: float) -> Transactio
     if model_id in view.gone:
         return None
     model = view.model(name, unfinished=True)
-    if model.round.model_id != model_id:
+    if model.id != model_id:
         raise Refused(f"model {name} does not have the id {quote(model_id)}, so nothing was deleted", "conflict")
     writes: tuple[Write, ...] = (
         Delete(key_of.model(name)),
@@ -235,7 +235,7 @@ def set_token(view: View, name: str, site: str, token_hash: str | None, now: flo
 def confirm_sites(view: View, name: str, now: float) -> Transaction | None:
     """The open round gets its whole time from now, since no site could upload to it."""
     model = view.model(name)
-    unlocking = _set(view, tokens.lock(model.round.model_id).key, None, key_of.model(name))
+    unlocking = _set(view, tokens.lock(model.id).key, None, key_of.model(name))
     if unlocking and model.round.open:
         opening = Put(key_of.model(name), encode(replace(model.round, opened_at=now)))
         unlocking = Transaction(unlocking.guards, (*unlocking.writes, opening))
@@ -452,7 +452,7 @@ def drop(
         raise Refused(f"round {number} has no lost upload from {_names(reachable)}", "conflict")
     if not fresh:
         return None
-    unsent = NotWritten(blob_prefix(model.round.model_id, number, "upload"), view.revision)
+    unsent = NotWritten(blob_prefix(model.id, number, "upload"), view.revision)
     transaction = _merge_without(view, model, fresh, accepts_exposure, unsent)
     return logged(transaction, now, "drop_uploads", _goes_on_without(model, fresh))
 

@@ -1,6 +1,5 @@
 """A simulation from its options to its files. Whatever can be refused without torch is refused before that loads."""
 
-import logging
 import sys
 import tempfile
 from collections.abc import Callable, Mapping
@@ -16,8 +15,6 @@ from exactmerge.simulate import splits
 from exactmerge.simulate.data import Data, read
 from exactmerge.simulate.plan import Plan
 from exactmerge.simulate.results import Results
-
-log = logging.getLogger(__name__)
 
 
 def simulate(

@@ -146,11 +146,8 @@ class SavedModel(Document, Roster, frozen=True):
     def as_strict_as(self, later: "SavedModel") -> "SavedModel":
         return replace(self, policy=safeguards.tightened(self.policy, later.policy))
 
-    def sets_aside(self, site: str) -> bool:
-        return self.round.sets_aside(site, self.round.number)
-
     def id_of(self, blob: SavedBlob) -> BlobId:
-        return BlobId(self.round.model_id, blob.round, blob.hash)
+        return BlobId(self.id, blob.round, blob.hash)
 
     def check(self) -> None:
         check_name(self.name, "model")
@@ -163,7 +160,7 @@ class SavedModel(Document, Roster, frozen=True):
             *((version.moved_to or number, version.blob) for number, version in self.versions.items()),
             *((number, version.fold.blob) for number, version in self.versions.items() if version.fold),
         }
-        named = self.round.model_id.isascii() and self.round.model_id.isalnum()
+        named = self.id.isascii() and self.id.isalnum()
         named &= all(key.startswith(books.tables_of(self.name)) for key in self.books)
         named &= all(key.rpartition("/")[2].isdecimal() for key in self.volumes)
         if not (named and needed <= listed and {0, self.version} <= self.versions.keys()) or self.is_folding:
@@ -295,7 +292,7 @@ def _saved(view: View, model: Model, with_uploads: bool) -> SavedModel:
         metrics=tuple(item for _, item in sorted(model.means.items())),
         lives=lives_of(view, model),
         ended=tokens.all_ended(view, model.id),
-        locked=model.round.model_id in view.locked,
+        locked=model.id in view.locked,
         books=books.saved(view, model.name),
         asked=replace(model.asked, shown=model.round.number) if may_be_shown else model.asked,
         ranking=model.ranking,
@@ -371,12 +368,12 @@ def _placeholder(saved: SavedModel) -> Round:
     # Its time tells an interrupted restore of these very facts from one of another backup, or by another release.
     facts = msgspec.to_builtins(replace(saved, lasting={}), str_keys=True, order="deterministic")
     mark = int(digest(encode(facts))[:12], 16)
-    return Round(saved.round.model_id, saved.round.layout, saved.round.version_bytes, 0, False, float(mark))
+    return Round(saved.id, saved.round.layout, saved.round.version_bytes, 0, False, float(mark))
 
 
 def is_restored(view: View, saved: SavedModel) -> bool:
     """Refuses if the name or the id belongs to anything else."""
-    admin.is_created(view, saved.name, saved.round.model_id)
+    admin.is_created(view, saved.name, saved.id)
     model = view.models.get(saved.name)
     if model is None or model.version < 0:
         return False
@@ -405,7 +402,7 @@ def missing(view: View, saved: SavedModel) -> list[SavedBlob]:
 def restoring(view: View, name: str, model_id: str) -> Is:
     """Names the restore that is under way. All that a request writes is tied to the one that it first saw."""
     model = view.model(name, unfinished=True)
-    if model.version >= 0 or model.round.model_id != model_id:
+    if model.version >= 0 or model.id != model_id:
         raise Refused(f"model {name} is not being restored from this backup", "conflict")
     return view.unchanged(key_of.model(name))
 
@@ -481,7 +478,7 @@ class Finishing:
     """One request's way through a model's facts."""
 
     def __init__(self, view: View, saved: SavedModel, now: float) -> None:
-        self._saved, self._begun = saved, restoring(view, saved.name, saved.round.model_id)
+        self._saved, self._begun = saved, restoring(view, saved.name, saved.id)
         if view.models[saved.name].round != _placeholder(saved):
             raise Refused(f"model {saved.name} is not being restored from this backup", "conflict")
         saved = replace(saved, sites=saved.sites | dict(participation.numbered(saved.sites, saved.round.number)))
@@ -493,7 +490,7 @@ class Finishing:
     def _step(self, view: View, rule: Decide) -> Transaction | None:
         if is_restored(view, self._saved):
             return None
-        _check_same(view, self._saved.name, self._saved.round.model_id, self._begun)
+        _check_same(view, self._saved.name, self._saved.id, self._begun)
         return joined([Transaction((self._begun,), ()), rule(view)])
 
     def end(self, view: View, now: float, accepts_exposure: bool = False) -> Transaction | None:

@@ -151,7 +151,7 @@ class _Merging:
         restored = self.restored.sites.values() if self.restored else ()
         arriving = {*self.enrolled.values(), *(each.id for each in restored)}
         for site_id, record in self.known.records.items():
-            has_news = record != view.identities.get(site_id) or tokens.any_in(self.ended, [record.token_hash or ""])
+            has_news = record != view.identities.get(site_id) or tokens.is_in(self.ended, record.token_hash)
             if has_news or site_id in arriving or len(record.models) > 1:
                 yield site_id
 

@@ -35,11 +35,11 @@ class _Seen(Struct, frozen=True):
     @classmethod
     def of(cls, model: Model) -> "_Seen":
         uploads, manifest = [receipt.upload for receipt in model.accepted], model.versions[model.version].manifest
-        return cls(model.round.model_id, model.version, manifest, len(uploads), "".join(uploads[-1:]), len(model.sites))
+        return cls(model.id, model.version, manifest, len(uploads), "".join(uploads[-1:]), len(model.sites))
 
     def is_in(self, view: View, model: Model | None, has_forked: bool) -> bool:
         """A ledger that is known to have lost something must show each fact. Any other may have let it go."""
-        if model is None or model.round.model_id != self.model_id or model.version < self.version:
+        if model is None or model.id != self.model_id or model.version < self.version:
             return False
         kept = model.versions.get(self.version)
         if (kept.manifest != self.manifest if kept else has_forked) or len(model.sites) < self.sites:
@@ -48,10 +48,8 @@ class _Seen(Struct, frozen=True):
 
     def _has_last_upload(self, view: View, model: Model, has_forked: bool) -> bool:
         if has_forked and self.last_site:
-            entry, revision = (
-                model.entries.get(self.last_site),
-                view.revision_of(key_of.entry(model.name, self.last_site)),
-            )
+            entry = model.entries.get(self.last_site)
+            revision = view.revision_of(key_of.entry(model.name, self.last_site))
             return entry is not None and (entry.upload, revision) == (self.last_upload, self.last_revision)
         if model.version == self.version:
             return any(receipt.upload == self.last_upload for receipt in model.accepted)

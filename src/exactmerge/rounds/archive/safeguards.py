@@ -66,7 +66,7 @@ def tightened(was: Policy, later: Policy) -> Policy:
 
 def at_deletion(model: Model) -> Put:
     policy = replace(model.policy, settings=with_epsilon({}, asked_epsilon(model.policy.settings)))
-    return Put(f"{TABLE}/{model.round.model_id}", encode(policy))
+    return Put(f"{TABLE}/{model.id}", encode(policy))
 
 
 def of_both(one: Mapping[str, bytes], other: Mapping[str, bytes]) -> Iterator[Put]:

@@ -61,7 +61,7 @@ def _has_site(now: SavedModel, was: SavedModel, site: str) -> bool:
     """With its last upload, or one that came after it."""
     old, new = was.entries.get(site), now.entries.get(site)
     has_upload = old is None or (new is not None and (_comes_after(new, old) or new.upload == old.upload))
-    return (site in now.sites and has_upload) or tokens.any_in(now.ended, [tokens.erased(site)])
+    return (site in now.sites and has_upload) or tokens.is_in(now.ended, tokens.erased(site))
 
 
 def builds_on(now: SavedModel | None, was: SavedModel) -> bool:

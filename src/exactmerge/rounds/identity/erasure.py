@@ -116,7 +116,7 @@ def has_had_one(view: View, model: Model) -> bool:
 
 def was_erased(view: View, name: str, site: str) -> bool:
     """0.7.0 left only the model's own tombstone."""
-    model_id = model.round.model_id if (model := view.models.get(name)) else ""
+    model_id = model.id if (model := view.models.get(name)) else ""
     return name_tombstone(name, site).key in view.raw or tokens.has_erased(view, model_id, site)
 
 
@@ -176,7 +176,7 @@ def set_aside_again(view: View, model: Model, current: Round, seen: Collection[s
         if tokens.was_erased_since(site, seen, ended)
         or (
             not tokens.in_force(view, model, site)
-            and (entry.upload in current.erased or tokens.any_in(ended, [tokens.erased(entry.upload)]))
+            and (entry.upload in current.erased or tokens.is_in(ended, tokens.erased(entry.upload)))
         )
     ]
     withdrawn = sorted({*withdrawal.overtaken_uploads(model, current)} - {*sites})

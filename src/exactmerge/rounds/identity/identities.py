@@ -171,7 +171,7 @@ def merged(own: Identity, other: Identity, ended: Container[str]) -> Identity:
 
     Clocks decide only between two changes of which neither history has seen the other. `ended` has tokens' digests.
     """
-    if own == other and own.home not in own.barred and not tokens.any_in(ended, [own.token_hash or ""]):
+    if own == other and own.home not in own.barred and not tokens.is_in(ended, own.token_hash):
         return own
     unseen = {id(own): set(own.events) - set(other.events), id(other): set(other.events) - set(own.events)}
 
@@ -183,7 +183,7 @@ def merged(own: Identity, other: Identity, ended: Container[str]) -> Identity:
         rival = other if side is own else own
         if side.token_hash is None or side.home in barred or last(rival, "ended"):
             return False
-        return not tokens.any_in(ended, [side.token_hash])
+        return not tokens.is_in(ended, side.token_hash)
 
     barred = frozenset(
         model_id

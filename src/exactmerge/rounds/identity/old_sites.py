@@ -75,10 +75,8 @@ def ended_by_name(sources: Sequence[Lasting], ended: Ended) -> Iterator[tuple[st
                     continue  # It has not come from there.
                 tombstones = [digest(encode([site, each])) for each in occasions[not enrolment.id]]
                 tombstones += [] if enrolment.id else [tokens.next_erasure(site, seen)]
-                hashed, found = (
-                    enrolment.token_hash or "",
-                    unseen & {tombstone[: tokens.DIGITS] for tombstone in tombstones},
-                )
+                hashed = enrolment.token_hash or ""
+                found = unseen & {tombstone[: tokens.DIGITS] for tombstone in tombstones}
                 if not all(is_outlived(hashed, kin, tombstone) for tombstone in found):
                     yield model.id, hashed[: tokens.DIGITS]
 
@@ -87,7 +85,7 @@ def _home(source: Lasting, model: Roster, site: str, heirs: Sequence[Roster]) ->
     """The model that the site has come to from this one, or else the last on its way there that still exists."""
 
     def is_same_site(heir: Roster) -> bool:
-        has_namesake = tokens.any_in(source.ended.get(heir.id, ()), [tokens.erased(site)])
+        has_namesake = tokens.is_in(source.ended.get(heir.id, ()), tokens.erased(site))
         return site in heir.sites and bool(heir.sites[site].moved or heir.sites[site].moved_to or not has_namesake)
 
     if token_hash := model.sites[site].token_hash:  # A restore in format 6 could list a token at two models.
@@ -130,7 +128,7 @@ def _is_newer(record: Identity, known: Identity | None, ended: Ended) -> bool:
     if not (known and record.token_hash and record.home in known.barred - record.barred):
         return False
     return not (
-        known.events or known.token_hash or any(tokens.any_in(each, [record.token_hash]) for each in ended.values())
+        known.events or known.token_hash or any(tokens.is_in(each, record.token_hash) for each in ended.values())
     )
 
 

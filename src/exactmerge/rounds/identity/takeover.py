@@ -43,7 +43,7 @@ def check(old: Model, new: Model) -> None:
     if old is new:
         raise Refused(f"model {new.name} cannot take over its own sites")
     for model in (old, new):
-        if model.round.model_id in model.locks:
+        if model.id in model.locks:
             raise Refused(f"the sites of {model.name} are locked; {tokens.how_to_unlock(model.name)}", "conflict")
     if old.policy.token_lifetime_s and not new.policy.token_lifetime_s:
         raise Refused(

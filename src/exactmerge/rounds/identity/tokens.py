@@ -5,7 +5,7 @@ that has ended, which then has for all models, and of each erasure's name. Where
 `locked/MODELID` shuts every site out until the admin has confirmed the list.
 """
 
-from collections.abc import Collection, Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -38,13 +38,13 @@ def has_erased(view: View, model_id: str, site: str) -> bool:
 def next_erasure(site: str, seen: Collection[str]) -> str:
     """Stands in the set for the first erasure of that name after those `seen`, since a name can be enrolled again."""
     mark = erased(site)
-    while any_in(seen, [mark]):
+    while is_in(seen, mark):
         mark = digest(encode(["erased again", mark]))
     return mark
 
 
 def was_erased_since(site: str, seen: Collection[str], later: Collection[str]) -> bool:
-    return any_in(later, [next_erasure(site, seen)])
+    return is_in(later, next_erasure(site, seen))
 
 
 def all_ended(view: View, model_id: str) -> frozenset[str]:
@@ -52,12 +52,12 @@ def all_ended(view: View, model_id: str) -> frozenset[str]:
     return frozenset(key.removeprefix(prefix) for key in view.values_under(prefix))
 
 
-def any_in(digests: Container[str], hashes: Iterable[str]) -> bool:
-    return any(each[:DIGITS] in digests for each in hashes)
+def is_in(digests: Container[str], hashed: str | None) -> bool:
+    return hashed is not None and hashed[:DIGITS] in digests
 
 
 def has_ended(view: View, token_hash: str) -> bool:
-    return token_hash[:DIGITS] in view.ended
+    return is_in(view.ended, token_hash)
 
 
 def in_force(view: View, model: Model, site: str) -> str | None:
@@ -73,7 +73,7 @@ def check_new(view: View, token_hash: str) -> None:
 
 def as_listed(view: View, model: Model, site: SiteStatus) -> SiteStatus:
     revoked = in_force(view, model, site.name) is None
-    return replace(site, revoked=revoked, unconfirmed=not revoked and model.round.model_id in view.locked)
+    return replace(site, revoked=revoked, unconfirmed=not revoked and model.id in view.locked)
 
 
 def lock(model_id: str) -> Put:
@@ -105,7 +105,7 @@ def _unrestored(view: View) -> Iterator[tuple[str, object, list[str]]]:
 def is_awaited(view: View, name: str) -> bool:
     model = view.models.get(name)
     return any(
-        name in made_for or (model.round.model_id == model_id if model else name == own)
+        name in made_for or (model.id == model_id if model else name == own)
         for model_id, own, made_for in _unrestored(view)
     )
 

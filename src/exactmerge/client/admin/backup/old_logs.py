@@ -46,10 +46,8 @@ def _revoked(name: str, lines: Iterable[Action]) -> Iterator[str]:
 
 def _erased(model: SavedModel, log: Log, later: Iterable[Action]) -> set[str]:
     """An erasure takes the name out of each line, and leaves the line's hash. An earlier line may be of a namesake."""
-    amended, sites = (
-        {line.hash: _texts(line) for line in later if chain.ERASED in line.detail},
-        {quote(site): site for site in model.sites},
-    )
+    amended = {line.hash: _texts(line) for line in later if chain.ERASED in line.detail}
+    sites = {quote(site): site for site in model.sites}
     is_erased = {
         text: text not in amended.get(line.hash, [text])
         for line in (log if amended else ())

@@ -104,10 +104,8 @@ def put_back_log(
     fillers = salvage.before([taken] * bool(taken.gaps) + [cluster] * has_lost, every)
     sources = [taken, *(_without_damaged(each, blobs) for each in fillers)]
     later = lines_of(blobs, salvage.last_after(taken, every), [])
-    amended, erased = (
-        {line.hash: line for line in later if chain.ERASED in line.detail},
-        _erased_since(sources, cluster),
-    )
+    amended = {line.hash: line for line in later if chain.ERASED in line.detail}
+    erased = _erased_since(sources, cluster)
 
     def cleaned(lines: Iterable[Action]) -> Iterator[Action]:
         return (_without_erased(amended.get(line.hash, line), erased) for line in lines)

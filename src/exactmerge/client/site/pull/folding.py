@@ -36,9 +36,6 @@ class Scaling(NamedTuple):
     def alpha_at(self, rank: int) -> float:
         return starting.default_alpha(rank, self.rslora) if self.alpha is None else self.alpha
 
-    def scale_at(self, rank: int) -> float:
-        return starting.scale(rank, self.alpha_at(rank), self.rslora)
-
     def check(self, rank: int) -> None:
         if self.alpha is None or not rank:
             return

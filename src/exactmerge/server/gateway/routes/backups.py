@@ -85,7 +85,7 @@ async def read_blob(call: Call) -> web.StreamResponse:
 
     services.check_serving()
     await services.mirror.check(locate)
-    model = next((model for model in services.view.models.values() if model.round.model_id == blob.model_id), None)
+    model = next((model for model in services.view.models.values() if model.id == blob.model_id), None)
     if model and services.view.blobs[blob].kind == "upload":
         await access_log.release_uploads(call, model, [blob], "backup_uploads")
     elif model:
@@ -136,7 +136,7 @@ async def begin_restore(call: Call) -> list[SavedBlob]:
     """Begin or resume the restore of one model. Answers with the blobs that are still to be sent."""
     saved = await _facts(call, SavedModel)
     saved.check()
-    await change(call, about(NAMES, saved.name), partial(backup.begin, saved=saved), saved.round.model_id)
+    await change(call, about(NAMES, saved.name), partial(backup.begin, saved=saved), saved.id)
     return backup.missing(call.services.view, saved)
 
 

@@ -154,7 +154,7 @@ async def _leave_version(call: Call, number: int, site: str, alias: str) -> None
         await _wait_for_fold(call, number)
         manifest, _ = await catalog.document(old, MANIFEST, Manifest)
         parts = [bytes(manifest), encode(erasure.without(found, site, alias))]
-        placed = await store.writer.put(model.round.model_id, call.model.round.number, parts, kind="records")
+        placed = await store.writer.put(model.id, call.model.round.number, parts, kind="records")
         await store.mirror.transact(lambda view: erasure.leave_version(view, model.name, receipt, found, old, placed))
     elif renamed := erasure.receipt_in(found, alias):
         await store.mirror.transact(partial(erasure.leave_upload, name=model.name, receipt=renamed))

@@ -46,10 +46,8 @@ async def take_over_sites(call: Call) -> TakenOver:
 async def _move_all(call: Call, asked: TakeOver, both: list[Fence]) -> None:
     source, accepts = asked.source, asked.accept_differences
     name, old = call.model.name, call.services.view.model(source)
-    sites, done = (
-        [site for site in sorted(old.sites) if takeover.can_move(call.services.view, old, call.model, site)],
-        0,
-    )
+    sites = [site for site in sorted(old.sites) if takeover.can_move(call.services.view, old, call.model, site)]
+    done = 0
     unlike, layout = list[str](), call.services.catalog.layout
     if sites and not accepts:
         unlike += differences.of_layouts(await layout(old), await layout(call.model))
