@@ -183,6 +183,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 ## Identity, tokens and roles
 
 - [One lasting record for each site](site-identity.md)
+- [What the sites' records cost, in seconds and in lines](many-sites.md)
 - [Roles, the reading of uploads, and erasure](people.md)
 - [Tokens that expire and renew themselves](expiring-tokens.md)
 - [Whose clock dates a token](dating-tokens.md)

@@ -71,4 +71,4 @@ An upload has two copies while it is merged, so a third of the slices still cros
 - **More nodes.** Each further node still adds 0.5 ms to an upload. It applies three events, checks a header and decodes its own slice, and asks about eleven holders every 2 s. Longer waves would cut the requests, but the rules for repeating shards are tuned to that gap.
 - **50,000 sites in 60 s.** Four nodes would have 4.8 ms of their interpreters for each site. With 20,000 sites on the busy Xeon, the loops alone took 3.9 ms until the close and 3.6 after it, over five requests in which no function has a tenth.
   The goal needs several processes behind a node's port. Our one run at full size ended its round, but our time limit cut off its check and its report, so there is no figure.
-- **Enrolment.** 50,000 sites still take 35 s. A scan for the next site's number is 6 s of that, and the rest is mostly 1,250 writes, one after another. None of it is on a round's clock.
+- **Enrolment.** 50,000 sites still take 35 s. A scan for the next site's number is 6 s of that, and the rest is mostly 1,250 writes, one after another. None of it is on a round's clock. [The scan has since gone](many-sites.md).

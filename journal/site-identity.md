@@ -79,4 +79,4 @@ Planning a restore of those sites took 9 s on the node's loop, which is longer t
 On etcd with those sites, beside the last release on a busy machine, a snapshot took 33 MB against 16, an import 34 s against 14, a restore 40 s against 30, and a recovery 12 s against 3. A request cost the same.
 
 The aim was fewer lines, and it was missed. The files of these parts had 3,056 lines, and have about 3,200. Of those, about 230 only read older data.
-A later search for dead and doubled code found only one doubled fact, the mark that a deleted model was sealed, which its safeguards also say.
+A later search for dead and doubled code found only one doubled fact, the mark that a deleted model was sealed, which its safeguards also say. [A later note](many-sites.md) has newer times, and a count that can be repeated.
