@@ -1003,6 +1003,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 ## Deployment and upgrades
 
+- [A batch hid a restored model from an older peer](batch-hides-a-restored-model.md)
 - [A host's own `threads` kept its pod from starting](chart-sets-a-key-twice.md)
 - [`up` with more nodes overwrote edits to `node.toml`](more-nodes-overwrite-edits.md)
 - [Moving a cluster's only host locked everyone out](moved-host-locks-sites.md)

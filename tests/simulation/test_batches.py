@@ -9,13 +9,16 @@ import pytest
 
 from benchmarks import crowd
 from benchmarks.crowd import MATRICES, RANK, WIDTH, insist
-from exactmerge import Refused
+from exactmerge import Admin, Refused
 from exactmerge.arithmetic.types import Factors
+from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.client.http.transport import Transport
 from exactmerge.client.http.uploading import send_upload
 from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.rounds.cluster import placement
 from exactmerge.server.store.care.repair import Repair
 from exactmerge.server.store.witness.folder import Folder
+from tests.client.roles import auditor
 from tests.drivers.programs import wait_until
 from tests.simulation.cluster import DATA
 from tests.simulation.common.disks import fewest_copies, files
@@ -80,7 +83,7 @@ def test_an_upload_and_its_copies_take_a_fraction_of_a_write_and_of_a_request():
     assert revisions < SITES / 4 and requests < SITES
 
 
-def many_models(cluster):
+def many_models(cluster, before=lambda nodes, admin: None):
     nodes, admin, sites = cluster.add_nodes(3), cluster.admin(), []
     crowd.create_model(admin, base := cluster.folder / "base", 1)
     for name in map("m{}".format, range(10)):
@@ -88,6 +91,7 @@ def many_models(cluster):
         manifest = admin.latest(name).manifest
         sites += [(site, name, manifest, token) for site, token in admin.add_sites(name, list("abcdefghij")).items()]
     time.sleep(10)
+    before(nodes, admin)
     b, a = np.random.default_rng(0).normal(0, 5e-3, (2, WIDTH, RANK)).astype(np.float32)
 
     async def push(site, name, manifest, token):
@@ -110,6 +114,35 @@ def many_models(cluster):
 def test_the_uploads_of_many_models_share_their_batches():
     batches = simulate(many_models)
     assert 0 < len(batches) < 10 and max(len({blob.model_id for blob in each}) for each in batches) > 1
+
+
+def restored_model_and_a_peer_of_0_10_0(cluster):
+    """Such a peer asks only whether a batch's first model is deleted. It removes the files of any that is."""
+    taken_in_vain = []
+
+    def restore_unseen(nodes, admin):
+        back_up(auditor(admin), cluster.folder / "backup")
+        admin.delete_model("m5", model_id := admin.model_status("m5").id)
+        time.sleep(2)
+        partner = placement.partner(cluster.ledger.view(), nodes[0].name, 1)
+        peer = next(node for node in nodes if node.name == partner)
+        store, check = peer.node.store, peer.node.store.writer._check_can_hold
+
+        async def check_the_first(blobs, *rest):
+            reserve = await check(blobs[:1], *rest)
+            taken_in_vain.extend(blob for blob in blobs if blob.model_id in store.mirror.view.gone)
+            return reserve
+
+        store.writer._check_can_hold, cluster.ledger.lag_s[peer.machine] = check_the_first, 25.0
+        restore(Admin(nodes[0].url, cluster.token), cluster.folder / "backup", [model_id])
+        assert model_id in store.mirror.view.gone
+
+    many_models(cluster, restore_unseen)
+    return taken_in_vain
+
+
+def test_a_peer_that_has_missed_a_restore_is_not_counted_on_for_that_models_uploads():
+    assert simulate(restored_model_and_a_peer_of_0_10_0) == []
 
 
 def uploads_to_slow_disks(cluster):

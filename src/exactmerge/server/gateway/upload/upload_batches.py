@@ -61,7 +61,7 @@ class UploadBatches:
     def __init__(self, store: Store, admission: Admission) -> None:
         self._mirror, self._writer, self._disk, self._admission = store.mirror, store.writer, store.disk, admission
         self._arrivals = deque[float](maxlen=CROWD_PER_S)
-        self._gathering: dict[str, list[_Upload]] = {}  # by model id while a disk is short of room, else all under ""
+        self._gathering: dict[str, list[_Upload]] = {}  # by id for a model that goes apart, else all under ""
         self._filled = Signal()
         self._size = 0
 
@@ -86,8 +86,10 @@ class UploadBatches:
         """Makes the upload durable, if its one run of parts passes the checks."""
         upload = _Upload(blob, pack, run, inspection, asyncio.get_running_loop().create_future())
         # Models need different room, and one that is refused must not keep the others out.
-        is_tight = self._disk.is_tight or any(each.tight for each in self._mirror.view.presence.values())
-        key = blob.model_id if is_tight else ""
+        view = self._mirror.view
+        is_tight = self._disk.is_tight or any(each.tight for each in view.presence.values())
+        # A peer that has missed a restore removes that model's files, and 0.10.0 refuses only for a batch's first.
+        key = blob.model_id if is_tight or blob.model_id in view.deletions else ""
         if key not in self._gathering:
             spawn(self._run(key, self._gathering.setdefault(key, [])))
         self._gathering[key].append(upload)
