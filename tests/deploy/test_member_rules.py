@@ -183,6 +183,14 @@ def test_a_log_that_went_on_with_the_old_host_is_not_the_newest(committed, was_o
     assert starts(replace(strayed, vouched=True), *sound)[0] == "stand back"
 
 
+def test_logs_that_lack_a_move_start_no_majority_of_five_even_if_their_term_is_the_highest():
+    moved, before = charter_of(5, (Move(25, (0, 1, 2, 3, 5)),)), frozenset(range(1, 6))
+    after = before - {5} | {6}
+    strayed = [Standing(SEATS[i], moved, Log(i + 1, 1, (3, 9), 3, 9, before, before)) for i in range(4)]
+    successor = Standing(SEATS[5], moved, Log(6, 1, (2, 60), 2, 60, after, after))
+    assert starts(*strayed, successor).count("resume") <= 1
+
+
 def test_a_member_that_has_not_heard_of_a_retired_hosts_return_still_makes_a_majority_of_five():
     """Its log has that move, and its charter does not. Had it stood back, it would need all five."""
     moves, voters = (Move(5, (0, 1, 2, 3, 5)), Move(9, (0, 1, 2, 3, 4))), frozenset(range(1, 6))

@@ -301,6 +301,30 @@ def test_old_hosts_that_serve_an_old_ledger_stop_once_a_present_member_reaches_t
     assert not scene.said(3, "its earlier data") and not scene.said(4, "its earlier data")
 
 
+def test_the_old_hosts_of_five_stop_once_the_one_successor_reaches_them(tmp_path):
+    """Their logs have missed only one move, as that of a member which was paused may have."""
+    with Scene(tmp_path, count=6) as scene:
+        scene.give_settings(range(5), *range(5))
+        scene.found(5)
+        for i in range(4):
+            scene.copy_disk(i)
+        scene.kill(4)
+        scene.write(0, count=2000)  # More than the old ledger writes by itself while the test waits
+        order(scene, 4)
+        scene.start(5)
+        await_seats(scene, 0, 1, 2, 3, 5)
+        scene.cut_power(0, 1, 2, 3, 5)
+        for i in range(4):
+            scene.roll_back(i)
+        scene.start(*range(5))
+        scene.wait(*range(5))
+        scene.start(5)
+        eventually(lambda: sum(not scene.etcd(i) for i in range(5)) >= 3)
+        assert not any(map(scene.serves, range(6))) and not scene.said(5, "its earlier data")
+        (copy,) = (each for each in scene.ask(5, "survey").copies if each.name == "ledger5")
+        assert scene.read(5, copy) == scene.written
+
+
 def test_a_member_that_dies_while_a_seat_is_empty_leaves_the_recovery_that_fixed_seats_always_needed(scene):
     order(scene, 2)
     scene.start(3, program=("-c", CRASHING, "after_seat_vacated"))

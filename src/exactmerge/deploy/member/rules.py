@@ -244,7 +244,8 @@ class _Ledger:
         group = [member, *(each for each in others if each.seat != member.seat)]
         # A candidate that still runs may hold a vote which its giver has forgotten.
         term = max((each.log.term for each in self._voting if each.running and self._votes(each)), default=0)
-        short = [each for each in group if each.log.position < self.newest.log.position]
+        end = self.newest.log.position
+        short = [each for each in group if each.log.position < end or missed_moves(each.log, self._charter)]
         late = [each for each in group if each.log.term < term]
         return all(
             len(behind) + self._unheard(behind) <= self._minority for behind in (short, late) if member in behind

@@ -22,7 +22,7 @@ from exactmerge.deploy.member.memory import Memory
 from exactmerge.deploy.member.pledges import Asker, Pledge
 from exactmerge.deploy.member.rules import Decision, Quorum, Standing, Start
 from exactmerge.deploy.member.upkeep import Upkeep
-from exactmerge.deploy.member.voters import Voters, stored_charter
+from exactmerge.deploy.member.voters import Voters, lacks_a_move, stored_charter
 from exactmerge.deploy.ports import accepts_connections, require_free
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.server.ledger.etcd_gateway import CallFailed
@@ -354,11 +354,16 @@ class Member:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""
         while (charter := self.charter) and not self._is_outgrown(charter):
             await asyncio.sleep(SLOWEST_POLL_S)
-            with suppress(OSError):  # Even beside a leader, which may be that of a ledger that was rolled back.
+            with suppress(OSError, CallFailed):  # Even beside a leader, which may be that of a rolled-back ledger.
                 if (own := await self.standing()).log.votes and not own.has_seat:
                     return "another host has taken its seat"
                 if own.charter and rules.is_outdated(own.log, own.charter):
                     return rules.BEFORE_A_MOVE
+                if own.charter and own.log.votes and rules.missed_moves(own.log, own.charter):
+                    await self._calls.write_nothing(own.seat.client_url)  # One that only lagged then has the move.
+                    if lacks_a_move((await stored_charter(self._calls, own.seat.client_url))[0], own.charter):
+                        await asyncio.to_thread(self._forget)
+                        return rules.BEFORE_A_MOVE
             with suppress(CallFailed):
                 if (await self._calls.status(self._config.seat.client_url)).leader:
                     self._wait = self._hindrance = ""
