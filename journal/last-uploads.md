@@ -19,6 +19,9 @@ That rule was made because a second try that stood still for 50 s made its site 
 | Let any upload go first once it has waited 35 s | Not built. Most small ones wait that long, so they would all pass the long ones together. |
 | **Answer 503 after 40 s without a first check, and give a second try its usual place** | Kept. After two minutes of tries it goes first, so that it cannot starve. |
 
+The node knows a second try by the header `Exactmerge-Sent`, which a site of an early release, a repeated push and one that has been to over 16 nodes do not send.
+Those had got ahead by their stored header, and now gave up after 600 s in a line that never moved. So any upload goes first after four minutes.
+
 On the same servers, 90% of the uploads were then in at 67, 68 and 70 s, where it had been 78. Two of those rounds closed at 91 s, against 103. The third closed at 113, for the next reason.
 
 ## A lock let one request go in each turn

@@ -112,6 +112,17 @@ def test_an_upload_that_was_sent_on_jumps_no_line_until_it_starves_and_its_site_
     assert PASSED_OVER_S - UNCHECKED_S - 5 < in_lines_s <= PASSED_OVER_S
 
 
+def with_a_site_that_names_no_tries(cluster):
+    """As an old release, a push that is repeated, or one that has been to more nodes than it can name."""
+    uploading.MOST_GATEWAYS = 0
+    return with_lines_that_never_move(cluster)
+
+
+def test_an_upload_does_not_starve_if_its_site_says_nothing_of_its_earlier_tries():
+    accepted, errors, in_lines_s = simulate(with_a_site_that_names_no_tries)
+    assert (accepted, errors) == (1, []) and PASSED_OVER_S < in_lines_s <= 2 * PASSED_OVER_S
+
+
 def with_a_line_that_stops_halfway(cluster):
     """Returns the offset of each try, and how many the node still holds once the site has its receipt."""
     cluster.add_nodes(1, copies=1)

@@ -90,7 +90,8 @@ async def put_upload(call: Call) -> Receipt:
     size = offset + call.length(upload.largest_upload(layout))
     blob = call.model.blob(incoming.name, incoming.round)
     services.store.writer.check_quorum()
-    is_resumed = offset > 0 or (asked.waited > PASSED_OVER_S and SENT_HEADER in call.request.headers)
+    # Without that header it may only have waited at the door. But old sites never send it, nor does a repeated push.
+    is_resumed = offset > 0 or asked.waited > PASSED_OVER_S * (1 if SENT_HEADER in call.request.headers else 2)
     async with (
         services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed),
         aclosing(_resumed(call, blob, offset)) as chunks,
