@@ -325,6 +325,17 @@ def test_the_old_hosts_of_five_stop_once_the_one_successor_reaches_them(tmp_path
         assert scene.read(5, copy) == scene.written
 
 
+@pytest.mark.xfail(strict=True, reason="etcd cannot exchange two voters in one step")
+def test_the_old_host_makes_a_quorum_with_one_member_while_its_seat_is_empty(scene):
+    scene.kill(2)
+    order(scene, 2)
+    scene.start(3, program=("-c", CRASHING, "after_seat_vacated"))
+    eventually(lambda: not scene.supervisor(3))
+    scene.kill(1, 3)
+    scene.start(2)
+    eventually(lambda: scene.serves(0), timeout_s=5)
+
+
 def test_a_member_that_dies_while_a_seat_is_empty_leaves_the_recovery_that_fixed_seats_always_needed(scene):
     order(scene, 2)
     scene.start(3, program=("-c", CRASHING, "after_seat_vacated"))
