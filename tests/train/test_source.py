@@ -99,6 +99,14 @@ def test_a_learner_can_follow_its_advice_on_a_field_of_the_held_out_file(federat
     assert next(learner.rounds()).score["loss"] > 0
 
 
+def test_and_its_advice_on_a_null_argument(federation, tmp_path):
+    answer = {"role": "assistant", "content": "", "tool_calls": [{"name": "allergy", "arguments": {"to": None}}]}
+    record = {"messages": [{"role": "user", "content": "Go.", "tool_calls": None}, answer]}
+    (path := tmp_path / "held.jsonl").write_text(json.dumps(record))
+    with pytest.raises(Refused, match=r"with ignore=\['null'\]\. If any"):
+        federation.learner("site", rank=2, held_out=path)
+
+
 def test_a_new_batch_keeps_its_last_line_though_the_one_before_had_grown(tmp_path):
     source = Source(path := tmp_path / "notes.txt")
     for text in ("one\ntwo", "one\ntwo and more", "three\nfour"):

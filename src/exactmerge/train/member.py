@@ -333,4 +333,5 @@ def _read_held_out(path: Path, ignore: Collection[str]) -> list[Record]:
     try:
         return read_records(path.expanduser(), ignore=ignore)
     except Refused as refusal:
-        raise Refused(re.sub(r"--ignore (.+)", r"ignore=[\1]", str(refusal)), refusal.code) from None
+        advice = re.sub(r"--ignore ((['\"]).+?\2)", r"ignore=[\1]", str(refusal))
+        raise Refused(advice.replace("--ignore null", "ignore=['null']"), refusal.code) from None
