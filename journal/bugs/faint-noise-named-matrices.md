@@ -23,6 +23,7 @@ That design had been rejected for two reasons, and each has an answer:
 **Test:** `tests/verify/test_optimizers.py` runs a private optimizer with its own generator on two sets of records, and gets the same note. The test of momentum under unknown optimizers now has gradients as large as its momentum.
 
 **Cost:** Under such an optimizer, a matrix whose gradients are under a 500th of its momentum counts as not trained. While some matrix has not moved, each step copies it to the host. That was not timed on a GPU.
+A gradient that repeats the momentum counts as none too. With hooked SGD on one batch, up to 9 of a small model's 14 matrices were named at a rate of 2e-5, up to 2 at 2e-4, and none at 2e-3. Changing batches, or AdamW, named none. That is an open bug.
 
 ## The other issues of privacy
 

@@ -236,6 +236,24 @@ def test_a_steady_gradient_under_a_new_optimizer_is_not_taken_for_momentum():
     assert unreached(pull, model) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a steady gradient moves a matrix just as momentum does")
+def test_nor_is_one_under_a_kept_optimizer():
+    model = (pull := Pulled(LLAMA)).load()
+    optimizer = with_a_hook(weights := [each for each in model.parameters() if each.requires_grad], lr=2e-5)
+    start = [each.detach().clone() for each in weights]
+    for is_earlier_round in (True, False):
+        with pytest.MonkeyPatch.context() as patches:
+            if is_earlier_round:
+                patches.setenv(switch.SWITCH_VARIABLE, "0")
+            for each, values in zip(weights, start, strict=True):
+                each.data.copy_(values)
+            for _ in range(20):
+                optimizer.zero_grad()
+                model(TOKENS, labels=TOKENS).loss.backward()
+                optimizer.step()
+    assert unreached(pull, model) == []
+
+
 def test_noise_on_two_values_is_not_taken_for_momentum():
     (move := _Move(torch.tensor([[1.0, 2.0]]))).follow(torch.tensor([[1.5, 1.75]]))
     assert not move.is_straight(torch.tensor([[0.25, 3.0]])).any()
