@@ -75,7 +75,7 @@ class Arrival:
         partial = await store.writer.begin(blob, size, "upload")
         copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
         try:
-            await self._write(partial, cover, source, unkept)
+            await intake.keeping_the_rest(partial, source, self._write(partial, cover, source, unkept))
             await partial.commit()
             if copying.done() and copying.exception():  # Nodes may have come back during a long upload.
                 copying = spawn(store.writer.copy_out(blob, size, "upload", partial.follow))
@@ -85,13 +85,12 @@ class Arrival:
             partial.abandon(keep=False)
 
     async def _write(self, partial: Partial, cover: bytes, source: Source, unkept: Sequence[int]) -> None:
-        """The header and the cover are written with the first run, which saves a trip to a thread."""
-        header, services, lead = self.header, self.services, [self.header.raw, cover]
+        header, services = self.header, self.services
+        await partial.append(lambda: [header.raw, cover])
 
         def prepare(parts: range, chunks: list[Buffer], judge: Judge | None) -> Sequence[Buffer]:
-            data = join([*lead, *chunks])
-            records = memoryview(data)[sum(map(len, lead)) :]
-            (found,) = check_runs([Run(header, parts, records, judge)], services.store.disk)
+            data = join(chunks)
+            (found,) = check_runs([Run(header, parts, memoryview(data), judge)], services.store.disk)
             if isinstance(found, Exception):
                 raise found
             if self.inspection:
@@ -101,12 +100,7 @@ class Arrival:
         beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in self.layout.parts] if unkept else ()
         for parts in intake.runs_of_parts(header, 1, beside, source.stream):
             judge = await self._judge(parts)
-            try:
-                chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
-            except Cut:
-                await partial.append(lambda: [*lead, *source.held])  # A resume need not send those again.
-                partial.abandon(keep=True)
-                raise
+            chunks = await source.take(header.offsets[parts.stop] - header.offsets[parts.start])
             services.store.meters.note_end("byte")
             on = functools.partial(
                 services.admission.compute, source.stream.seconds_for(partial.size - partial.written)
@@ -114,9 +108,8 @@ class Arrival:
             try:
                 await partial.append(functools.partial(prepare, parts, chunks, judge), on)
             except Unavailable as error:
-                partial.abandon(keep=error.code == "busy" and partial.written > 0)
+                partial.abandon(keep=error.code == "busy" and partial.written > header.offsets[1])
                 raise
-            lead.clear()
             self.check_wanted()
         if self.inspection:
             self.inspection.finish()
