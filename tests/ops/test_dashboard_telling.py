@@ -369,6 +369,7 @@ def test_both_doubts_about_the_best_reach_the_status_and_the_page(cluster, tmp_p
     for version in range(1, 7):
         admin.discard_round(model, version)
         site.report(version, {"loss": 7 - version}, 10)
+        until(lambda version=version: admin.model_status(model).best == version, "its rank")
     until(lambda: 1 not in admin.latest(model).kept, "version 1 to expire")
     site.report(1, {"loss": 0.5}, 10)
     open_at(page, federation)
