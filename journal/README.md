@@ -93,6 +93,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Letting a node use its cores](runs-of-records.md)
 - [What a record costs a node](cost-of-a-record.md)
 - [Checks in the workers](checks-in-workers.md)
+- [What a large node's loop waits for](lock-hand-offs.md)
 - [Hashes and reads of small records, in the workers](short-calls.md)
 - [All of a node's memory and files in one plan](memory-plan.md)
 - [Whole matrices on the nodes that they had](memory-of-whole-matrices.md)

@@ -81,4 +81,4 @@ In the worst of those turns an upload of 0.3 MB cost 3 nodes 18 ms and 24 nodes 
 Most runs above fit 4.5 s plus 65 µs for each sleep of a thread. We did not measure the lock's idle time directly. The threads for checks are idle half of the time while a dozen runs wait for the loop to hand them over.
 
 The loop has 57% of the samples under the lock. A fifth of its time is two copies of the body, by the pump and by aiohttp's parser, which takes only `bytes`. The rest is flat, over three requests for each site.
-So what is left comes in steps of a few percent, short of more loops or no lock.
+So what is left comes in steps of a few percent, short of more loops or no lock. [A later profile](lock-hand-offs.md) measured the waits, and found less in the copies.

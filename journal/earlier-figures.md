@@ -1,7 +1,7 @@
 # Figures that the manual gave for earlier releases
 
-The manual states today's figures, once each. These are the ones that it gave before, with its remarks on those runs. Those of [0.5.0](#050-at-the-full-size) come last,
-and their runs of `bench` had `--keep-uploads 0 --keep-versions 2`. All before them are of 0.4.0 or earlier. One of the remarks was wrong:
+The manual states today's figures, once each. These are the ones that it gave before, with its remarks on those runs. Those of [0.7.0](#070s-large-models-on-one-machine) come last.
+Those of [0.5.0](#050-at-the-full-size) come before them, and their runs of `bench` had `--keep-uploads 0 --keep-versions 2`. All before them are of 0.4.0 or earlier. One of the remarks was wrong:
 it says that the cores set the pace of a round within 0.1, and a later trace found them idle for 45% of it.
 
 ## The full size
@@ -313,3 +313,52 @@ SmolLM2-135M, and the wide one four matrices of 4096 x 4096. Pulls and exports a
 | Backup; restore | 0.19; 0.31 | 2.3; 5.2 | 1.6; 1.9 |
 
 The command takes 0.3 to 0.8 s longer in most cases, for its start-up. Plain HTTP takes about as long as Python.
+
+## 0.7.0's large models on one machine
+
+Nodes and sites share a VM of 32 AMD EPYC cores with AVX2, on which the releases took turns. A range is three runs, and any other figure is one.
+[The journal](ready-benchmark.md) has every run, with its options and what ran beside it.
+
+    python -m benchmarks.goals NAME
+    python -m benchmarks.side_costs NAME    # for small-model, bystander and third-copy
+
+| Name | Work | Measure | Goal | 0.6.0 | 0.7.0 |
+|---|---|---|---|---|---|
+| `national --late-uploads` | Two national layers on 3 nodes of 4 cores. Not in turns | Ready p99 | 161 s | 397 s | **193 to 223 s** |
+| `wide` | 2,000 sites, 4 matrices of 10752 x 10752, 3 nodes | Turnaround p99 | 20 s | 97 to 109 s | **26 to 30 s** |
+| `70b --rounds 1` | One layer of a 70B model, one node of 6 cores | Close to publish | 8 s | 174 to 185 s | **5.2 to 8.9 s** |
+| `70b-on-three` | The same on three nodes | Close to publish | | 65 s | **3.5 to 8.1 s** |
+| `70b-loss` | And one is killed just after the close | Close to publish | 8 s more | 116 s | **4.9 to 9.7 s** |
+| `head` | 128256 x 4096 on three nodes of 8 GiB | Close to publish | It merges | Refused | **3.4 to 3.6 s** |
+| `learner --node-cores 3` | Two national layers, at a site of 8 cores that holds them in arrays | Ready after the last byte | 3 s | 3.4 s | **0.4 s** in all three |
+| `small-model` | 100 sites with tiny matrices, on a node that also merges an 8B layer | The slowest of 20 closes | 1 s | 25 to 37 s | **0.24 to 0.28 s** |
+
+These goals are missed:
+
+- **The national slice** is bound by its products. With AVX2 they need about 70 s of a node's four cores, and the largest uploads come last. AVX-512 VNNI halves that time.
+  The synthetic sites also fell behind.
+- **`wide`** spends 15 to 16 s on its uploads, which the synthetic sites code on the nodes' own cores, and 7 to 9 s on the merge.
+- **`70b`** missed once, when its node used 44 CPU s instead of 24. We do not know why.
+
+## 0.7.0's crowds on one machine
+
+The matrices are tiny, so these show what each site costs. The method is as above.
+
+| Name | Work | Measure | Goal | 0.6.0 | 0.7.0 |
+|---|---|---|---|---|---|
+| `sites-2000` | One node | Turnaround p99 | | 21 to 25 s | **8.5 to 9.9 s** |
+| `sites-20000` | One node | Turnaround p99 | 11 times that | Cut off | **145 to 169 s**, or 16 to 17 times |
+| `sites-50000` | Four nodes | Turnaround p99 | 100 s | Cut off | **104 s, 117 s and a failed run** |
+| `nodes-4` | 10,000 sites | The nodes' CPU for an upload | 5 ms | 24 to 26 ms | **5.5 to 6.2 ms** |
+| `nodes-24` | 2,000 sites | The same | 15 ms | 37 to 43 ms | **20 to 22 ms** |
+| `bystander` | A node that has no part in an upload | Its CPU for one | 0.15 ms | 0.93 to 1.15 ms | **0.20 to 0.23 ms** |
+| `third-copy --sites 1000` | Keeping an upload, less deleting it | The nodes' CPU | 14 ms | 13 to 14 ms | **0.8 to 2.7 ms** |
+| `third-copy --sites 10000` | The same | The same | 14 ms | Cut off | **0.4 to 1.0 ms** |
+
+We cut 0.6.0 off after about three minutes, set-up included. In the failed run, three of the 50,000 uploads were not accepted, and the version was published without them. The benchmark's own `max_update` was too low for so many sites, which gives just that with some seeds.
+
+Only the third copy meets its goal. The others are [missed](upload-line.md#where-it-stands) because a node is bound by Python's interpreter lock, and every node applies every event of the ledger.
+With TLS, one node needed 185 s to accept 20,000 uploads, since they exceed its connections.
+
+With 1,500 lossless uploads of 0.3 MB, an upload now costs 3 nodes 16 to 17 ms of CPU, and 24 nodes 28 to 30 ms. On `54fc1d94` those were 24 to 29 and 39 to 50 ms. The goals are missed: half of that on 24 nodes, and 1.25 times the cost on 3.
+These are three runs each, in turns on an AMD EPYC of 32 cores, of `python -m benchmarks.goals nodes-24 --sites 1500 --upload-tolerance 0 --seed 1 --rounds 1`, with `--nodes 3` for the first. [The journal](cheap-uploads.md) has what remains.

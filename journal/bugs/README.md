@@ -970,6 +970,7 @@ A note is marked as superseded if a later design has replaced its fix or mended 
 
 - [A crowded node cut off a slow scrape of its metrics](crowded-node-cuts-a-scrape.md)
 - [Sums that were called off stayed in memory](abandoned-sums-stay-in-memory.md)
+- [Abandoned tries stayed in the line of checks](abandoned-tries-stay-in-line.md)
 - [Each cut download stayed in a node's memory](cut-pull-leaks-memory.md)
 - [An extra among thin adapters overruns a node's memory](extra-overruns-memory.md)
 - [A merger read far ahead where sites trained few matrices](few-matrices-overrun-memory.md)
