@@ -28,12 +28,15 @@ LISTED = {"revoked", "moved-revoked"} | {name for name, home in HOMES.items() if
 
 
 class Upgraded:
-    def __init__(self, cluster, folder, workspaces):
+    def __init__(self, cluster, folder, workspaces, state):
+        self.state = state  # Its sites' own, since one cluster does not heed the other's renewals.
         self.url, self.admin = cluster.url, Admin(cluster.url, cluster.admin_token)
         self.tokens, self.workspaces = json.loads((folder / "tokens.json").read_text()), workspaces
 
     def site(self, name):
-        (site := Site(self.url, self.tokens[name], self.workspaces / name)).follow()
+        with pytest.MonkeyPatch.context() as patches:
+            patches.setenv("XDG_STATE_HOME", str(self.state))
+            (site := Site(self.url, self.tokens[name], self.workspaces / name)).follow()
         return site
 
     def home(self, name):
@@ -102,17 +105,17 @@ def check_merge(upgraded, folder):
 
 @pytest.mark.parametrize("ledger", ["sqlite", "etcd"])
 def test_ended_tokens_stay_ended_and_other_sites_go_on(start_cluster, tmp_path, monkeypatch, ledger):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("XDG_STATE_HOME", str(state := tmp_path / "state"))
     script = [sys.executable, "-m", "tests.upgrade.eventful", tmp_path, ledger]
     subprocess.run(script, env=built(LAST), cwd=ROOT, check=True, timeout=300)
 
     copy = shutil.copytree(tmp_path / "sites", tmp_path / "copy", symlinks=True)
-    restored = Upgraded(start_cluster(nodes=1), tmp_path, copy)
+    restored = Upgraded(start_cluster(nodes=1), tmp_path, copy, shutil.copytree(state, tmp_path / "copied-state"))
     restored.restore(tmp_path / "last")
     restored.check_whole()
     restored.fill_round()
 
-    upgraded = Upgraded(start_cluster(dir=tmp_path / "cluster"), tmp_path, tmp_path / "sites")
+    upgraded = Upgraded(start_cluster(dir=tmp_path / "cluster"), tmp_path, tmp_path / "sites", state)
     upgraded.check_whole()
     upgraded.fill_round()
     check_merge(upgraded, tmp_path)
