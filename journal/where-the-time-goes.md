@@ -331,3 +331,7 @@ The second column ran on the long rounds' slice. In it and the last, three quart
 One more question was whether the sums end closer together if a node also sends uploads on by its whole backlog. The next cluster could not answer it, but it explained the 632 CPU s.
 Its servers had the same name and AVX-512 VNNI too, and were of the Zen 4 family, whose vector units are half as wide. Their sums took 240 to 260 CPU s, and all the rest about half as long again as before.
 Two short rounds took **202 and 219 s**, with 491 and 530 CPU s on the clock and merges of 71 and 77 s. The slow long round above looked just like that, though we did not note its processors' family.
+
+## With the last uploads mended
+
+What do short rounds, a lost node and a long round take now, with real sites and beside 54fc1d94 on the same machines? Again one slice runs the short rounds and another the long one.
