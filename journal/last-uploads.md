@@ -77,5 +77,6 @@ A head can still be alone if it does not fit in memory with a tile, which only c
 
 - **An idle node should repeat any shard that nobody else repeats.** It takes only its wards at once, and another shard after 6 s and twice the cost of a repeat. On slow servers four nodes stood idle for 17 to 33 s while others were 40 s behind.
   The nodes already say what they are summing, so it could ask.
+- **A node that steps aside should keep its sums.** One did so after the close with most of them made, and the round then waited 50 s for an heir to make them from the start.
 - **Heirs should be chosen by how far they have got.** After a loss, most heirs ended by 118 s. The round waited until 128 s for one that was still making its own sums.
 - **Sites open about eight connections each in a round,** by one server's count. At 5 ms each, their handshakes take 13 of its CPU seconds.

@@ -302,7 +302,7 @@ Two questions need 16 servers again, since only many nodes on separate hosts rep
 
 Each has a slice of its own, on which 0.9.0 and 0.10.0 take turns. Every node logs its threads' CPU and its jobs' progress every two seconds.
 
-The servers were AMD EPYC of the Zen 5 family, and their hosts took 8 to 11% of the cores. There were no real sites, so the figure is turnaround. Each column is one round, and every matrix was within 8e-8 by the probes.
+The servers were AMD EPYC of the Zen 5 family, to judge by their having both kinds of VNNI, and their hosts took 8 to 11% of the cores. There were no real sites, so the figure is turnaround. Each column is one round, and every matrix was within 8e-8 by the probes.
 
 | | 0.9.0, long | 0.10.0, long | 0.9.0, short | 0.10.0, short |
 |---|---|---|---|---|
@@ -335,3 +335,50 @@ Two short rounds took **202 and 219 s**, with 491 and 530 CPU s on the clock and
 ## With the last uploads mended
 
 What do short rounds, a lost node and a long round take now, with real sites and beside 54fc1d94 on the same machines? Again one slice runs the short rounds and another the long one.
+
+This is ea2f3d22. The servers were Zen 4 again, and their hosts took 9 to 10% of the cores. Each column is one round, and every matrix was within 8e-8 by the probes. Today's code ran first on each slice.
+The long rounds had no real sites, so they end when the sites hold the bytes.
+
+| | 54fc1d94, short | Short | The next, with a node lost at the close | 0.10.0, long | Long |
+|---|---|---|---|---|---|
+| **Ready p99** | **410** | **228** | **235** | **271** | **302** |
+| The goal | | 125 | 140 | | 160 |
+| **The limit** | **144** | **97** | **97** | **113** | **113** |
+| Uploads, merge, downloads, decoding | 250, 31, 128, 1 | 115, 85, 24, 4 | 155, 52, 28, 0 | 138, 85, 49 | 121, 118, 63 |
+| Sites have their receipts: half, 90%, the last | 90, ?, 250 | 79, 99, 116 | 61, 95, 155 | 59, 98, 149 | 84, 104, 121 |
+| Nodes have their sums, with repeats | 251, ?, 269 | 174, 196, 199 | 181, 195, 205 | 190, 218, 221 | 202, 233, 237 |
+| Sites are ready: half, 90% | 378, ? | 221, 225 | 225, 229 | 259, 265 | 275, 283 |
+| The fold has ended | | 262 | 255 | 297 | 319 |
+| **Sites, until 90% are ready** | | | | | |
+| Computing, sending and receiving | | 15% | 12% | 14% | 14% |
+| Waiting for nodes to take or give bytes | | 26% | 23% | 22% | 26% |
+| Waiting for other sites' uploads | | 21% | **42%** | 30% | 18% |
+| Waiting for the merge | | **38%** | 23% | **33%** | **43%** |
+| **The nodes' cores, until then** | | | | | |
+| Computing; in the kernel | | 50%; 21% | 49%; 19% | 50%; 22% | 49%; 22% |
+| Idle | | 18% | 22% | 18% | 18% |
+| A node's CPU s on the clock | 748 | 527 | 531 | 631 | 678 |
+| Until the publish, for which the goal is 240; of those, sums | | 485; 265 | 478; 265 | 550; 289 | 577; 308 |
+| GB between zones: on the clock, in all | | 97, 157 | 92, 121 | 106, 176 | 116, 154 |
+| Pushes that gave up and were repeated | 197 | 2 | 6 | 48 | 5 |
+
+The load's processes were a limit for 54fc1d94, and two of its servers lost about half of their cores. On quicker machines it took 230 s.
+
+**0.10.0's long round took 271 s and 631 CPU s here, and 170 s and 344 on Zen 5.** So the earlier 269 s and 632 were the processor's.
+
+**Today's long round was 31 s slower than 0.10.0's on the same machines.** It closed 17 s sooner, and was published 16 s later. Its last 50 s went into the sums of a node that had stepped aside at 188 s; in the other round one did so too.
+The other 15 s were in the downloads, where 119 of the last 150 sites were on one machine of the load. But a node also used 5% more CPU, and nodes now give up their early repeats, which may leave a slow one with more.
+We had no time for a second pair, so **a regression on slow servers is not ruled out.** That rule is the first thing to take out.
+
+The round with a lost node closed 49 s late, for one upload. Its link needs 84 s, it was cut at 58 s, and it began again from nothing. One disk was full then, and such nodes delete starts, but we have not shown that this was the cause.
+The other nodes caught up meanwhile, so that round does not show what the loss costs. On Zen 5 its merge took 37 to 38 s.
+
+### What stands in the way
+
+- **The nodes' cores.** On Zen 4 a node's 485 CPU s fill its four cores for 121 s, before the tunnel's and the host's share. No order of the work can meet 125 s there, and the target would need Zen 5, AMX or more nodes.
+  On Zen 5 they fill them for 67 s, and the cores are still 15 to 20% idle with work waiting. [Six changes of settings](last-uploads.md#what-gained-nothing) did not use that time.
+- **Late sums.** On Zen 5 the uploads now close at 91 to 97 s, for a floor of 84. The first nodes have their sums within 5 s of that, and the last 20 s later. [Idle nodes help too late](last-uploads.md#what-to-try-next).
+- **A lost node's sums,** which take most heirs 15 to 25 s, and one that is itself behind 35.
+- **The slowest hundredth of the downloads, by 6 to 9 s** in short rounds. Most of those sites are on a few machines of the load, so real sites may not have that tail.
+- **The bytes between zones are not halved.** [Nine tenths are copies](evening-out.md#bytes-between-zones) that must leave their zone.
+- **A few pushes still give up** on slow servers, after about 60 s without progress. We did not trace them.
