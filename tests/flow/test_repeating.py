@@ -60,12 +60,8 @@ def test_a_sum_that_lacks_nothing_does_not_trail_however_long_ago_the_last_uploa
 
 
 def test_a_repeat_is_given_up_once_its_owner_is_level_but_not_after_the_close():
-    assert [pace_of().gives_up(20, summed) for summed in (140, 180)] == [False, True]
-    assert not done_at(21).gives_up(21, 200)
-
-
-def test_a_repeat_is_given_up_once_the_nodes_own_sums_are_behind():
-    assert [pace_of(own_lag).gives_up(20, summed=0) for own_lag in (60, 120)] == [False, True]
+    assert [pace_of().has_caught_up(20, summed) for summed in (140, 180)] == [False, True]
+    assert not done_at(21).has_caught_up(21, 200)
 
 
 def test_looks_grow_rare_in_a_quiet_round_until_something_moves():

@@ -94,13 +94,9 @@ class Pace:
     def done_for_s(self, now: float) -> float:
         return self._own.ago_s(now, self._progress.accepted)
 
-    def gives_up(self, now: float, summed: int) -> bool:
-        """A repeat, if its owner has caught up or this node has fallen behind itself.
-
-        After the close the owner has still to finish, perhaps as slowly.
-        """
-        is_behind = self._round.ago_s(now, self._progress.own) > BEHIND_S
-        return self._progress.is_open and (is_behind or self._own.ago_s(now, summed) <= LEVEL_S)
+    def has_caught_up(self, now: float, summed: int) -> bool:
+        """Of the owner of a shard that this node repeats. After the close it has still to finish, perhaps as slowly."""
+        return self._progress.is_open and self._own.ago_s(now, summed) <= LEVEL_S
 
 
 def most_repeats(own: int, cores: int, is_open: bool) -> int:

@@ -45,8 +45,8 @@ class Lookout:
             self._summed |= await self._store.peers.ask_all("GET", path, dict[int, int], owners)
         if not self._assigned.seats:
             return [], set()
-        given_up = {shard for shard in repeated if self.pace.gives_up(host.now(), self._summed_of(shard))}
-        return [shard for shard in self._behind(model, repeated) if shard in doubtful], given_up
+        caught_up = {shard for shard in repeated if self.pace.has_caught_up(host.now(), self._summed_of(shard))}
+        return [shard for shard in self._behind(model, repeated) if shard in doubtful], caught_up
 
     def _summed_of(self, shard: int) -> int:
         return self._summed.get(self._assigned.owners[shard], {}).get(shard, 0)

@@ -112,9 +112,9 @@ class Scheduler:
             await signals.changed.wait(RESTART_S)
             lookout.excuse_all()
         else:
-            behind, given_up = await lookout.look(model, self._repeated())
+            behind, caught_up = await lookout.look(model, self._repeated())
             if _same_work(lookout.round, self._model.round):
-                self._arrange(behind, given_up)
+                self._arrange(behind, caught_up)
             if rest_s := lookout.pace.rest_s(host.now()):
                 await signals.changed.wait(rest_s)
         await asyncio.sleep(TICK_S if model.round.open else LOOK_S)
@@ -132,7 +132,7 @@ class Scheduler:
         is_done = all(len(job.summed) == accepted and job.lacks_heads() for job in jobs)
         return Progress(accepted, model.round.open, own, repeated, is_done)
 
-    def _arrange(self, behind: Sequence[int] = (), given_up: Collection[int] = ()) -> None:
+    def _arrange(self, behind: Sequence[int] = (), caught_up: Collection[int] = ()) -> None:
         tools, view, model = self._tools, self._mirror.view, self._model
         assigned = self._assigned = NO_SHARDS if tools.store.health.is_degraded() else self._assigner.shards_in(view)
         if not _same_work(self._lookout.round, model.round):
@@ -145,7 +145,7 @@ class Scheduler:
         own = gaps.missing(view, model, assigned.own)
         behind = self._with_first_tiles(behind)
         repeats = [*self._repeated(), *behind] if not model.round.open or (assigned.seats and model.accepted) else []
-        needed = gaps.missing(view, model, set(repeats)).difference(own, given_up)
+        needed = gaps.missing(view, model, set(repeats)).difference(own, caught_up)
         repeats = self._within_bounds([shard for shard in repeats if shard in needed])
         self._keep(own.union(repeats))
         self._begin(own)
