@@ -38,8 +38,9 @@ They now share one task. In the next round with a server as slow, nine tenths of
 Neither was timed by itself.
 
 - **An upload may move once it has waited as long as its link needs.** A slow node had kept one for 30 s while its peers had none, since its mean rate said that the line was short.
-- **A node gives up its repeats when its own sums fall 8 s behind.** At 15 to 25 s few uploads are in, so every node seems idle. One such repeat ran for 80 s beside its node's own sums, which then ended at 115 s.
-  Of nine such repeats in that round, two beat their owner, and the round waited for its other shards all the same. They now end at about 30 s.
+- **A node gave up its repeats when its own sums fell 8 s behind.** At 15 to 25 s few uploads are in, so every node seems idle. One such repeat ran for 80 s beside its node's own sums, which then ended at 115 s.
+  Of nine such repeats in that round, two beat their owner, and the round waited for its other shards all the same. With the rule they ended at about 30 s.
+  It was [taken out again](code/give_up_repeats.patch), since it had shown no gain and was the first suspect for [a slower long round](where-the-time-goes.md#with-the-last-uploads-mended).
 
 ## Weights
 

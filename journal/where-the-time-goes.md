@@ -368,7 +368,7 @@ The load's processes were a limit for 54fc1d94, and two of its servers lost abou
 
 **Today's long round was 31 s slower than 0.10.0's on the same machines.** It closed 17 s sooner, and was published 16 s later. Its last 50 s went into the sums of a node that had stepped aside at 188 s; in the other round one did so too.
 The other 15 s were in the downloads, where 119 of the last 150 sites were on one machine of the load. But a node also used 5% more CPU, and nodes now give up their early repeats, which may leave a slow one with more.
-We had no time for a second pair, so **a regression on slow servers is not ruled out.** That rule is the first thing to take out.
+We had no time for a second pair, so **a regression on slow servers is not ruled out.** That rule has since been taken out, and no national round has run without it.
 
 The round with a lost node closed 49 s late, for one upload. Its link needs 84 s, it was cut at 58 s, and it began again from nothing. One disk was full then, and such nodes delete starts, but we have not shown that this was the cause.
 The other nodes caught up meanwhile, so that round does not show what the loss costs. On Zen 5 its merge took 37 to 38 s.
