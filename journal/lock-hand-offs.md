@@ -1,6 +1,6 @@
 # What a large node's loop waits for
 
-**In a rush, the loop runs for 28% of the time and waits for the interpreter's lock for 66%. It is never idle.** Two trips to threads are gone, for a gain that is within the noise.
+**In a rush, the loop runs for 28% of the time and waits for the interpreter's lock for 66%. It is never idle.** One trip to a thread is gone, for a gain that is within the noise.
 Giving the intake cores of its own gained nothing. All four goals for uploads are still missed.
 
 ## The problem
@@ -35,9 +35,11 @@ The same load, one run for each figure. Each table is one VM, on which the varia
 | Change | Records a second | The same, while the host withheld cores | Verdict |
 |---|---|---|---|
 | None | 1,591 | 1,009 | |
-| **The header is written with the first run, and long slices of the own disk take one trip and no join** | 1,726 | 1,085 | Kept. It saves two trips and a copy. We did not time the two apart |
+| The header is written with the first run, and **long slices of the own disk take one trip and no join** | 1,726 | 1,085 | Only the second is kept. Each saves a trip, and we did not time them apart |
 | And steps of 4 MiB in place of 2 | 1,895 | 1,361 | Not kept. It doubles each large upload's buffer, and what a slow site sends again when its node dies |
 | Or batches of uploads up to 4 MiB in place of 1 | 2,041 | 814 | Not kept. Such an upload could no longer resume at another node, and national uploads are too large to gain |
+
+We took the header's change back in `d674c9ce`. A running upload showed no offset until its first run had come, and a test of deletion that waits for one failed. **Every figure of the new code in this note includes that change.**
 
 The last two rows change only `STEP_BYTES` and `SMALL_UPLOAD_BYTES`. They suggest that a trip costs more than its bytes, so a step that grows for quick senders alone is the thing to try next. It needs a place in the memory plan.
 
@@ -84,6 +86,7 @@ The VM waited 103 CPU s for its host in the release's second turn, and at most 7
 - 24 nodes cost 0.76 of what they did, and 1.7 to 1.9 times what 3 do. The benchmark called its load a limit in every run of those and of `stand-in`.
 - `sites-2000` is quicker than on `54fc1d94`, and slower than the 8.5 to 9.9 s of 0.7.0. That release had 12 cores and the VM to itself, and its sites named no training. We did not run it again.
 - `sites-50000` did not run on that VM, for lack of time. At the 4.4 to 6.4 ms that an upload costs one node, and 2 ms for a download, four nodes would need 80 to 100 s.
+  A try on four cores of a machine whose load was 260 to 470 gave no figure. Its starved nodes all lost their leases at about 29,000 uploads, and we stopped it.
 
 ## What stands in the way
 
