@@ -58,3 +58,20 @@ In the first two runs the machine's host was short of cores. In the slowest, the
 
 That rest had a cause, which a run on a much busier machine showed as a gap of 16 s between receipts. After 30 s all the remaining connections timed out together, and each lingered to protect an answer that it had never been given.
 They are now ended at once. For 12,000 of them that takes 1.7 CPU s in place of 5.1. The table is from before this change. On the busy machine, the flooded round then took 45 s in place of 82, with no gap of 2 s. One without a flood had taken 42 s there.
+
+## Again in 0.10.1
+
+The same rounds ran in turns at `dfba56af`, while other work overloaded the machine's 32 cores. The load average is that at each run's end. Every round that ended was exact.
+
+| In the order of the runs | Load average | Published, s | Longest gap between receipts, s |
+|---|---|---|---|
+| Flood | 132 | 45.9 | 2.5 |
+| None | 99 | 38.9 | Under 2 |
+| Flood | 285 | 87.0 | 3.1 |
+| None | 244 | 111.1 | 5.7 |
+| Flood | 195 | 175.5 | 11.9 |
+| None | 255 | 73.4 | 3.0 |
+| Flood | About 350 | Not within the benchmark's 240 s, when it had 1,756 uploads of 2,000 | Not recorded |
+
+The goal of at most 5 s added is missed in these runs: the quietest pair differs by 7 s. But the load moved the healthy rounds by far more than that, so they cannot say what the flood itself costs.
+No round that ended had the old stop of over half a minute. The comparison needs a machine of its own again.

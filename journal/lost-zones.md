@@ -25,3 +25,14 @@ A copy that is late gets one more stand-in every 10 s, and these copies had been
 All 2,028 blobs had three copies 129 s after the loss. The zone then returned, with one of its two disks empty, and 18 s later each blob had just one copy in each zone.
 
 The blobs were of 0.16 MB. Large ones add the time to copy a third of all that is stored, so the ten minutes that we aimed for hold only while that takes under eight.
+
+## Again in 0.10.1
+
+The same scene ran twice at `dfba56af`, while other work kept the machine's 32 cores busy. Both merges were exact, and no gap between receipts reached 2 s. A healthy round was published after 38.9 s at a load average of 99.
+
+| Load average | Published, s | Three copies of all 2,028 blobs, s after the loss | One copy in each zone, s after the return with one empty disk |
+|---|---|---|---|
+| 137, falling to 88 | 53.7 | 126 | 15 |
+| 94, falling to 78 | 41.9 | 129 | 25 |
+
+The goal of three copies within ten minutes, with no operator, is met.

@@ -66,3 +66,24 @@ Without that, and on a quieter machine, the chosen read took 6.0 to 7.4 s.
 The steps add up to about 18 s, so the goal of 10 s is still missed. We did not time a whole start again.
 The profile of `View.of` is flat: 22% is the loop and the table of raw facts, 19% the checksums and 20% the models' own tables. Tuning might save a quarter.
 gRPC would need a compiled dependency or an HTTP/2 client of our own, on the path by which a node judges its ledger, and would still leave 14 s. So the conclusion above stands.
+
+## Whole runs in 0.10.1
+
+Three nodes and three members ran at `dfba56af`, while other work overloaded the machine's 32 cores. 50 models had 500,000 sites, all enrolled through the API, which made 1,000,781 keys.
+Only 100 sites ever uploaded, so the mix of keys differs from that above. An admin kept enrolling sites, with gaps of up to 1.9 s when nothing failed.
+Each turn restarted the three members one by one, and then killed and started a node. A round before the first turn and after each start that ended was checked against a float64 sum, with errors of at most 5.3e-8.
+
+| Turn | Load average | The longest that a node was not ready, for each member, s | The longest gap between writes, s | The node's start |
+|---|---|---|---|---|
+| 1 | 250 to 310 | 0.3, 0.4, 0.7 | 1.8 | 68.5 s, with 17.2 CPU s of its own |
+| 2 | 200 to 320 | 2.9, 0.3, 0.3 | 4.8 | 69.4 s, with 14.2 CPU s |
+| 3 | 190 to 400 | 0.1, 0.1, 3.3 | 6.6 | Not ready after ten minutes, when we stopped it |
+
+- **Under 1 s for a member's restart** is met in seven restarts of nine, and missed in two. No node read the whole ledger again.
+- **No lasting memory** is met. Across a restart a node grew by at most 8 MiB of about 1,820.
+- **A start in 10 s** is missed. The node's own CPU time alone is over that.
+
+The start that did not end shows a weak spot, which is not mended and has no test. `EtcdLedger.snapshot` drops all that it has read when one call leaves its member, or when compaction passes its revision.
+In the first eight minutes the node began again 25 times: 24 because a member was slow or was left, and once for compaction. The other two nodes lost their member again and again meanwhile, and the admin's calls stalled.
+After ten minutes a second node fell back to a whole read, which failed in the same way, so the cluster had no storage quorum. That lasted until we stopped it, a minute after killing the first node, with the load down to 160.
+We could not tell how much of that the repeated reads caused, and how much the machine's load. A read that keeps its pages and goes on at the same member might outlast a stall, but not a compaction.
