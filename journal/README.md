@@ -310,6 +310,7 @@ When you add a note, list it here or in the index of bugs. A test checks that.
 - [Fault runs](fault-runs.md)
 - [Faults in folds](faults-in-folds.md)
 - [Fault runs of 0.10.0](fault-runs-0.10.md)
+- [Fault runs of 0.10.1](fault-runs-0.10.1.md)
 - [One failed node and one lost zone, on nine machines](faults-on-nine-machines.md)
 - [A delay between zones](delay-between-zones.md)
 - [A simulator for the real code](simulator.md)

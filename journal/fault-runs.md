@@ -135,3 +135,5 @@ The ledger's figure leaves out the last 200 rows each of the log and of who coun
 metrics, whose means add about 100 bytes a round.
 
 ![Error, memory, disk and ledger size over 500 rounds](promises.png)
+
+At `b457fce` the long run's memory, disk and ledger grew by 2% to 6% from its second quarter to its last.
