@@ -83,7 +83,7 @@ Each turn restarted the three members one by one, and then killed and started a 
 - **No lasting memory** is met. Across a restart a node grew by at most 8 MiB of about 1,820.
 - **A start in 10 s** is missed. The node's own CPU time alone is over that.
 
-The start that did not end shows a weak spot, which is not mended and has no test. `EtcdLedger.snapshot` drops all that it has read when one call leaves its member, or when compaction passes its revision.
+The start that did not end shows a weak spot, which is not mended. A test in `tests/ledger/test_leaving.py` is expected to fail for it. `EtcdLedger.snapshot` drops all that it has read when one call leaves its member, or when compaction passes its revision.
 In the first eight minutes the node began again 25 times: 24 because a member was slow or was left, and once for compaction. The other two nodes lost their member again and again meanwhile, and the admin's calls stalled.
 After ten minutes a second node fell back to a whole read, which failed in the same way, so the cluster had no storage quorum. That lasted until we stopped it, a minute after killing the first node, with the load down to 160.
 We could not tell how much of that the repeated reads caused, and how much the machine's load. A read that keeps its pages and goes on at the same member might outlast a stall, but not a compaction.

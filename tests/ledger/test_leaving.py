@@ -22,6 +22,7 @@ class Member:
 
     def __init__(self):
         self.writes, self.asked = "work", asyncio.Queue()
+        self.pages = []  # the answers to its next reads
         self.compacted, self.messages = 0, []  # The second is what a watch is sent, as lists of revisions.
         app = web.Application()
         app.router.add_post("/v3/{path:.*}", self._answer)
@@ -30,6 +31,8 @@ class Member:
     async def _answer(self, request):
         path = request.match_info["path"]
         self.asked.put_nowait(path)
+        if path == "kv/range" and self.pages:
+            return self.pages.pop(0)
         if path == "watch":
             await (stream := web.StreamResponse()).prepare(request)
             for revisions in self.messages:
@@ -94,6 +97,15 @@ async def test_a_watch_is_on_the_member_that_gave_its_snapshot(scene):
     with suppress(asyncio.CancelledError):
         await watching
     assert [task.result() for task in done] == [first]
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a read drops its pages once one call leaves its member")
+async def test_a_long_read_outlasts_one_page_that_its_member_is_too_busy_for(scene):
+    ledger, first, _ = scene
+    page = {"header": {"revision": 7, "raft_term": 1}, "kvs": [{"key": b"/exactmerge/z"}], "more": True}
+    busy = web.json_response({"message": "etcdserver: too many requests"}, status=429)
+    first.pages = [web.json_response(body=encode(page)), busy]
+    assert [entry.key for entry in (await ledger.snapshot()).entries] == ["z"]
 
 
 @pytest.mark.parametrize("messages", [[[20]], [[8, 9, 10]], [[8], [9], [20]]])
