@@ -362,3 +362,57 @@ With TLS, one node needed 185 s to accept 20,000 uploads, since they exceed its 
 
 With 1,500 lossless uploads of 0.3 MB, an upload now costs 3 nodes 16 to 17 ms of CPU, and 24 nodes 28 to 30 ms. On `54fc1d94` those were 24 to 29 and 39 to 50 ms. The goals are missed: half of that on 24 nodes, and 1.25 times the cost on 3.
 These are three runs each, in turns on an AMD EPYC of 32 cores, of `python -m benchmarks.goals nodes-24 --sites 1500 --upload-tolerance 0 --seed 1 --rounds 1`, with `--nodes 3` for the first. [The journal](cheap-uploads.md) has what remains.
+
+## The pilot and a site, as 0.10.0's manual gave them
+
+### A pilot on one machine
+
+Eight real sites train 56 matrices of 4096 x 4096, and one node has six cores. These are three turns on a VM of 32 cores, each read in its third round. The second rounds took 3.7 to 4.3 s, and `no-pause` was last run on 0.9.0.
+
+| `python -m benchmarks.goals` | Measure | Goal | `54fc1d94` | Today |
+|---|---|---|---|---|
+| `pilot --rounds 3` | Ready p99 | 3 s | 14.6 to 18.8 s | **2.6 to 3.5 s** |
+| `no-pause` | From one round to the next | 1.15 times as long | 16.6 to 19.6 s | **16.5 to 17.5 s** |
+
+The whole 8B model ran on such a VM with sites on links of 100/20 Mbit/s, and a node of 8 cores whose folder was in memory. The sites were synthetic, and each was charged the decoding of a real one.
+Each figure is a single round. [The journal](whole-pilot.md#with-cut-matrices-in-workers) has the command, and shows where the time goes.
+
+| Round | Ready p99, `54fc1d94` | Today | Floor | Goal | The fold has ended |
+|---|---|---|---|---|---|
+| 8 sites, short | 167 s | **67.2 s** | 57 s | 70 s | 146 s |
+| 8 sites, long | Not run | **85.8 s** | 67 s | 85 s | 235 s |
+| 24 sites, short | Not run | **80.2 s** | 58 s | 70 s | 171 s |
+
+The last two miss their goals. Their merges take 14 and 19 s, of which the node's cores are idle for a quarter to a third.
+
+### Beside NVFlare
+
+Eight real sites of rank 16 trained 28 matrices of 4096 x 4096, with the move of a short round, on loopback. The server and the sites shared six cores of an AMD EPYC, and the systems took turns.
+Each row is three rounds. NVFlare 2.9.0 ran its stock FedAvg, which averages the factors, keeps no base weights and syncs no upload. Neither system used TLS.
+
+    taskset -c 0-5 python -m benchmarks.goals pilot-shared --matrices 28 --rounds 4 --keep-versions 2
+    python benchmarks/nvflare_round.py --help
+
+| System | Until all can train again | The server's CPU until then | A site downloads until then | Error against the exact mean |
+|---|---|---|---|---|
+| NVFlare as it comes | 3.5 to 4.0 s | 2.3 to 2.7 s | 14.8 MB | 22% |
+| NVFlare, polling every 0.1 s | 2.5 s | 3.3 to 3.4 s | 14.8 MB | 22% |
+| exactmerge | **1.8 to 2.3 s** | 5 s | 3.0 MB | 7e-8 |
+
+The goal of half of NVFlare's time is narrowly missed. exactmerge also has more to do while the sites train. Its fold ends at 8 s, and the fetch ahead at 11 s. In all, its server takes 26 to 29 CPU s and a site downloads 9 to 15 MB.
+
+### A site's operations
+
+These are single runs on 8 cores of a busy Xeon, of which the site got under half. [The journal](site-by-tiles.md#figures) has more.
+
+    python journal/code/site_operations.py 70b
+
+| Seconds | One 70B layer, 0.6.0 | 0.7.0 | SmolLM2-135M, 0.6.0 | 0.7.0 |
+|---|---|---|---|---|
+| The first `pull` | 13.3 | 5.9 | 3.5 | 2.1 |
+| The next `pull` | 7.9 | 3.1 | 3.5 | 4.4 |
+| `export` | 34.1 | 7.2 | 4.5 | 3.8 |
+| `export --lora 64` | 59.1 | 11.3 | 18.9 | 5.2 |
+
+`pull` writes and syncs every trained matrix, which is 137 GB for a 70B model, so its disk sets the pace. A `Learner` writes little, but reads 3 bytes a weight from its workspace for each version.
+`python -m benchmarks.pull --model 27b --layers 4 --mbit 100` times both on your machine, and `python -m benchmarks.operations` times an admin's operations.

@@ -152,3 +152,43 @@ These are of the same commit and VM. One of three runs of `benchmarks.goals pilo
 | A site's MB on the clock; in all | 49.7; the same | 5.9; 28.0 |
 
 One run of three meets the goal of 3 s. The merge is 8 to 10 CPU s on six cores, so it can only gain from less work.
+
+## With the records in workers
+
+[A worker now gets the records](cut-matrices-in-workers.md#a-worker-gets-the-records). The runs with 8 sites are of `02fb3ab1`, and that with 24 of `7e08dcb0`, each on its own VM of the same kind. They include other changes to intake.
+**Each column is a single round 2,** by [code/whole_pilot.py](code/whole_pilot.py) under [the trace](code/merge_trace/sitecustomize.py).
+
+| | Short | Long | Short, 24 sites |
+|---|---|---|---|
+| **Ready p99** | **64.1** | **78.8** | **72.8** |
+| Before | 67.2 | 85.8 | 80.2 |
+| The goal | 70, met | 85, met | 70, missed |
+| The limit | 56.9 | 66.6 | 57.5 |
+| Phases: uploads, merge, downloads, decoding | 55.1, 5.0, 3.2, 0.8 | 55.1, 9.3, 13.0, 1.5 | 57.3, 11.5, 3.2, 0.9 |
+| The workers' CPU s in the merge | 28.4 | 59.7 | 67.6 |
+| **The merge's roofline:** those on eight cores | 3.6 | 7.5 | 8.5 |
+| The node's cores in the merge: computing, in the kernel, idle | 77%, 6%, 17% | 85%, 5%, 10% | 79%, 7%, 14% |
+| The fold has ended; sites have fetched ahead | 139; 149 | 171; 250 | 176; 186 |
+| The node's CPU s on the clock; in all | 51; 444 | 139; 676 | 124; 718 |
+| A site downloads, in MB: the same | 34; 123 | 150; 923 | 33; 124 |
+| The real site's CPU s: the same | 5.4; 21 | 72; 176 | 6.1; 22 |
+| Peak memory of the node; of the site's pull, in GB | 22.4; 29.5 | 22.3; 29.4 | 24.7; 29.4 |
+| Largest error, by probes of every matrix | 6.9e-8 | 5.3e-8 | 8.8e-8 |
+
+A run with 24 sites before the jobs kept their first reservation took 82.0 s, with a merge of 18.6 s. Its host took 9% of the cores, so it does not show what either step gains alone.
+
+### What stands in the way now
+
+- **The workers idle for the merge's first second,** while all 43 jobs read and hash their last uploads at once. After that, seven or eight are busy but for one dip with 24 sites. Reading the jobs in turn might save 0.6 to 1.5 s, and was not tried.
+- **24 sites would miss by a little even with no idle core,** since the other phases take 61.4 s and the workers 8.5, beside the node's own work. Gram matrices are a third of the arithmetic, and no other part is over a tenth.
+  The node idles for 93% of the uploads, so the way to the goal is to work on uploads that are not yet accepted. That helps only sites that end together, and we did not build it.
+- **The real site still keeps 14 GB of prepared changes** after the first round's spill. With 32 GiB it would be about 3 s later, as estimated above.
+- **Round 2 of `pilot`** has uploads of 1.1 to 1.4 s in place of 0.5, which we did not trace, and its sites rewrite every weight.
+
+### The sites' three ways
+
+[The manual](../docs/performance.md#a-sites-operations) has the waits of `train`, a `Learner` and a plain `pull`, which all fell by about 40 to 50%.
+With 15 layers of 576 x 1536, where nothing is deferred, both releases took 2.6 to 5.2 s on a busy machine, and neither was ahead.
+
+A `pull` that shares its cores and disk with the node is slower than the release's while the fold runs: 9.0 and 4.4 s against 5.1 and 2.8, in one run. With free cores, one 8B layer took 1.3 to 1.8 s against 1.4 to 1.6, with the same CPU time.
+There, a `push` that came during the fold took 1.7 s in place of 0.9. We did not trace that, or time a plain `pull` on a slow link.
