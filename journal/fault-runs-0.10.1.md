@@ -29,9 +29,10 @@ So all that was not synced is lost, which each run first proves on a file. The k
 
 | Run | Commit | Versions | Acknowledged uploads | Worst merge error (limit 1e-6) |
 |---|---|---|---|---|
+| `plain` and `governed` on five hosts, seed 5601 | `229d0a81` | 79 | 813 | 5.8e-8 |
 | 24 simulated seeds with folds, from 56000 | `229d0a81` | 159 | 380 | |
 | `walk`, `plain`, `governed` and `etcd-moving`, seed 5301 | `65a8059b` | 133 | 1,316 | 5.7e-8 |
-| `folds.sh 5201`, the 10 of its 16 runs that had time to end | `65a8059b` | 365 | 1,852 | 5.8e-8 |
+| `folds.sh 5201`, the 15 of its 16 runs that had time to end | `65a8059b` | 541 | 2,664 | 5.8e-8 |
 | `walk`, `plain`, `governed`, `etcd-moving`, `crowded` and `tiled`, seed 4501 | `ae8b5be0` | 233 | 2,584 | 5.7e-8 |
 | 60 simulated seeds with folds, from 45000 | `ae8b5be0` | 446 | 1,159 | |
 | `folds.sh 4201`, 15 of its 16 runs | `03e50701` | 582 | 2,745 | 5.8e-8 |
@@ -58,13 +59,13 @@ Of the other 392, on `47894899`, 369 were right as they stood, 21 in a copy, and
 | It asks for a feature that is not built, and gets a clear refusal | `rows_of_new_tokens` | None, and it fails |
 | Its wrong start is taken on trust, as [the promises say](../docs/promises.md#what-sites-say-and-do) | `only_first_shard_loaded` | None. It fails on `54fc1d94` too, and the verifier's tests have its case. |
 
-The later passes used those copies, and were not whole. On `ae8b5be0`, 185 of 186 were right, and the other was that 503. On `65a8059b` 31 of 34 were right, and on `50ba33d2` 242 of 242 more.
+The later passes used those copies, and were not whole. On `ae8b5be0`, 185 of 186 were right, and the other was that 503. On `65a8059b` 31 of 34 were right, and on `50ba33d2` 352 of 354 more, all but `only_first_shard_loaded`, `rows_of_new_tokens`.
 The three on `65a8059b` failed in their set-up at a load of about 300, and gave no verdict: `slow_readers_stop_uploads`, `refuse_outliers_is_quadratic` and `idle_models_with_best_take_the_whole_loop`.
 
 ## Earlier releases, the README and the wheel
 
 Ten releases from `9e8d54a` to `47894899` each stored two rounds of a 1536-wide matrix and half a third, on SQLite and on etcd. `47894899` went on from each, in place and from the backup.
-Old versions kept their weights, a repeated push counted once, and the worst error was about 1e-7. Of the 20 runs, 19 passed, and one met the crash below. On `65a8059b` there was time for 8, of the newest releases, and all passed.
+Old versions kept their weights, a repeated push counted once, and the worst error was about 1e-7. Of the 20 runs, 19 passed, and one met the crash below. On `65a8059b` there was time for 14, of the newest releases, and all passed.
 
 In a fresh clone of `65a8059b`, the README's federation, `train`, `make demo` and `make dist` worked. Its wheel ran the demo, and passed `plain` under faults.
 The README's `simulate` ran to its end only on `03e50701`, in 18 minutes, with the model fetched beforehand. `make check` and `make test` were no part of this check, and the run of 500 rounds was given up at about round 130 for lack of time.
