@@ -77,7 +77,7 @@ A timer and a slow C exit handler gave the same address every time, also on `54f
 
 **Rounds were too slow beside a slow link, and the cause is not known.** That was `crowded` with seed 5601 on `229d0a81`, at a load of 200 to 300. A ledger host's link was cut to 500 kbit/s, and two rounds took just over the 90 s allowed.
 The ledger's leader changed meanwhile. The round before the fault had taken 41 s too, which points to the machine, but other runs needed at most 28 s under that fault. The last round was published with all its 12 sites,
-and its receipts and weights went unread. The run was not repeated.
+and its receipts and weights went unread. The same seed then passed once on the same source, at a load of about 30. That too points to the machine, and does not prove it.
 
 Three runs failed by a fault of the check.
 

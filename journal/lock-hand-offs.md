@@ -88,6 +88,17 @@ The VM waited 103 CPU s for its host in the release's second turn, and at most 7
 - `sites-50000` did not run on that VM, for lack of time. At the 4.4 to 6.4 ms that an upload costs one node, and 2 ms for a download, four nodes would need 80 to 100 s.
   A try on four cores of a machine whose load was 260 to 470 gave no figure. Its starved nodes all lost their leases at about 29,000 uploads, and we stopped it.
 
+## 50,000 sites
+
+`sites-50000 --seed 1 --rounds 1 --full-checks 0` ran in two turns on a quiet VM of 32 AMD EPYC cores. The release had today's load, with training ids. Every error was 4e-8 by the probes.
+
+| | Turnaround p99, s | Uploads, merge, downloads | The nodes' CPU for an upload, ms |
+|---|---|---|---|
+| `54fc1d94` | 177.9 and 166.5 | 145, 4, 29 and 134, 3, 30 | 12.5 and 11.5 |
+| `6a1b691d` | **112.1 and 108.3** | 76, 4, 32 and 75, 3, 31 | 7.1 and 7.0 |
+
+The goal of 60 s is missed. The uploads gained, and the downloads did not. The four nodes used 500 CPU s, which is 1.1 cores each, so each is held to about one core by its interpreter.
+
 ## What stands in the way
 
 Every thread of a node takes turns at one lock, and the loop needs it about 800 times a second. No change that leaves one process behind the port has gained more than a quarter.
