@@ -1,6 +1,9 @@
 """What sites and admins can still run into on a real cluster."""
 
 import shutil
+import sqlite3
+from contextlib import closing
+from pathlib import Path
 
 import psutil
 import pytest
@@ -8,11 +11,13 @@ from safetensors.numpy import load_file, save_file
 
 from exactmerge import ExactMergeError, Refused
 from exactmerge.client.admin.backup import back_up
+from exactmerge.rounds.state import books, receipts
 from tests.client.common.vouched_repeats import unstamp
 from tests.client.federation import WEIGHTS, Federation
 from tests.ops.common.backup_faults import copies
 from tests.ops.common.expiry import Programme
 from tests.ops.common.private_forms import push as push_with_curl
+from tests.ops.tools import until
 
 
 @pytest.fixture
@@ -108,6 +113,10 @@ def test_an_adapter_without_a_stamp_is_refused_though_an_old_version_cannot_be_r
     federation.admin.pin(federation.model, 1)
     unstamp(unsent := federation.train((site := federation.site(folder="new", patience_s=1)).pull(rank=4)))
     site.push(federation.train(site.pull(rank=4)), 1)
+    # Until its receipts are filed, only the version itself can tell whether the adapter has counted.
+    page = (books.Title(federation.model, receipts.BOOK).rows + receipts.key(1, 0)).encode()
+    with closing(sqlite3.connect(Path(federation.cluster.dir, "ledger/ledger.db"), timeout=60)) as ledger:
+        until(lambda: ledger.execute("SELECT 1 FROM entries WHERE key = ?", (page,)).fetchall(), "version 1's receipts")
     for path in copies(federation, "*.1.*") if is_lost else ():
         path.write_bytes(bytes(path.stat().st_size))
     with pytest.raises(Refused):
