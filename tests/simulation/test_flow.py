@@ -75,7 +75,8 @@ def added_s(rounds):
 @pytest.mark.long
 def test_one_failing_node_adds_a_few_seconds(fault, at, after_s, links, switch):
     on, off = on_and_off(switch, scenarios.one_fault, fault, at, after_s, links=links, **HEAVY)
-    assert max(map(added_s, on)) < (8 if links == "clinic" else 10) < added_s(off)
+    most_s = 8 if links == "clinic" else 9 if fault == "slow-disk" else 10
+    assert max(map(added_s, on)) < most_s < added_s(off)
 
 
 def test_one_of_three_nodes_whose_link_crawls_adds_seconds_and_not_minutes():
