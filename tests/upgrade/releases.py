@@ -16,6 +16,7 @@ SHARDED = "e14ea7f"  # 0.7.0, with ledger and backup 6
 LAST = "54fc1d9"  # It calls itself 0.7.0 too, and has ledger and backup 7.
 UNFOLDED = "e7e0089"  # 0.8.0, with ledger and backup 8, and the last without folds
 FOLDED = "6a059f3"  # 0.9.0, with ledger and backup 9, and the last whose every fold renews the grid
+COUNTING = "682e6ff"  # 0.10.1, with ledger and backup 10, and the last that counts withdrawals and gives them no ids
 
 needs_history = pytest.mark.skipif(not (ROOT / ".git").exists(), reason="a source archive lacks the earlier releases")
 

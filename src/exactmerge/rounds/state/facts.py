@@ -33,7 +33,7 @@ def tag(site: str) -> str:
 class Cluster(Document, frozen=True):
     """Its format is that of the whole ledger. A node raises an older one as it starts."""
 
-    NEWEST: ClassVar[int] = 10  # Raise it with each new field: a node rewrites only those that it knows.
+    NEWEST: ClassVar[int] = 11  # Raise it with each new field: a node rewrites only those that it knows.
     id: str
     copies: int  # the fewest that it keeps; with more nodes than that it keeps more, up to COPIES
 
