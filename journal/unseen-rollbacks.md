@@ -1,6 +1,6 @@
 # Rollbacks that can still pass unseen
 
-Each has a test that is expected to fail. In all of them a site is the last witness. It refuses an older version, another version of the same number, and
+In all of them a site is the last witness. It refuses an older version, another version of the same number, and
 [a ledger that it has seen replaced](bugs/site-uploads-to-a-replaced-ledger.md). It sends an upload again if the cluster has forgotten its receipt, and says so if that round is over.
 
 A site's own word stops no node, or any one site could stop the rounds of all. But it [carries a node's signed word](hearing-witnesses.md), and that page has one more case.
@@ -15,15 +15,15 @@ A site that has seen nothing since the growth is the same in both runs too, so n
 
 Take a copy of the running member a, while b is cut off. a and c confirm a write, c dies, a is put back, and b is reached again. a and b are then just as in a run in which c died before the write,
 and there "2 of 3" makes them go on. To ask the nodes first would not end it either, since the only node that knows may be on c's host. It takes a counter that no snapshot holds, such as a hypervisor's.
-A node that saw the write does refuse that ledger.
+A node that saw the write does refuse that ledger, and [a jump of the clock](bugs/member-resumed-from-a-snapshot.md) stops the member if it comes before the quorum does.
 
-## A member's log is put back in place, after a kill
+## A member's log is put back in place, with its times
 
-The note in memory says how far the log went when the supervisor last looked. A log that is put back to just there is what a kill at that moment leaves.
+The note in memory says how far the log went when the supervisor last looked, and [when that was](bugs/log-put-back-past-its-note.md). A log passes if it ends no earlier, and was last changed within 2 s of that look.
+So a file system that is rolled back with its times, under a running machine and to within those 2 s, passes too. So does a log that is put back while its supervisor is frozen, if that supervisor then wakes.
 
 We tried trusting only a note that was written after etcd had stopped. Then every kill counts as a reboot, and
 `test_a_majority_restarts_without_a_member_that_is_gone_for_good` got no write in 60 s: two crashed members of three waited for the third. That breaks a promise in a common case, so we took it back.
-The loss needs a killed supervisor, a file system that is rolled back under a running machine to that very moment, and a silent second holder.
 
 ## A witness of 0.5.0 or earlier
 

@@ -120,6 +120,8 @@ def charter_of(count, moves=(), hosts=0):
 def standing(state, i):
     member = state.members[i]
     own = Standing(SEATS[i], state.charter(member.edition) if member.id else None, state.log(i), member.vouched)
+    if not member.id:  # The operator's word is true. Before it is given, the member is as good as silent.
+        return replace(own, confirmed=frozenset(SEATS[j] for j in state.seats))
     if state.shutdown and (pledge := dict(state.shutdown.pledges).get(i)):
         return replace(own, pledge=pledge.shown(PLEDGED, member.vouched))
     if state.shutdown and state.shutdown[:2] == (i, member[:3]):
@@ -198,12 +200,11 @@ def rebooted(state, i):
 def is_within_the_promise(state):
     """At most a minority of the seats have a failed disk, and likewise of the seats that there were before each move.
 
-    There a disk counts only while it knows nothing of that move, and an empty one only if two seats have moved since.
+    There a disk counts only while it knows nothing of that move, and an empty one does not count.
     """
     for edition, seats in enumerate([range(state.count), *(move.seats for move in state.moves)]):
-        gone = set(seats) - set(state.seats)
         failed = [i for i in seats if state.members[i].forgot and state.members[i].edition <= edition]
-        if sum(bool(state.members[i].id) or gone != {i} for i in failed) > state.count // 2:
+        if sum(bool(state.members[i].id) or edition == len(state.moves) for i in failed) > state.count // 2:
             return False
     return True
 

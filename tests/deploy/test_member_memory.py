@@ -1,6 +1,8 @@
 """The evidence that a member's disk was not rolled back."""
 
+import json
 import shutil
+import time
 
 import pytest
 
@@ -47,6 +49,27 @@ def test_a_log_that_has_only_grown_is_vouched_for_until_the_machine_restarts(con
 def test_a_log_that_was_rolled_back_in_place_is_not(config, memory):
     write_log(config, 4)
     assert not looks_vouched(config) and not memory.look()[1]
+
+
+@pytest.mark.parametrize("records", [5, 6], ids=["to the note", "past it"])
+def test_nor_is_one_that_was_written_after_its_etcd_had_died(config, memory, monkeypatch, records):
+    monkeypatch.setattr(member_memory, "MOMENT_NS", 0)
+    assert looks_vouched(config)
+    time.sleep(0.02)  # A file's times move in ticks.
+    write_log(config, records)
+    assert not looks_vouched(config)
+
+
+def test_nor_is_any_once_the_clock_has_jumped(config, memory, monkeypatch):
+    booted_ns = member_memory._booted_ns()
+    monkeypatch.setattr(member_memory, "_booted_ns", lambda: booted_ns + 10**10)
+    assert not looks_vouched(config)
+
+
+def test_a_note_of_0_10_1_still_vouches(config, memory):
+    note = json.loads(note_path(config).read_text())
+    note_path(config).write_text(json.dumps({key: note[key] for key in ("folder", "end")}))
+    assert looks_vouched(config)
 
 
 @pytest.mark.parametrize("part", ["", "member"])

@@ -114,7 +114,7 @@ def test_the_model_finds_the_loss_that_each_rule_for_a_move_prevents(monkeypatch
     assert any(map(can_lose_a_write, walked(MOVE, 200)))
 
 
-def test_two_moves_lose_no_write_unless_most_of_the_earlier_seats_have_old_or_empty_disks():
+def test_two_moves_lose_no_write_unless_most_of_the_earlier_seats_have_old_disks():
     scope = Scope(3, 0, 3, moves=2, standbys=2)
     assert not any(map(can_lose_a_write, after_unheard_moves(scope, seed=1)))
 
@@ -122,6 +122,11 @@ def test_two_moves_lose_no_write_unless_most_of_the_earlier_seats_have_old_or_em
         return sum(state.members[i].forgot for i in state.seats) <= 1
 
     assert any(map(can_lose_a_write, after_unheard_moves(scope, seed=1, allowed=spares_the_present_seats)))
+
+
+def test_the_model_finds_a_loss_if_an_emptied_member_speaks_for_any_seats(monkeypatch):
+    monkeypatch.setattr(Standing, "speaks_for", lambda *_: True)
+    assert any(map(can_lose_a_write, after_unheard_moves(Scope(3, 0, 3, moves=2, standbys=2), seed=1)))
 
 
 def test_a_move_that_nobody_ordered_would_let_one_silent_host_stop_the_rounds():
@@ -134,6 +139,10 @@ def test_a_move_that_nobody_ordered_would_let_one_silent_host_stop_the_rounds():
 def member(i, index, term=2, committed=0, **state):
     voters = frozenset({1, 2, 3})
     return Standing(SEATS[i], charter_of(3), Log(i + 1, 1, (2, index), term, committed, voters, voters), **state)
+
+
+def emptied(i, by_the_word_for):
+    return Standing(SEATS[i], None, Log(), confirmed=frozenset(by_the_word_for.seats.values()))
 
 
 def starts(*members):
@@ -245,8 +254,15 @@ def test_three_of_five_go_on_while_one_is_emptied_and_one_has_died_in_a_rejoin()
     voters = frozenset({1, 2, 3, 4})
     log = Log(0, 1, (2, 9), 2, 9, voters, voters, places=frozenset((i + 1, SEATS[i].peer_url) for i in range(4)))
     sound = [Standing(SEATS[i], charter_of(5), replace(log, member_id=i + 1)) for i in range(3)]
-    assert starts(*sound, Standing(SEATS[3], None, Log()))[:3] == ["resume"] * 3
-    assert starts(*sound, Standing(SEATS[4], None, Log()))[:3] == ["wait"] * 3  # The silent one votes.
+    assert starts(*sound, emptied(3, by_the_word_for=charter_of(5)))[:3] == ["resume"] * 3
+    assert starts(*sound, emptied(4, by_the_word_for=charter_of(5)))[:3] == ["wait"] * 3  # The silent one votes.
+
+
+def test_an_emptied_voter_counts_as_heard_only_by_the_operators_word_for_those_very_seats():
+    two, later = (member(0, 9), member(1, 9, vouched=True)), charter_of(3, (Move(5, (2, 3, 4)),))
+    assert starts(*two, Standing(SEATS[2], None, Log()))[:2] == ["wait", "resume"]
+    assert starts(*two, emptied(2, by_the_word_for=later))[0] == "wait"
+    assert starts(*two, emptied(2, by_the_word_for=charter_of(3)))[0] == "resume"
 
 
 @pytest.mark.xfail(strict=True, reason="it is then just what it was before the write, when it could rightly resume")

@@ -284,6 +284,12 @@ class Scene(Members):
         self.wipe(i)
         (self.folder / f"copy{i}").rename(self.data(i))
 
+    def confirm_empty(self, i):
+        """Once that member asks for it."""
+        eventually(lambda: self.said(i, "run `exactmerge cluster confirm-empty"))
+        assert not self.etcd(i)
+        return self.ask(i, "confirm_empty")
+
     def recover(self, *answering):
         """The members' part of `exactmerge recover`, with the first one's settings. It must find every write."""
         self.await_answers(*answering)

@@ -135,8 +135,7 @@ def test_a_silent_member_is_removed_only_once_no_write_to_it_hangs(tmp_path):
         order(scene, old)
         scene.start(3, program=("-c", IN_STEPS))
         eventually(lambda: is_stopped(scene.supervisor(3)))
-        pause(silent)
-        scene.supervisor(old).kill()
+        pause(silent, scene.supervisor(old))
         before = 0
         while not 0 < unsent_bytes(silent) == before:
             assert len(scene.written) < 200, "no socket fills"
@@ -279,7 +278,7 @@ def test_a_host_that_the_operator_has_replaced_never_stands_by_even_on_an_empty_
 
 @pytest.mark.parametrize("writes", [0, 200], ids=["before the moves' place in the log", "past it"])
 def test_old_hosts_that_serve_an_old_ledger_stop_once_a_present_member_reaches_them(with_two_spare_hosts, writes):
-    """Two of the first three disks have failed, which is past the promise, and the third has heard of no move."""
+    """Two of the first three disks have failed, the third has heard of no move, and the operator's word is wrong."""
     scene = with_two_spare_hosts
     scene.copy_disk(0)
     scene.kill(2)
@@ -290,6 +289,7 @@ def test_old_hosts_that_serve_an_old_ledger_stop_once_a_present_member_reaches_t
     scene.cut_power(0, 3, 4)
     scene.roll_back(0)
     scene.start(0, 1, 2)
+    scene.confirm_empty(0)  # with the settings from before the moves
     scene.wait(0, 1, 2)
     written, scene.written = scene.written, {}
     scene.write(0, count=writes)

@@ -166,6 +166,8 @@ def test_a_disk_and_then_the_power_fail_in_the_middle_of_an_upgrade(tmp_path, ea
         assert not any(map(scene.etcd, range(3)))
         scene.kill(2)
         scene.start(2)
+        if fault is Scene.wipe:
+            scene.confirm_empty(1)
         scene.check_whole()
 
 

@@ -4,15 +4,27 @@ import asyncio
 import json
 import time
 
+import msgspec
 import pytest
 
+from exactmerge.cli.main import run
 from exactmerge.deploy.member.config import Charter
 from exactmerge.deploy.member.data import Data
 from exactmerge.deploy.member.log import Log, LogReader
-from exactmerge.deploy.member.memory import Memory
+from exactmerge.deploy.member.memory import MOMENT_NS, Memory, Note, note_path
 from exactmerge.errors import Unavailable
 from exactmerge.rounds.state.ledger import Put, Transaction
 from tests.ledger.members import CRASHING, Scene, eventually, files_in, pause, read_log
+
+# Runs the command. Its wall clock is a minute later once the named file is there.
+WITH_A_CLOCK = """
+import os, sys
+from exactmerge.cli.main import main
+from exactmerge.deploy.member import memory
+flag, usual = sys.argv.pop(1), memory._booted_ns
+memory._booted_ns = lambda: usual() + os.path.exists(flag) * 60 * 10**9
+main()
+"""
 
 
 @pytest.fixture
@@ -95,13 +107,23 @@ def test_a_rolled_back_member_and_a_lagging_one_do_not_outvote_the_only_copy_of_
     scene.check_whole()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it is then just what a kill at that moment leaves"
-)
-def test_a_log_that_is_put_back_in_place_to_its_supervisors_last_note_is_not_vouched_for(tmp_path):
+@pytest.mark.parametrize("is_past_it", [False, True])
+def test_a_log_that_is_put_back_in_place_to_its_supervisors_last_note_is_not_vouched_for(tmp_path, is_past_it):
+    def note():
+        return msgspec.json.decode(note_path(scene.config(0)).read_bytes(), type=Note)
+
     with Scene(tmp_path, count=1) as scene:
         scene.found()
-        pause(scene.supervisor(0), scene.etcd(0))
+        eventually(lambda: scene.said(0, "serving as voter"))
+        pause(scene.etcd(0))
+        (reader := LogReader(scene.data(0) / "etcd")).read()
+        eventually(lambda: note().end == reader.end)
+        pause(scene.supervisor(0))
+        if is_past_it:
+            scene.etcd(0).resume()
+            scene.write()
+            pause(scene.etcd(0))
+            eventually(lambda: time.time_ns() > note().looked_ns + MOMENT_NS)
         [path] = scene.data(0).glob("etcd/member/wal/*.wal")
         earlier = path.read_bytes()
         scene.etcd(0).resume()
@@ -109,8 +131,61 @@ def test_a_log_that_is_put_back_in_place_to_its_supervisors_last_note_is_not_vou
         scene.kill(0)
         with path.open("r+b") as file:
             file.write(earlier)
-        if Memory(scene.config(0), scene.data(0) / "etcd").look()[1]:
-            pytest.fail("it would resume without asking the others")
+        assert not Memory(scene.config(0), scene.data(0) / "etcd").look()[1]
+
+
+def test_etcd_ends_with_its_supervisor_and_both_resume_without_the_third(scene):
+    scene.kill(2)
+    scene.supervisor(0).kill()
+    eventually(lambda: not scene.etcd(0))
+    scene.start(0)
+    scene.write(0, 1)
+
+
+def start_with_a_clock(scene, i):
+    """Returns what sets that clock forward."""
+    scene.kill(i)
+    scene.start(i, program=("-c", WITH_A_CLOCK, str(flag := scene.folder / "later")))
+    scene.wait(i)
+    return flag.touch
+
+
+def test_a_member_whose_clock_jumps_while_it_has_no_quorum_counts_as_rebooted(scene):
+    """As on a machine that resumes from a snapshot. It may then lack a write that only the third has."""
+    jump = start_with_a_clock(scene, 0)
+    scene.kill(1)
+    scene.write(0, 2)
+    scene.kill(2)
+    jump()
+    eventually(lambda: scene.said(0, "counts as rebooted"))
+    scene.start(1)
+    eventually(lambda: scene.said(0, "no word from ledger2, whose log may be the newest"))
+    assert not scene.etcd(0)
+    scene.start(2)
+    scene.check_whole()
+
+
+def test_a_clock_that_is_set_forward_stops_no_bare_majority(scene):
+    jump = start_with_a_clock(scene, 0)
+    scene.kill(2)
+    scene.write(0, 1)
+    etcd = scene.etcd(0)
+    jump()
+    eventually(lambda: scene.said(0, "its clock was set forward") or scene.said(0, "counts as rebooted"))
+    scene.write(0, 1)
+    assert scene.etcd(0) == etcd
+
+
+@pytest.mark.parametrize("rebooted", [[0], [0, 1]])
+def test_rebooted_members_wait_beside_an_emptied_one_until_the_operator_confirms(scene, rebooted, capsys):
+    scene.cut_power(2, *rebooted)
+    scene.wipe(2)
+    scene.start(2, *rebooted)
+    eventually(lambda: scene.said(0, "the lost data of ledger2 may have told of later seats"))
+    assert scene.said(0, "run `exactmerge cluster confirm-empty --config ledger.toml`") and not scene.etcd(0)
+    assert run(["cluster", "confirm-empty", "--config", str(scene.config_path(1))]) == 0
+    assert "the lost data of ledger2." in capsys.readouterr().out
+    scene.check_whole()
 
 
 def test_a_majority_restarts_without_a_member_that_is_gone_for_good(scene):
@@ -130,6 +205,8 @@ def test_a_wiped_member_founds_nothing_while_the_others_are_down(scene, stop):
     eventually(lambda: scene.said(0, "joins once the others have a quorum"))
     assert not (scene.data(0) / "etcd").exists()
     scene.start(2)
+    if stop is Scene.cut_power:
+        scene.confirm_empty(1)
     scene.check_whole()
 
 

@@ -126,11 +126,12 @@ def test_a_second_of_five_keeps_its_vote_and_can_still_be_replaced(scene):
 
 
 @pytest.mark.parametrize("scene", [5], indirect=True)
-def test_three_of_five_go_on_without_it_when_a_power_cut_empties_another(scene):
+def test_three_of_five_go_on_without_it_on_the_operators_word_when_a_power_cut_empties_another(scene):
     scene.check_whole(0, 1, 2, 3)
     scene.cut_power(0, 1, 2, 3)
     scene.wipe(3)
     scene.start(0, 1, 2, 3)
+    assert scene.confirm_empty(0) == ["ledger3"]
     scene.write(0, 1, 2)
     assert scene.held_by(3) == sorted(scene.written.values())
 

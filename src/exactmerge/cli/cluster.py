@@ -70,6 +70,9 @@ def register(commands: Commands) -> None:
     down = add_command(group, "shut-down", "stop this host's ledger member, just before its machine stops", _shut_down)
     down.add_argument("--config", type=Path, required=True, help="its ledger.toml")
 
+    empty = add_command(group, "confirm-empty", "let rebooted members go on beside one that lost its data", _confirm)
+    empty.add_argument("--config", type=Path, required=True, help="any member's current ledger.toml")
+
     grow = add_command(group, "grow-ledger", "write the settings for two more ledger members", _grow_ledger)
     grow.add_argument(
         "hosts", nargs="*", metavar="HOST", help="two nodes' names or other hosts (default: beside two of the nodes)"
@@ -150,6 +153,14 @@ def _shut_down(args: argparse.Namespace) -> None:
     givers = shut_down(args.config)
     vouching = f" {', '.join(givers)} will vouch for its disk when it starts again." if givers else ""
     show(args, {"vouched_for_by": givers}, f"The member has stopped.{vouching}")
+
+
+def _confirm(args: argparse.Namespace) -> None:
+    from exactmerge.deploy.member.founding import confirm_empty
+
+    names = confirm_empty(args.config)
+    done = f"The others no longer wait for the lost data of {', '.join(names)}. `exactmerge status` shows the rejoin."
+    show(args, {"confirmed": names}, done if names else "No member that answers has lost its data.")
 
 
 def _add(args: argparse.Namespace) -> None:

@@ -34,6 +34,7 @@ from exactmerge.deploy.local_plan import (
     write_plan,
 )
 from exactmerge.deploy.member.etcd import require_etcd
+from exactmerge.deploy.member.rules import CONFIRM_EMPTY
 from exactmerge.deploy.ports import accepts_connections, is_listening
 from exactmerge.durable import exists
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
@@ -275,14 +276,24 @@ def _bring_up(dir: Path, plan: Plan, services: list[_Service]) -> dict[str, int]
             pids[service.name], progress_s = server.pid, time.monotonic()
             continue
         waited_s = time.monotonic() - progress_s
-        if waited_s > LOST_LEDGER_S and not service.is_node and "recover`" in processes.last_lines(service.log, 1):
-            raise Unavailable(f"the ledger does not start: {processes.last_lines(service.log, 1)}", "no_quorum")
+        for member in (each for each in waiting if not each.is_node):
+            _attend(member, waited_s)
         if waited_s > (STALE_LEDGER_S if service.is_node and "exactmerge recover`" in (trouble or "") else READY_S):
             raise Unavailable(
                 f"{service.name} is not ready after {waited_s:.0f} s: {trouble}. {_log_end(service)}", "not_ready"
             )
         time.sleep(0.02)
     return pids
+
+
+def _attend(member: _Service, waited_s: float) -> None:
+    """If it asks for an operator."""
+    if CONFIRM_EMPTY in (said := processes.last_lines(member.log, 1)):  # On one machine no seat ever moves.
+        from exactmerge.deploy.member.founding import confirm_empty
+
+        confirm_empty(member.config)
+    elif waited_s > LOST_LEDGER_S and "recover`" in said:
+        raise Unavailable(f"the ledger does not start: {said}", "no_quorum")
 
 
 def _keep_running(service: _Service) -> None:

@@ -1,10 +1,12 @@
 """Processes that outlive the command that started them, each known by a pid file."""
 
+import ctypes
 import os
+import signal
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import psutil
 from exactmerge.errors import Unavailable
 
 STOP_GRACE_S = 10.0
+PR_SET_PDEATHSIG = 1  # from linux/prctl.h
 
 
 def start(command: Sequence[str], log: Path, pid_file: Path) -> None:
@@ -26,6 +29,18 @@ def start(command: Sequence[str], log: Path, pid_file: Path) -> None:
     finally:
         # In a caller that lives on, a child that is never waited for would keep its pid after it is killed.
         threading.Thread(target=child.wait, daemon=True).start()
+
+
+def ending_with_caller() -> Callable[[], None]:
+    """For a child to run before its program. It is then killed when the thread that started it ends."""
+    prctl, parent = ctypes.CDLL(None).prctl, os.getpid()
+
+    def arrange() -> None:
+        prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != parent:
+            os._exit(1)
+
+    return arrange
 
 
 def record(pid: int, pid_file: Path) -> None:

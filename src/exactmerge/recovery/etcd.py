@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from exactmerge import failpoints
 from exactmerge.deploy.member.config import MemberConfig
-from exactmerge.deploy.member.founding import Copy, Holdings, Seats
+from exactmerge.deploy.member.founding import OUTDATED_SETTINGS, Copy, Holdings, Seats
 from exactmerge.deploy.ports import accepts_connections
 from exactmerge.errors import ExactMergeError, Refused, Unavailable, quote
 from exactmerge.recovery import founding
@@ -89,7 +89,7 @@ class EtcdHome:
         known = {name: seat for copy in found.copies for name, seat in copy.hosts.items()} | self._config.hosts
         if found.reseated > self._config.reseated:
             raise Refused(
-                "these settings are from before the ledger's seats were last changed, and would move it back. "
+                f"{OUTDATED_SETTINGS}, and would move it back. "
                 "Use the current folder, or run this with --config on a host that has a member",
                 "conflict",
             )

@@ -34,7 +34,7 @@ class OnEtcd(Trial):
     def __init__(self, letters, args, seats=None, spare=""):
         hosts, cluster = build(args.dir, letters, spare, seats or letters)
         self.hosts, self.spare = hosts[: len(letters)], hosts[len(letters) :]
-        self.minority, self.away_s = len(letters) // 2, args.away
+        self.minority, self.away_s, self.has_emptied = len(letters) // 2, args.away, False
         for host in self.hosts:
             host.boot()
         self.hosts[0].found()
@@ -46,6 +46,15 @@ class OnEtcd(Trial):
     def await_repair(self):
         storm.wait_until_ready(self.load.urls, self.load.ca)
         super().await_repair()
+        self.has_emptied = False
+
+    def attend(self):
+        """Only an emptied disk excuses the question."""
+        for host in self.hosts if self.has_emptied else ():
+            log = host.folder / "ledger.log"
+            if log.exists() and "cluster confirm-empty" in log.read_text().rstrip().rpartition("\n")[2]:
+                self.counts["word for an emptied member"] += 1
+                run(*host.enter, *EXACTMERGE, "cluster", "confirm-empty", "--config", host.settings / "ledger.toml")
 
     def draw(self, count):
         """Some hosts, and the others."""
@@ -61,6 +70,7 @@ class OnEtcd(Trial):
 
     def spoil_member(self, host, how):
         self.counts[f"{how} member's disk"] += 1
+        self.has_emptied |= how == "empty"
         shutil.rmtree(host.disk.mount / "ledger")
         if how == "old":
             shutil.move(host.folder / "old-ledger", host.disk.mount / "ledger")
@@ -76,6 +86,7 @@ class OnEtcd(Trial):
             self.counts["reboot"] += 1
             if how and host is hosts[0]:
                 self.counts.update([f"{how} member's disk", f"{how} node's disk"])
+                self.has_emptied |= how == "empty"
                 host.disk.roll_back() if how == "old" else host.disk.erase()
             elif how:
                 host.disk.attach()

@@ -88,8 +88,11 @@ class Trial:
 
     def rounds(self, state):
         began, goal = self.load.now(), self.load.newest + 2
-        self.expect(lambda: self.load.newest >= goal, f"no whole round ({state})")
+        self.expect(lambda: self.load.newest >= goal or self.attend(), f"no whole round ({state})")
         self.say(f"{state}, two versions in {self.load.now() - began:.1f} s")
+
+    def attend(self):
+        """What an operator is asked to do while rounds are awaited."""
 
     def outage(self, seconds):
         """The judge allows no new upload or close meanwhile."""

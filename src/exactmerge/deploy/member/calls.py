@@ -40,7 +40,7 @@ class Question(Struct, frozen=True):
     """To a supervisor."""
 
     cluster: str
-    charter: Charter | None = None  # the caller's, or that of a ledger to found
+    charter: Charter | None = None  # the caller's, or that of a ledger to found or to confirm
     ledger_id: LedgerId | None = None  # to retire or prune
     folder: str = ""  # to read
     asker: Asker | None = None  # in a survey, or for a pledge
@@ -80,8 +80,8 @@ class Calls:
         heard = await answers_of(seats, lambda seat: self.ask(seat, "survey", Standing, CALL_S, **about))
         return {seat: standing for seat, standing in heard.items() if standing.seat == seat}
 
-    async def status(self, url: str) -> Status:
-        return await self.call(url, "maintenance/status", {}, Status)
+    async def status(self, url: str, timeout_s: float = CALL_S) -> Status:
+        return await self.call(url, "maintenance/status", {}, Status, timeout_s)
 
     async def roll(self, url: str) -> list[Enrolled]:
         return (await self.call(url, "cluster/member/list", {}, Roll)).members

@@ -6,12 +6,13 @@ Each call can be repeated after a cut.
 import asyncio
 import secrets
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Coroutine
 from contextlib import aclosing
 from functools import partial
 from itertools import takewhile
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 from msgspec import Struct
@@ -30,7 +31,10 @@ from exactmerge.server.ledger.etcd_gateway import CallFailed
 ANSWER_S = 15.0  # A supervisor may have to read its logs first.
 READ_S = 600.0
 ELECTION_S = 10.0  # for which a quorum is awaited, before a running member's damaged copy is all that there is
+OUTDATED_SETTINGS = "these settings are from before the ledger's seats were last changed"
 OVERTAKEN = "another command has founded a ledger meanwhile"
+
+T = TypeVar("T")
 
 
 class Copy(Struct, frozen=True):
@@ -212,6 +216,23 @@ class Seats:
             await self.found(is_recovered=False)
         return is_new
 
+    async def confirm_empty(self) -> list[str]:
+        """Lets the others go on without the word of the members that have lost their data. Returns their names."""
+        found = await self.survey()
+        if found.reseated > self._config.reseated:
+            raise Refused(f"{OUTDATED_SETTINGS}; use a member's current ledger.toml", "conflict")
+        charters = [copy.charter for copy in found.copies if copy.charter and not copy.retired]
+        if len({charter.id for charter in charters}) != 1:
+            raise Refused("the members do not have the data of one ledger; run `exactmerge recover`", "conflict")
+        charter = charters[0]
+        newcomers = (name for name, seat in self._config.members.items() if seat not in charter.seats.values())
+        if unheard := ", ".join(name for name in newcomers if name in found.silent):
+            advice = "start `ledger-member` there first, or if that cannot be, run `exactmerge recover`"
+            raise Unavailable(f"no word from {unheard}, to which the ledger may have moved; {advice}")
+        ask = partial(self._calls.ask, path="confirm_empty", reply=bool, timeout_s=ANSWER_S, charter=charter)
+        answers = await answers_of(charter.seats.values(), ask)
+        return [name for name, seat in charter.seats.items() if answers.get(seat)]
+
     async def prune(self, ledger_id: str) -> None:
         reached = await self._holdings()
         await answers_of(reached, lambda seat: self._calls.ask(seat, "prune", bool, SLOW_CALL_S, ledger_id=ledger_id))
@@ -219,9 +240,12 @@ class Seats:
 
 def found_first(config_path: Path, wait_s: float = SLOW_CALL_S) -> bool:
     """Found a new cluster's ledger, once all its members answer. False if it is there already."""
-    founding = _found_first(load_member_config(config_path), time.monotonic() + wait_s)
+    return _run(_found_first(load_member_config(config_path), time.monotonic() + wait_s))
+
+
+def _run(command: Coroutine[None, None, T]) -> T:
     with ThreadPool(1) as thread:  # `up` may be called where an event loop is running, as in a notebook.
-        return thread.apply(lambda: asyncio.run(founding))
+        return thread.apply(lambda: asyncio.run(command))
 
 
 async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
@@ -231,6 +255,14 @@ async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
         # One supervisor does it for all, or a second command would take the first one's work for a cut, and retire it.
         first = min(config.members.values(), key=lambda seat: seat.peer_url)
         return _is_new(found) and await calls.ask(first, "begin", bool, 2 * SLOW_CALL_S)
+
+
+def confirm_empty(config_path: Path) -> list[str]:
+    async def confirm(config: MemberConfig) -> list[str]:
+        async with aclosing(Seats(config)) as seats:
+            return await seats.confirm_empty()
+
+    return _run(confirm(load_member_config(config_path)))
 
 
 def _with_latest_charters(holdings: dict[Seat, Holding]) -> dict[Seat, Holding]:

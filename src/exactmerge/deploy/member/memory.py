@@ -1,6 +1,7 @@
 """What a machine remembers of its ledger member until it restarts: which folder it ran from, and how far its log went.
 
 Any marker on a disk is rolled back with the disk, so this note is kept in memory. It outlives the supervisor.
+See journal/unseen-rollbacks.md for what it cannot show.
 """
 
 import hashlib
@@ -8,11 +9,13 @@ import logging
 import os
 import stat
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactmerge.deploy.member.config import MemberConfig
 from exactmerge.deploy.member.log import End, Log, LogReader
@@ -20,6 +23,8 @@ from exactmerge.durable import write_private
 
 IN_MEMORY = Path("/dev/shm")
 TOKENS = "tokens.json"
+MOMENT_NS = 2 * 10**9  # after a look, in which etcd may still have written before it died with its supervisor
+JUMP_NS = 2 * 10**9  # more than a live migration or a tended clock needs
 
 log = logging.getLogger(__name__)
 
@@ -27,6 +32,18 @@ log = logging.getLogger(__name__)
 class Note(Struct, frozen=True):
     folder: tuple[int, ...] = ()  # what tells the data folder from any copy of it
     end: End | None = None
+    changed_ns: int = 0  # when the file of that end last changed
+    looked_ns: int = 0  # Notes of 0.10.1 have none of these times.
+    booted_ns: int = 0
+
+    def allows(self, end: End, changed_ns: int) -> bool:
+        """Whether nothing but etcd can have made this of the log that was noted."""
+        noted = self.end
+        if noted and (end[:2] < noted[:2] or (end.file == noted.file and end.inode != noted.inode)):
+            return False
+        if not self.looked_ns or changed_ns == self.changed_ns:
+            return True
+        return not (noted and end[:2] == noted[:2]) and changed_ns <= self.looked_ns + MOMENT_NS
 
 
 class Tokens(Struct, frozen=True):
@@ -57,18 +74,25 @@ class Memory:
     def look(self) -> tuple[Log, bool]:
         """The log, and whether it has kept all that it was given since the rules last let it start."""
         with self._lock:
-            found, folder, noted = self._reader.read(), self._folder(), self._note.end
-            end = self._reader.end or End("", 0, 0, 0)
-            has_grown = not noted or (end[:2] >= noted[:2] and (end.file != noted.file or end.inode == noted.inode))
-            return found, bool(folder) and folder == self._note.folder and has_grown
+            found, folder = self._reader.read(), self._folder()
+            is_kept = self._note.allows(self._reader.end or End("", 0, 0, 0), self._changed_ns())
+            return found, bool(folder) and folder == self._note.folder and is_kept and not self.has_jumped()
+
+    def has_jumped(self) -> bool:
+        """Whether the clock was set forward since the note, as it is on a machine that resumes from a snapshot."""
+        return 0 < self._note.booted_ns < _booted_ns() - JUMP_NS
+
+    def accept_clock(self) -> None:
+        with self._lock:
+            self._keep(replace(self._note, booted_ns=_booted_ns()))
 
     def vouch(self) -> None:
         """The rules have let the member start from this folder as it is."""
         with self._lock:
             if not self._folder():
                 (self._data / "identity").touch()
-            self._reader.read()
-            self._keep(Note(self._folder(), self._reader.end))
+            self._note = Note(self._folder(), booted_ns=_booted_ns())
+            self.follow()
 
     def forget(self) -> None:
         with self._lock:
@@ -91,10 +115,14 @@ class Memory:
     def follow(self) -> Log:
         """While etcd runs, and once it has stopped."""
         with self._lock:
-            found = self._reader.read()
-            if (end := self._reader.end) and (not self._note.end or end[:2] > self._note.end[:2]):
-                self._keep(Note(self._note.folder, end))
+            looked_ns, found = time.time_ns(), self._reader.read()
+            end = max(filter(None, (self._note.end, self._reader.end)), key=lambda each: each[:2], default=None)
+            self._keep(replace(self._note, end=end, changed_ns=self._changed_ns(), looked_ns=looked_ns))
             return found
+
+    def _changed_ns(self) -> int:
+        end = self._reader.end
+        return (self._data / "member/wal" / end.file).stat().st_ctime_ns if end else 0
 
     def _folder(self) -> tuple[int, ...]:
         return _identity(self._data / "identity")
@@ -118,6 +146,11 @@ class Memory:
         found = self._path.parent.lstat()
         if found.st_uid != os.geteuid() or not stat.S_ISDIR(found.st_mode):
             raise PermissionError(f"{self._path.parent} is not this user's folder")
+
+
+def _booted_ns() -> int:
+    """By the wall clock. Only setting that clock changes it, and neither a pause nor a sleep of the machine does."""
+    return time.clock_gettime_ns(time.CLOCK_REALTIME) - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 def _identity(file: Path) -> tuple[int, ...]:

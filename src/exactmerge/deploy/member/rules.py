@@ -6,7 +6,8 @@ one thing true: for each committed write, the members that may run and lack it a
 1. If the others commit a write without a member, they hold everything. It resumes, or rejoins as a learner.
 2. A member that has kept all it was given since it was last let start resumes. memory.py vouches for that.
 3. Any other may have been rolled back. It waits until every voter has answered, since the newest log then has every
-   write. It starts if those that are behind that log stay short of a majority.
+   write. It starts if those that are behind that log stay short of a majority. A voter that has lost its data may
+   have been the only one to know of later seats, so its answer counts only with the operator's word for that.
 4. Otherwise it waits for an operator, who founds a new ledger.
 
 A member that was shut down in order counts under rule 2 while the pledges of the others hold (pledges.py). A host that
@@ -24,6 +25,7 @@ from exactmerge.deploy.member.config import Charter, Seat
 from exactmerge.deploy.member.log import Log
 
 RECOVER = "run `exactmerge recover`"
+CONFIRM_EMPTY = "exactmerge cluster confirm-empty --config ledger.toml"
 RETIRED = f"its ledger is retired; if no other is being founded, {RECOVER}"
 BEFORE_A_MOVE = "its log is from before a seat was moved"
 NO_SEAT = "the ledger has no seat for it; unless this host was replaced or removed, give it its current ledger.toml"
@@ -46,10 +48,20 @@ class Standing(Struct, frozen=True):
     silent_s: dict[str, float] | None = None  # Always empty. Releases that cannot follow a move send None.
     tokens: frozenset[str] = frozenset()  # of the pledges that it was given when its log ended as it does
     pledge: str = ""  # the token of the one that it has given, while that holds
+    has_kept: bool = False  # the data of an earlier ledger
+    confirmed: frozenset[Seat] = frozenset()  # the present seats, by the operator's word since it lost its data
 
     @property
     def has_seat(self) -> bool:
         return bool(self.charter and self.seat in self.charter.seats.values())
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.charter or self.log.member_id or self.has_kept)
+
+    def speaks_for(self, charter: Charter) -> bool:
+        """Whether it would know if that ledger had left these seats, unless its disk was rolled back."""
+        return not self.is_empty or self.confirmed == {*charter.seats.values()}
 
 
 class Enrolled(Struct, frozen=True):
@@ -165,7 +177,7 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         if seat in heard and (theirs := heard[seat].charter) and charter.outgrows(theirs):
             return Decision(Start.WAIT, f"{name} has yet to hear that the ledger grew")
     silent = ", ".join(name for name, seat in charter.seats.items() if seat not in heard)
-    ledger = _Ledger(charter, heard)
+    ledger = _Ledger(charter, {seat: each for seat, each in heard.items() if each.speaks_for(charter)})
     if own.vouched and ledger.is_complete and ledger.is_in_the_way(own):
         return Decision(Start.STAND_BACK, "another member must start in its place")
     if own.vouched and is_outdated(own.log, charter):
@@ -181,6 +193,10 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
         return Decision(Start.WAIT, f"no word from {awaited}, to which the ledger may have moved; {advice}")
     if ledger.is_complete and own in ledger.wanted() and ledger.admits(own, ledger.may_run):
         return Decision(Start.RESUME, "its log is among the newest")
+    if not ledger.is_complete and _Ledger(charter, heard).is_complete:
+        empty = [name for name, seat in charter.seats.items() if seat in heard and not heard[seat].speaks_for(charter)]
+        advice = f"with the current settings of any member, run `{CONFIRM_EMPTY}`"
+        return Decision(Start.WAIT, f"the lost data of {', '.join(empty)} may have told of later seats; {advice}")
     if silent:
         why = "which could elect a leader with it" if ledger.is_complete else "whose log may be the newest"
         advice = f"start that member, with this release; if it is lost, replace its machine or {RECOVER}"
@@ -195,7 +211,9 @@ def without_quorum(own: Standing, heard: Mapping[Seat, Standing]) -> Decision:
 def _without_charter(own: Standing, heard: Mapping[Seat, Standing]) -> str:
     charters = [each.charter for each in heard.values() if each.charter]
     if any(own.seat in charter.seats.values() for charter in charters):
-        return f"it has no data of the ledger, and joins once the others have a quorum; if they cannot, {RECOVER}"
+        return (
+            "it has no data of the ledger, and joins once the others have a quorum; each of them says what it waits for"
+        )
     if any(own.seat in charter.retired for charter in charters):
         return NO_SEAT
     if charters or own.log.member_id:

@@ -31,6 +31,7 @@ from exactmerge.server.ledger.supervisors import STANDS_BY
 POLL_S = 0.05
 SLOWEST_POLL_S = 1.0
 NOTE_S = 0.1
+HOLD_S = 0.5  # for which etcd can be paused without an election
 GREET_S = 1.0
 LISTEN_S = 2 * GREET_S + CALL_S + 1.0  # in which any member that runs, and can reach this one, greets it
 STOP_S = 3.0
@@ -50,6 +51,7 @@ class Member:
         self.retired = set(data.retired())
         self.invited: Charter | None = None  # another member's, in which this host has a seat or stands by
         self._pledge: Pledge | None = None
+        self._confirmed: frozenset[Seat] = frozenset()  # as in its standing
         self._listens_until_s = time.monotonic() + LISTEN_S
         self._founding: Charter | None = None  # Never on disk, where it could be rolled back to.
         self._etcd: asyncio.subprocess.Process | None = None
@@ -96,6 +98,13 @@ class Member:
         self._pledge = Pledge(secrets.token_hex(16), leaver, givers, own.log.position)
         return self._pledge.token
 
+    async def confirm_empty(self, charter: Charter) -> bool:
+        """Takes the operator's word that these seats are the present ones. False if it has data."""
+        if not (await self.standing()).is_empty:
+            return False
+        self._confirmed = frozenset(charter.seats.values())
+        return True
+
     async def gather_pledges(self) -> list[str]:
         """Once its etcd has stopped for good. Returns the names of the givers, if it needs any and has enough."""
         own, calls = await self.standing(), self._calls
@@ -135,13 +144,15 @@ class Member:
             changes = self._data.changes
             found, vouched = await asyncio.to_thread(self._memory.look)
             tokens = frozenset() if vouched else await asyncio.to_thread(self._memory.tokens)
+            has_kept = not found.member_id and bool(await asyncio.to_thread(self._data.kept))
             charter, runs = await asyncio.to_thread(self._data.charter, found), bool(self._etcd)
         if not runs:
             is_current = charter and charter.id not in self.retired and not self._is_outgrown(charter)
             self.charter = charter if is_current else None
         state = (vouched or runs, self._claims, runs, self._stops >= STOPS_OF_DAMAGE, bool(self._hindrance))
         known = (self._calls.asker.supervisor, self._config.members, frozenset(self.retired))
-        return Standing(self._config.seat, self.charter, found, *state, *known, {}, tokens)
+        own = Standing(self._config.seat, self.charter, found, *state, *known, {}, tokens)
+        return replace(own, has_kept=has_kept, confirmed=self._confirmed)
 
     def found(self, charter: Charter, found: Log) -> None:
         self._data.begin(charter, found)
@@ -286,13 +297,15 @@ class Member:
 
     async def _run(self, charter: Charter, peers: Mapping[str, str], founding: str = "") -> None:
         config, started_s, self._wait, self._last_said = self._config, time.monotonic(), "", ""
+        self._confirmed = frozenset()
         await asyncio.to_thread(self._memory.vouch)
         environment = member_environment(config, self._data.live, peers, founding)
         async with self._changing:
-            etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment)
+            tied = processes.ending_with_caller()  # Nobody would note what it wrote on its own.
+            etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment, preexec_fn=tied)
         self.charter, upkeep = charter, Upkeep(config, self._calls, charter, self._data, self.follow)
-        watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(), self._keep_note())
-        _, damaged, useless, _ = tasks = [asyncio.ensure_future(watch) for watch in watches]
+        watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(), self._keep_note(charter))
+        _, damaged, useless, noting = tasks = [asyncio.ensure_future(watch) for watch in watches]
         try:
             processes.record(etcd.pid, config.pid_file)
             done, _pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -312,6 +325,8 @@ class Member:
         if damaged in done:
             log.error("its data differs from the other members'")
             self._stops = STOPS_OF_DAMAGE
+        elif noting in done:
+            log.error("it counts as rebooted, since its clock has jumped as after a return to a snapshot")
         elif useless in done:
             log.error("it stops, since %s", useless.result())
         elif (status := await etcd.wait()) < 0:
@@ -345,10 +360,24 @@ class Member:
         self._hindrance = f"{cause}; it stays a member, and goes on once that is mended in {self._config.dir}"
         log.error("%s", self._hindrance)
 
-    async def _keep_note(self) -> None:
-        while True:
+    async def _keep_note(self, charter: Charter) -> None:
+        """Returns if the machine may have been put back together with its memory."""
+        while not self._memory.has_jumped() or await self._outlasts_jump(self.charter or charter):
             await asyncio.to_thread(self._follow)
             await asyncio.sleep(NOTE_S)
+
+    async def _outlasts_jump(self, charter: Charter) -> bool:
+        """If a majority follows a leader just now, this member was not away, or a stop would come too late."""
+        others = set(charter.seats.values()) - {self._config.seat}
+        async with self.paused():
+            statuses = await answers_of(others, lambda seat: self._calls.status(seat.client_url, HOLD_S))
+            if is_in_touch := sum(bool(each.leader) for each in statuses.values()) >= len(charter.seats) // 2:
+                await asyncio.to_thread(self._memory.accept_clock)
+                log.info("its clock was set forward; it goes on, since the ledger has a quorum")
+            else:
+                await asyncio.to_thread(self._forget)
+                _signal(self._etcd, signal.SIGKILL)
+        return is_in_touch
 
     async def _until_useless(self) -> str:
         """Returns, with the reason, if etcd is no use as it runs. The next start decides what follows."""

@@ -53,7 +53,7 @@ async def _serve(config: MemberConfig) -> None:
     assert main
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main.cancel)
     require_free(config.host, config.seat.supervisor_url)
-    processes.stop([config.pid_file], STOP_S)  # Only a supervisor that was killed leaves its etcd running.
+    processes.stop([config.pid_file], STOP_S)  # That of a killed supervisor may not have ended yet.
     async with aclosing(Calls(config)) as calls:
         await _Supervisor(config, calls).serve()
 
@@ -76,7 +76,8 @@ class _Supervisor:
 
     async def serve(self) -> None:
         of_members = (self.survey, self.hello, self.pledge)
-        of_commands = (self.holding, self.read, self.retire, self.found, self.begin, self.prune, self.leave)
+        of_recovery = (self.holding, self.read, self.retire, self.found, self.prune)
+        of_commands = (*of_recovery, self.begin, self.leave, self.confirm_empty)
         answers: dict[str, Answer] = {answer.__name__: answer for answer in (*of_members, *of_commands)}
         async with answering(self._config, answers, self._health):
             greeting = asyncio.create_task(self._keep_greeting())
@@ -152,6 +153,11 @@ class _Supervisor:
             givers = await self._member.gather_pledges()
         log.info("it stops for a shutdown%s", f", and {', '.join(givers)} will vouch for its disk" if givers else "")
         return givers
+
+    async def confirm_empty(self, question: Question) -> bool:
+        if not question.charter:
+            raise Refused("that is confirmed for one ledger's seats")
+        return await self._member.confirm_empty(question.charter)
 
     async def holding(self, _: Question) -> Holding:
         config, own, retired = self._config, await self._member.standing(), self._data.retired()
