@@ -23,11 +23,12 @@ from exactmerge import Refused, Site, Unavailable
 from exactmerge.arithmetic.carry import Trail, carry
 from exactmerge.client.admin.backup.restoring import restore
 from exactmerge.client.admin.backup.taking import back_up
-from exactmerge.client.site.fates import Work, name_of
+from exactmerge.client.site.fates import Work
 from exactmerge.client.site.push.judging import read_saved
 from exactmerge.errors import ExactMergeError
 from exactmerge.formats.documents import encode
 from exactmerge.formats.proof import Verdict
+from exactmerge.formats.upload import name_of
 from exactmerge.limits import CARRIED_VERSIONS
 from exactmerge.verify import proofs
 from exactmerge.verify.judging import declare, read_trained

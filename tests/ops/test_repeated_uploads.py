@@ -10,6 +10,7 @@ import pytest
 from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.manifest import Receipts
 from exactmerge.rounds import admin
+from exactmerge.rounds.refusals import Named
 from exactmerge.server.gateway.upload.accepting import Incoming
 from tests.client.federation import CONFIG, WEIGHTS, Federation
 from tests.ops.common.repeated_uploads import FORM, form_of, push_form
@@ -121,7 +122,7 @@ def repeat_at(node, name, receipts=None):
 
     node.mirror, node.catalog = SimpleNamespace(sync=sync, check=check), SimpleNamespace(receipts=read_receipts)
     node.store = SimpleNamespace(mirror=SimpleNamespace(view=node.view))  # whose book of receipts is empty
-    return Incoming(Call(), "x", 1, name, 0, {}, "").receipt()
+    return Incoming(Call(), "x", Named(1, name), 0, {}).receipt()
 
 
 async def test_a_node_with_an_old_view_gives_no_receipt_for_an_upload_that_is_set_aside():

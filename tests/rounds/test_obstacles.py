@@ -137,7 +137,9 @@ def test_claims_that_dominate_together_hold_up_one_round(way):
         assert toy.commit(admin.rollback(toy.view(), "m", 1, 0, True, 0))
         toy.finish()
     else:
-        exclude(toy, "d", "e") if way == "exclude" else cap(toy, "d", 10**6)
+        exclude(toy, "d") if way == "exclude" else cap(toy, "d", 10**6)
+        assert found(toy) == [("dominant_site", "e")]
+        exclude(toy, "e") if way == "exclude" else cap(toy, "e", 10**6)
         publish(toy)
     upload(toy, a=100, b=100, c=100)
     (upload if way == "cap" else refuse)(toy, d=10**6, e=10**6)
@@ -180,7 +182,7 @@ def test_a_claim_that_the_last_round_shows_up_is_refused_even_after_a_discard():
 def test_a_dominant_claim_whose_round_is_discarded_holds_up_no_other(earlier):
     toy = Toy(sites="uvwxyz")
     if earlier:
-        cap(toy, "w", 10**6)
+        cap(toy, "w", 10**6), cap(toy, "v", 10**6)
         upload(toy, **earlier)
         publish(toy)
     upload(toy, x=10, y=12, z=10**6)

@@ -55,7 +55,7 @@ class Measures(Struct, frozen=True, omit_defaults=True):
     factors: str = ""  # the digest of the exact factors, by which a repeat is known
     start_rank: int | None = None  # the most of a head's components that it trained, from 0.6.0; 0 if it is fresh
     unverified: bool | None = None  # as in its receipt
-    form: str = ""  # a name for its file and examples, if it came as a form
+    form: str = ""  # a name for its values and examples, if it came as a form
     own_code: tuple[str, ...] = ()  # as in its cover
     coasts: bytes = b""  # those bits of `changes` whose matrices had no gradient, and moved as by momentum
     values: str = ""  # as in its cover, from 0.8.0

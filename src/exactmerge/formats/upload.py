@@ -209,14 +209,19 @@ def adapter_digest(hashes: Iterable[str]) -> str:
     return digest(*(one.encode() for one in hashes))[:16]
 
 
+def name_of(records: Sequence[Factors | None]) -> str:
+    """The `adapter_digest` of an adapter, before any pack is made of it."""
+    return adapter_digest(map(record_digest, records))
+
+
 def factors_digest(header: Header, cover: Cover) -> str:
-    """Equal for two uploads of the same adapter, whatever else their covers say."""
+    """The same, read from a pack. `cover` must be the pack's own, to which `upload_buffers` may have added it."""
     return cover.factors or adapter_digest(map(header.hash_of, range(1, len(header.sizes))))
 
 
-def adapter_name(factors: str, examples: int) -> str:
-    """Equal for two pushes of the same adapter with the same weight, however each was coded or rounded."""
-    return f"{factors}.{examples}"
+def adapter_name(known_by: str, examples: int) -> str:
+    """From a digest of its factors or of its values. Equal for two pushes of one adapter with the same weight."""
+    return known_by and f"{known_by}.{examples}"
 
 
 def _check_types(factors: object, module: str) -> None:

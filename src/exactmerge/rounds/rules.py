@@ -14,11 +14,11 @@ from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Against, Manifest, Receipt
 from exactmerge.formats.own_code import UNSEEN, check_allowed_by_policy
-from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, asked_epsilon
+from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, Metrics, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
 from exactmerge.formats.withdrawal import check_later
-from exactmerge.limits import CARRIED_VERSIONS, RECENT_ADAPTERS
-from exactmerge.rounds import participation, refusals, sampling, settings
+from exactmerge.limits import CARRIED_VERSIONS
+from exactmerge.rounds import participation, refusals, repeats, sampling, settings
 from exactmerge.rounds.cluster import disk_room, placement, retention
 from exactmerge.rounds.review import exposure, obstacles, outliers, precedents, report, returning
 from exactmerge.rounds.scores import filing
@@ -54,6 +54,13 @@ class Offer:
     again: int = 0  # the number of the last refusal that its sender knew of
     measures: Measures = Measures()  # noqa: RUF009 - it is frozen
     why_unverified: str = ""  # of a form, whose proof the node has judged
+    had_receipt: bool = False  # by its sender's word: it was accepted, and a restore or a recovery has lost that
+
+    @property
+    def named(self) -> refusals.Named:
+        cover = self.cover
+        names = (adapter_name(each, cover.examples) for each in (self.factors, cover.values))
+        return refusals.Named(cover.version + 1, self.name, *names)
 
 
 def register(view: View, placed: Placed, kind: BlobKind) -> tuple[tuple[Guard, ...], Put]:
@@ -149,33 +156,22 @@ def check_offer(model: Model, offer: Offer) -> None:
             f"{model.policy.upload_tolerance:g}; push it again",
             "tolerance",
         )
-    # A pack's client has looked at the settings before it sent anything. A form has no client.
-    asked = asked_epsilon(settings.of(model, cover.site))
-    if offer.measures.form and asked is not None and EPSILON not in offer.measures.metrics:
+    if not offer.had_receipt:
+        check_private(model, cover.site, offer.measures.metrics)
+    check_allowed_by_policy(model.name, cover.own_code, model.policy.own_code)
+    obstacles.check_claim(model, cover.site, cover.examples)
+    repeats.check_new(model, cover, offer.factors)
+    _check_own_training(model, cover)
+    refusals.check_not_refused(model, cover.site, offer.named, offer.again, offer.measures.form)
+
+
+def check_private(model: Model, site: str, metrics: Metrics) -> None:
+    if (asked := asked_epsilon(settings.of(model, site))) is not None and EPSILON not in metrics:
         raise Refused(
             f"the admin's settings ask for an epsilon of {quote(asked)}, and a push adds no noise. If this adapter was "
             f"trained privately, send what was spent as the metric {EPSILON}, in the header {METRICS_HEADER}",
             "not_private",
         )
-    check_allowed_by_policy(model.name, cover.own_code, model.policy.own_code)
-    obstacles.check_claim(model, cover.site, cover.examples)
-    entry = model.entries.get(cover.site)
-    if entry and offer.factors in entry.recent and not cover.verified:
-        # A site that sends no change on purpose may send the same factors in every round. And where its last upload
-        # was left out, the same seed and records make them again from the same weights.
-        is_left_out = offer.factors == entry.recent[0] and model.is_left_out(cover.site)
-        if not (cover.vouched and (cover.stamped or is_left_out)):
-            way_out = ", or push with --assume-start if it was trained anew" if is_left_out else ""
-            raise Refused(
-                "this adapter was already accepted in an earlier round, so it would count twice, or come back after a "
-                "rollback; train a new one from the version that you pulled, with an empty output_dir. If the same "
-                f"seed made it again, change the seed{way_out}",
-                "wrong_start",
-            )
-    _check_own_training(model, cover)
-    adapter = adapter_name(offer.factors, cover.examples)
-    named = refusals.Named(model.round.number, offer.name, adapter)
-    refusals.check_not_refused(model, cover.site, named, offer.again, offer.measures.form)
 
 
 def _check_own_training(model: Model, cover: Cover) -> None:
@@ -211,11 +207,12 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
         raise Unavailable("the model's max_update changed during the upload")
     guards, copies = register(view, placed, "upload")
     previous = model.entries.get(site)
-    recent = (offer.factors, *(previous.recent if previous else ()))[:RECENT_ADAPTERS]
+    recent, earlier = repeats.remembered(previous, offer.factors)
     # A pause stops the sites' training, also of those whose covers cannot say so.
     is_short = offer.cover.cut_short or model.policy.paused
     measures = replace(offer.measures, cut_short=True) if is_short else offer.measures
-    entry = Entry(model.round.number, offer.name, offer.cover.examples, now, recent, measures, offer.cover.training)
+    cover = offer.cover
+    entry = Entry(model.round.number, offer.name, cover.examples, now, recent, measures, cover.training, earlier)
     entry_key = key_of.entry(model.name, site)
     relied_on = (key_of.model(model.name), key_of.policy(model.name), key_of.site(model.name, site), entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)

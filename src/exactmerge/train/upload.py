@@ -10,7 +10,6 @@ from typing import NamedTuple
 from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.client.http.uploading import guarded_by
-from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.push.judging import check_records
 from exactmerge.client.site.site import Site
@@ -18,6 +17,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict
+from exactmerge.formats.upload import name_of
 from exactmerge.train.carrier import Carrier, LateWork
 from exactmerge.train.command.recoverable_refusals import mendable
 from exactmerge.train.deadline import Uplink

@@ -12,7 +12,7 @@ from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.proof import Trained
 from exactmerge.formats.receipts import values_digest
-from exactmerge.formats.upload import adapter_digest, record_digest
+from exactmerge.formats.upload import name_of
 from exactmerge.verify.judging import read_trained
 
 
@@ -44,4 +44,4 @@ def _factors_digest(trained: Trained, layout: Layout, stamp: Stamp) -> str:
         if not isinstance(item, Factors):
             return ""
         records[matrix] = replace(item, start_rank=stamp.start_rank(layout, matrix))
-    return adapter_digest(map(record_digest, records))
+    return name_of(records)

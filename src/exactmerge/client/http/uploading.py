@@ -102,14 +102,17 @@ async def send_upload(
     progress: Progress | None = None,
     metrics: Metrics | None = None,
     adapter: str = "",
+    values: str = "",
+    had_receipt: bool = False,
 ) -> Receipt:
     """Send the pack called `name`, or learn that it is already accepted.
 
-    `tried_before` says that an earlier call may have sent some or all of it. With the `adapter_name` of what it holds,
-    the receipt may be that of an earlier pack of the same adapter.
+    `tried_before` says that an earlier call may have sent some or all of it. With the `adapter_name` of its factors
+    or of its `values`, the receipt may be that of an earlier pack of the same adapter. `had_receipt` says that the
+    cluster accepted it once, and has lost the record of that.
     """
     path = route("models", model, "rounds", round, "uploads", name)
-    body = Body(buffers, progress, name)
+    body, names = Body(buffers, progress, name), f"adapter={adapter}&values={values}"
     known_offset, began, refused_before = 0, time.monotonic(), False
     headers = {**BYTES, METRICS_HEADER: encode(metrics).decode()} if metrics else BYTES
     gateways: dict[str, None] = {}  # the URLs that may have had bytes from this call
@@ -122,7 +125,7 @@ async def send_upload(
         is_known = body.furthest and not tried_before and len(gateways) <= MOST_GATEWAYS
         hint = {SENT_HEADER: str(Sent(body.furthest, tuple(gateways)))} if is_known else {}
         if tried_before or refused_before or body.furthest:
-            state = parse(await body.ask(attempt, f"{path}?adapter={adapter}", hint), UploadState)
+            state = parse(await body.ask(attempt, f"{path}?{names}", hint), UploadState)
             if state.receipt is not None:
                 return state.receipt
             again = state.again
@@ -133,7 +136,8 @@ async def send_upload(
         if guard := _Guard(check) if (check := before_sending.get()) else None:
             await guard.ask()
             body.before_bytes, body.after_staging = guard.ask_again, guard.ask
-        query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&adapter={adapter}"
+        query = f"offset={offset}&again={again}&waited={time.monotonic() - began:.3f}&{names}"
+        query += "&had_receipt=true" * had_receipt
         try:
             answer = await body.send(attempt, "PUT", f"{path}?{query}", headers | hint, offset, expects=True)
             return parse(answer, Receipt)

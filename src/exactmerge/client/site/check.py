@@ -18,13 +18,13 @@ from exactmerge.client.http.download import download
 from exactmerge.client.http.links import proxy_for
 from exactmerge.client.http.trial import TRIAL_BYTES, certificate_end, try_upload
 from exactmerge.client.http.versions import Version, get_latest, get_origin, get_version
-from exactmerge.client.site.fates import name_of
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.client.site.pull.space import pull_bytes
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.push import dropped
 from exactmerge.client.site.push.judging import check_records, check_saved_model, read_saved
+from exactmerge.client.site.push.pushes import saved_digest
 from exactmerge.client.site.timing import download_bytes, reserve_s, upload_bytes
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import size_text, time_text, whole_number
@@ -32,7 +32,7 @@ from exactmerge.errors import ExactMergeError, Refused
 from exactmerge.formats.api import Identity, Latest
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Origin
-from exactmerge.formats.upload import check_verdict, lack_of_proof, largest_upload
+from exactmerge.formats.upload import check_verdict, lack_of_proof, largest_upload, name_of
 from exactmerge.limits import MIB, RECENT_ADAPTERS
 
 SAMPLE_BYTES = 4 * MIB
@@ -151,13 +151,13 @@ def _disk(folder: Path, origin: Origin) -> Finding:
     return Finding("disk", "ok", text)
 
 
-def _check_new(read: Adapter, space: Workspace, site: str, pulled: Unfolded, now: Latest) -> None:
+def _check_new(folder: Path, read: Adapter, space: Workspace, site: str, pulled: Unfolded, now: Latest) -> None:
     """What a push learns only as it is sent, as far as the workspace can tell."""
-    factors = name_of(read.records)
+    factors, saved_as = name_of(read.records), saved_digest(folder)
     space.pushes.check_own(factors, pulled.origin.model_id, site)
     if now.receipt and now.receipt.round <= pulled.version and read.verdict.state != "verified":
         for pushed in space.pushes.before(now.receipt.round + 1, pulled.origin.model_id, site)[-RECENT_ADAPTERS:]:
-            if pushed.factors == factors:
+            if pushed.factors == factors or (saved_as and pushed.saved_as == saved_as):
                 raise Refused(f"it was already pushed in round {pushed.round}; train a new one from the newest pull")
 
 
@@ -186,7 +186,7 @@ def _adapter(
         check_verdict(read.verdict, site, vouched=False)
         dropped.check(space.folder, read.verdict.training)
         check_records(records, pulled, verified, max_update)
-        _check_new(read, space, site, pulled, now)
+        _check_new(folder, read, space, site, pulled, now)
     ranks = sorted(
         {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
     )

@@ -5,17 +5,15 @@ published, the rounds before it are final, and the site's last receipt shows whe
 receipt alone keeps a step from counting twice. All else here can only drop work.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
 from msgspec import Struct
 
-from exactmerge.arithmetic.types import Factors
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.formats.api import Latest, how_set_aside
 from exactmerge.formats.manifest import Manifest
-from exactmerge.formats.upload import adapter_digest, record_digest
 from exactmerge.limits import CARRIED_VERSIONS
 
 RECODED = ("tolerance", "upgrade")  # Refusals of the bytes, and not of the adapter.
@@ -43,11 +41,6 @@ class Fate:
     state: Literal["counted", "late", "unknown", "dropped"]
     reason: str
     since: int  # for the `Work` that goes on from the new start
-
-
-def name_of(records: Sequence[Factors | None]) -> str:
-    """The same however the factors are coded, rounded or weighted."""
-    return adapter_digest(map(record_digest, records))
 
 
 def decide(

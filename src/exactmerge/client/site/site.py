@@ -20,7 +20,7 @@ from exactmerge.client.http.transport import PATIENCE_S, route
 from exactmerge.client.http.versions import get_latest, get_version, which_version
 from exactmerge.client.site import scoring
 from exactmerge.client.site.carrying import Carrier, checked_folder
-from exactmerge.client.site.fates import Fate, Work, decide, name_of
+from exactmerge.client.site.fates import Fate, Work, decide
 from exactmerge.client.site.notes import checked_metrics, warn_of_new_code
 from exactmerge.client.site.privacy_markers import FolderMarker, MachineMarker
 from exactmerge.client.site.pull.ahead import Ahead
@@ -44,7 +44,7 @@ from exactmerge.formats.names import named_in
 from exactmerge.formats.receipts import may_hide_a_receipt, values_of_records
 from exactmerge.formats.review import Refusal, Setting
 from exactmerge.formats.scores import BEST, Which, check_not_private
-from exactmerge.formats.upload import Cover, check_shapes
+from exactmerge.formats.upload import Cover, check_shapes, name_of
 from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.verify.identifying import Saved, identify, values_of
 from exactmerge.verify.judging import judge_factors
@@ -272,22 +272,11 @@ class Site(Client):
         """
         examples, metrics = whole_number(examples, "examples", 1), checked_metrics(metrics)
         folder = Path(adapter).expanduser()
-        if start.for_scoring if start else self.workspace.is_for_scoring():
-            raise Refused(
-                "this start was pulled with --version, only to be scored; to train, pull without it", "wrong_start"
-            )
-        stamp = start.stamp if start else self.workspace.stamp()
-        if stamp is None:
-            raise Refused(
-                f"nothing has been pulled into {self.workspace.folder}, so there is no start to push from; "
-                "name the folder that the pull used",
-                "wrong_start",
-            )
-        sender, saved_as, version, shows_start = self._sender(), saved_digest(folder), None, False
+        sender, saved_as, stamp, version, shows_start = self._sender(), saved_digest(folder), None, None, False
         with disk_errors(self.workspace.folder, "this push"):
             earlier = self.workspace.pushes.to_any_model(saved_as, self.name, examples)
         try:
-            version = sender.started_from(stamp)
+            version = sender.started_from(stamp := self._pushed_from(start))
             read = read_saved(folder, self.workspace, version, stamp, assume_start)
             check_saved_model(folder, self.workspace)
             is_verified = read.verdict.state == "verified"
@@ -308,6 +297,19 @@ class Site(Client):
         if is_verified:
             self.workspace.pushes.keep_adapter(folder)
         return receipt
+
+    def _pushed_from(self, start: Start | None) -> Stamp:
+        if start.for_scoring if start else self.workspace.is_for_scoring():
+            raise Refused(
+                "this start was pulled with --version, only to be scored; to train, pull without it", "wrong_start"
+            )
+        if (stamp := start.stamp if start else self.workspace.stamp()) is None:
+            raise Refused(
+                f"nothing has been pulled into {self.workspace.folder}, so there is no start to push from; "
+                "name the folder that the pull used",
+                "wrong_start",
+            )
+        return stamp
 
     def push_factors(
         self,
@@ -336,12 +338,16 @@ class Site(Client):
             verdict = judge_factors(records, stamp, self.workspace.folder).allowing(own_code)
             return sender.send(cover, records, verdict, version, stamp, metrics, exact)
         except ExactMergeError as error:
-            if not may_hide_a_receipt(error) or (version and error.code not in UNJUDGED):
+            if not may_hide_a_receipt(error) or (version and error.code not in (*UNJUDGED, "wrong_start")):
                 raise
             with disk_errors(self.workspace.folder, "this push"):
                 earlier = self.workspace.pushes.to_any_model(factors := name_of(records), self.name, examples)
             values = values or values_of_records(records, sender.layout_now(error))
-            return sender.receipt_despite(error, Saved(values, stamp, factors), stamp, examples, earlier)
+            start: Stamp | None = stamp
+            if version and error.code == "wrong_start":  # The sender knows of this round. The start is only a claim.
+                own = (stamp.model_id, stamp.version + 1)
+                start, earlier = None, [pushed for pushed in earlier if (pushed.model_id, pushed.round) != own]
+            return sender.receipt_despite(error, Saved(values, start, factors), stamp, examples, earlier)
 
     def withdraw(self) -> Withdrawal:
         """Declare that records were withdrawn, once no trainer reads them any more. No earlier work counts after that.

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import encode
 from exactmerge.formats.names import SiteName, token_matches
-from exactmerge.rounds import admin, charges, refusals
+from exactmerge.rounds import admin, charges, refusals, repeats
 from exactmerge.rounds.identity import differences, expiry, identities, tokens
 from exactmerge.rounds.review import obstacles
 from exactmerge.rounds.state import key_of
@@ -95,7 +95,8 @@ def move(
         if known != refusals.of(new, site):
             writes.append(Put(refusals.key(new, site), encode(known)))
     policies = (key_of.policy(name), key_of.policy(source))
-    relied_on = (*policies, *(write.key for write in writes), *(refusals.key(old, site) for site in moving))
+    left = (key for site in moving for key in (refusals.key(old, site), key_of.entry(source, site)))
+    relied_on = (*policies, *(write.key for write in writes), *left)
     transaction = joined([Transaction(tuple(map(view.unchanged, relied_on)), tuple(writes)), *changes])
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
 
@@ -112,4 +113,5 @@ def _arrived(old: Model, new: Model, site: str, site_id: str, number: int) -> En
         numbered_in=there.numbered_in,
         first_round=there.first_round,
         paid_before=charges.paid_on_last_records(old, site),
+        brought=repeats.to_bring(old, site),
     )

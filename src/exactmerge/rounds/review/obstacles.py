@@ -100,8 +100,7 @@ def _dominant_together(model: Model, uploads: Sequence[Receipt], ordered: Sequen
         total -= ordered[rest]
         if ordered[rest] > _most_beside(ordered, rest, total):
             least = ordered[rest]
-    large = [each.site for each in uploads if each.examples >= least and not cap_of(model, each.site)] if least else []
-    return sorted(large) if len(large) > 1 else []
+    return sorted(each.site for each in uploads if least and each.examples >= least and not cap_of(model, each.site))
 
 
 def precedent_after_discard(model: Model) -> Precedent | None:
@@ -189,19 +188,23 @@ def _overweight(model: Model) -> Iterator[Obstacle]:
             "exclude them, or raise the cap until the round is published",
             tuple(over),
         )
-    if sites := _dominant_together(model, model.counted, tally.claims, tally.total):
-        yield Obstacle(
-            "dominant_site",
-            f"{listed(sites)} each claim more examples than all the smaller sites together, and over {TIMES_MEDIAN} "
-            "times their median, and no earlier round bears that out; exclude them, or set caps that cover them",
-            tuple(sites),
-        )
-    elif (top := tally.top) and _is_dominant(model, top.site, tally.claims, tally.total):
+    sites, top = _dominant_together(model, model.counted, tally.claims, tally.total), tally.top
+    if len(sites) < 2 and top and _is_dominant(model, top.site, tally.claims, tally.total):
         yield Obstacle(
             "dominant_site",
             f"{quote(top.site)} claims {top.examples:,} examples, which is over half of the round's weight and over "
             f"{TIMES_MEDIAN} times the median claim; exclude it, or set a cap that covers it",
             (top.site,),
+        )
+    elif sites:
+        claim, ways = "each claim", "exclude them, or set caps that cover them"
+        if len(sites) == 1:
+            claim, ways = "claims", "exclude it, or set a cap that covers it"
+        yield Obstacle(
+            "dominant_site",
+            f"{listed(sites)} {claim} more examples than all the smaller sites together, and over {TIMES_MEDIAN} "
+            f"times their median, and no earlier round bears that out; {ways}",
+            tuple(sites),
         )
 
 

@@ -238,9 +238,17 @@ class Enrolment(Struct, frozen=True, omit_defaults=True, gc=False):
     settings: Settings = {}  # that it gets in place of the model's
     withdrawn: int | None = None  # the newest version from which none of its work may count; see withdrawal.py
     withdrawals: int = 0  # how many of its Identity's that covers
-    brought: tuple[str, ...] = ()  # the `values_digest` of its last adapters at the models that it came from
+    brought: tuple[str, ...] = ()  # digests of its last adapters at the models that it came from; see repeats.py
     id: str = ""  # of its Identity; none for what is left of an erased site
     paused: bool = False
+
+
+class Earlier(Struct, frozen=True, array_like=True, gc=False):
+    """One of a site's last few accepted adapters; see repeats.py."""
+
+    round: int = 0
+    values: str = ""  # as in its cover
+    is_idle: bool = False  # It changed nothing, so it holds no training.
 
 
 class Entry(Struct, frozen=True):
@@ -253,7 +261,7 @@ class Entry(Struct, frozen=True):
     recent: tuple[str, ...]  # digests of its last few adapters, to spot one that comes again
     measures: Measures = Measures()
     training: str = ""  # as in its cover
-    earlier: tuple[tuple[int, str], ...] = ()  # the round and the `values_digest` of `recent[1:]`, from 0.11.0
+    earlier: tuple[Earlier, ...] = ()  # for `recent[1:]`, from 0.11.0
 
 
 class Refusals(Struct, frozen=True):

@@ -117,6 +117,12 @@ async def _admit_admin(call: Call, route: Route) -> None:
     require(call, route.access)
 
 
+def _may_have_left(view: View, claimed: SiteName, name: str) -> bool:
+    """A new token is made for the site's present model, so only its record tells of the earlier ones."""
+    record = identities.of(view, view.models[claimed.model], claimed.site)[1]
+    return record.moved is not None or name in record.models.values()
+
+
 def _check_may_repeat(view: View, claimed: SiteName, name: str) -> None:
     """Whether a site that has moved may send a form to this model. There it can get a receipt, and can never count."""
     own, left = view.models[claimed.model], view.models.get(name)
@@ -154,7 +160,7 @@ async def admit(call: Call, route: Route) -> None:
         is_elsewhere = claimed.model != call.request.match_info.get("model", claimed.model)
         if Access.SITE not in route.access:
             return
-        if is_elsewhere and view.models[claimed.model].sites[claimed.site].moved:
+        if is_elsewhere and _may_have_left(view, claimed, call.path("model")):
             if route.body != "multipart/form-data":
                 raise takeover.moved_to(claimed.model)
             _check_may_repeat(view, claimed, call.path("model"))  # curl has no other way to ask for its receipt.

@@ -94,7 +94,7 @@ class Call:
         self.generation: Generation | None = None  # of the model that the token is for, or that the call first saw
         self.revision = 0  # of the ledger, once the caller is admitted
         self.upload: Named | None = None  # that it is about, once known
-        self.form = ""  # a name for its form's files and examples, whatever their start
+        self.form = ""  # a name for its form's values and examples, whatever their start
         # A node that has just been away cannot tell how long this request has lain here.
         model = services.view.models.get(request.match_info.get("model", "")) if services.has_ledger() else None
         self.score_turn = filing.turn(services.view, model) if model else 0

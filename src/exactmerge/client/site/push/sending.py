@@ -3,8 +3,10 @@
 import contextlib
 import logging
 import math
+import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -18,6 +20,7 @@ from exactmerge.client.http.versions import get_latest
 from exactmerge.client.site.fates import RECODED
 from exactmerge.client.site.history import SEAL_LOST, Accepted
 from exactmerge.client.site.notes import objection_to_plain
+from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.push import dropped
 from exactmerge.client.site.push.basis import Unjudged, Withdrawn
@@ -59,6 +62,8 @@ def send_pack(
     tried_before: bool,
     metrics: Metrics | None = None,
     adapter: str = "",
+    values: str = "",
+    had_receipt: bool = False,
 ) -> Receipt:
     with client.progress_bar("upload", sum(map(len, buffers))) as bar:
         return client.run(
@@ -72,6 +77,8 @@ def send_pack(
                 progress=bar,
                 metrics=metrics,
                 adapter=adapter,
+                values=values,
+                had_receipt=had_receipt,
             )
         )
 
@@ -87,7 +94,7 @@ def send_again(
 
     kept = outbox.read(round, name)
     with guarded_by(check):
-        return send_pack(client, model, round, name, [kept], latest.receipt == receipt, metrics)
+        return send_pack(client, model, round, name, [kept], latest.receipt == receipt, metrics, had_receipt=True)
 
 
 @dataclass(frozen=True)
@@ -188,12 +195,14 @@ class Sender:
         """For a push whose start could not be read. Raises its `error` if the token cannot ask."""
         try:
             latest = self._client.run(get_latest(self._client.transport, model := self._home(error)))
-            return Unfolded.load(self._client, self._workspace.pieces, model, latest.version, latest.manifest).layout
+            with tempfile.TemporaryDirectory() as scratch:  # A folder without a pull may be a misspelt one.
+                pieces = self._workspace.pieces if self._workspace.pieces.folder.is_dir() else Pieces(Path(scratch))
+                return Unfolded.load(self._client, pieces, model, latest.version, latest.manifest).layout
         except Refused:
             raise error from None
 
     def receipt_despite(
-        self, error: ExactMergeError, saved: Saved, pulled: Stamp, examples: int, earlier: Sequence[Pushed]
+        self, error: ExactMergeError, saved: Saved, pulled: Stamp | None, examples: int, earlier: Sequence[Pushed]
     ) -> Receipt:
         """Raises the error of a push only if no earlier push of the adapter has counted, and none can.
 
@@ -222,7 +231,7 @@ class Sender:
                     found = Found(receipt)
                     break
         receipt = receipt_despite(error, found, {each.version + 1 for each in (pulled, start) if each})
-        if (receipt.model, receipt.round) != (self._model, pulled.version + 1):
+        if pulled is None or (receipt.model, receipt.round) != (self._model, pulled.version + 1):
             log.warning("this adapter was accepted into round %d before, and counts only there", receipt.round)
         return receipt
 
@@ -325,9 +334,8 @@ class Sender:
         try:
             workspace.pushes.add(offer.pushed, cover.vouched)
             self._beside()
-            receipt = send_pack(
-                self._client, self._model, round, name, buffers, is_repeat, offer.metrics, offer.adapter
-            )
+            names = offer.adapter, adapter_name(cover.values, cover.examples)
+            receipt = send_pack(self._client, self._model, round, name, buffers, is_repeat, offer.metrics, *names)
         except Lost:
             workspace.outbox.discard(round, name)
             receipt = self._resend(round)

@@ -30,7 +30,7 @@ from exactmerge.formats.receipts import may_hide_a_receipt, receipt_despite
 from exactmerge.formats.review import EPSILON
 from exactmerge.formats.shards import Tile
 from exactmerge.formats.text import printable
-from exactmerge.rounds.refusals import NAME_CHARACTERS
+from exactmerge.rounds.refusals import NAME_CHARACTERS, Named, short
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.routes.receipts import Sought, find
 from exactmerge.server.gateway.upload.accepting import Incoming, lost_copies, metrics_in
@@ -142,7 +142,7 @@ def _start(call: Call, asked: PushQuery, layout: Layout, found: Stamp | None) ->
 
 
 class _Converted(NamedTuple):
-    adapter: str  # its `adapter_name`
+    factors: str  # their `adapter_digest`
     header: Header
     verdict: Verdict
     shows_start: bool  # by its stamp or its proof
@@ -197,15 +197,16 @@ async def push_adapter(call: Call) -> Receipt:
         cover = cover.with_verdict(adapter.verdict, EPSILON in metrics_in(call))
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)
-        header, buffers = upload.upload_buffers(cover, adapter.records, layout=layout)
+        digests = list(map(upload.record_digest, adapter.records))
+        header, buffers = upload.upload_buffers(cover, adapter.records, digests, layout)
         with (spool.folder / UPLOAD).open("wb") as file:
             file.writelines(buffers)
-        name = upload.adapter_name(upload.factors_digest(header, cover), cover.examples)
-        return _Converted(name, header, adapter.verdict, cover.stamped or cover.verified)
+        return _Converted(upload.adapter_digest(digests), header, adapter.verdict, cover.stamped or cover.verified)
 
     def incoming_of(start: Stamp, form: _Converted) -> Incoming:
-        named = (call.site or "", start.version + 1, form.header.name)
-        return Incoming(call, *named, asked.again, metrics_in(call), form.adapter, form.verdict.reason)
+        names = (upload.adapter_name(each, asked.examples) for each in (form.factors, saved.values))
+        named = Named(start.version + 1, form.header.name, *names)
+        return Incoming(call, call.site or "", named, asked.again, metrics_in(call), form.verdict.reason)
 
     async def name_as_vouched(start: Stamp) -> Receipt | None:
         """A form that is refused as it stands may have been sent with `assume_start` too.
@@ -251,6 +252,7 @@ async def push_adapter(call: Call) -> Receipt:
         try:
             async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
                 saved = await spool.read(lambda: identify(spool.folder, layout))
+                call.form = short(upload.adapter_name(saved.values, asked.examples)) or call.form
                 if isinstance(read := await read_form(), Receipt):
                     return read
             start, form = read

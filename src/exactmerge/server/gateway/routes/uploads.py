@@ -31,6 +31,7 @@ from exactmerge.server.store.intake import Source
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
 PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
 PARTS_A_READ, READS_AT_ONCE = 8, 4
+ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
 START_IDLE_S = 5.0
 START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
 
@@ -39,19 +40,23 @@ routes = Routes()
 
 class AdapterQuery(Struct):
     adapter: str = ""  # FACTORS.EXAMPLES as in the cover. With it, a repeat that is coded otherwise gets its receipt
+    values: str = ""  # VALUES.EXAMPLES. With it, so does one whose first push named another start
 
 
 class OffsetQuery(AdapterQuery):
     offset: Number = 0  # of the body within the pack
     waited: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the site's first attempt, for the dashboard
     again: Number = 0  # the number of the site's last refusal, to send an upload that was refused before
+    had_receipt: bool = False  # which a restore or a recovery has lost. A later setting `epsilon` does not bar it.
 
 
-def _incoming(call: Call, again: int = 0) -> Incoming:
+def _incoming(call: Call, again: int = 0, had_receipt: bool = False) -> Incoming:
     if len(call.path("name")) != 64:
         raise Refused("an upload's name is the 64 hex digits of its header's BLAKE3")
-    adapter = call.query(AdapterQuery).adapter
-    return Incoming(call, call.site or "", call.number("round"), call.path("name"), again, metrics_in(call), adapter)
+    asked = call.query(AdapterQuery)
+    names = (name[:ADAPTER_CHARACTERS] for name in (asked.adapter, asked.values))
+    named = refusals.Named(call.number("round"), call.path("name"), *names)
+    return Incoming(call, call.site or "", named, again, metrics_in(call), had_receipt=had_receipt)
 
 
 async def _starts(call: Call, blob: BlobId, offset: int = 0) -> dict[str, int]:
@@ -82,7 +87,7 @@ async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[byte
 async def put_upload(call: Call) -> Receipt:
     """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
     services, asked = call.services, call.query(OffsetQuery)
-    incoming = _incoming(call, asked.again)
+    incoming = _incoming(call, asked.again, asked.had_receipt)
     offset, call.began = asked.offset, call.began - asked.waited
     if receipt := await incoming.receipt():
         return receipt

@@ -24,8 +24,6 @@ from exactmerge.server.gateway.upload.validation import Inspection
 from exactmerge.server.store.intake import Source
 from exactmerge.server.store.shared_heads import Lent
 
-ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
-
 
 def metrics_in(call: Call) -> Metrics:
     text = call.request.headers.get(METRICS_HEADER, "{}").encode(errors="replace")
@@ -47,15 +45,27 @@ class Incoming:
 
     call: Call
     site: str
-    round: int
-    name: str
+    named: Named  # as far as its sender has said
     again: int  # the number of the last refusal that its sender knew of
     metrics: Metrics
-    adapter: str  # its `adapter_name`, if its sender gave that
     why_unverified: str = ""
+    had_receipt: bool = False
 
     def __post_init__(self) -> None:
-        self.call.upload = Named(self.round, self.name, self.adapter[:ADAPTER_CHARACTERS])
+        self.call.upload = self.named
+
+    @property
+    def round(self) -> int:
+        return self.named.round
+
+    @property
+    def name(self) -> str:
+        return self.named.pack
+
+    @property
+    def _known(self) -> Named:
+        """By its cover, once that has come."""
+        return self.call.upload or self.named
 
     @property
     def model(self) -> Model:
@@ -79,7 +89,7 @@ class Incoming:
             raise lost_copies(receipt.upload)
         lines = await lines_of(services, self.model, self.site, [self.round])
         line = lines.get(self.round)
-        if line and (line.upload == self.name or self._repeats(line.factors, line.examples)):
+        if line and (line.upload == self.name or self._known.has_adapter(line.factors, line.values, line.examples)):
             if line.set_aside:
                 raise rules.set_aside(self.site, self.round)
             return line.receipt(self.model.name, self.site, self.round)
@@ -90,32 +100,29 @@ class Incoming:
             )
         raise Refused(f"round {self.round} is over, and this upload was not part of it", "round_closed")
 
-    def _repeats(self, factors: str, examples: int) -> bool:
-        """An adapter has other bytes once the tolerance has changed, or by another route. It is still one upload."""
-        return self.adapter == upload.adapter_name(factors, examples)
-
     def _latest_receipt(self) -> Receipt | None:
         entry = self.model.entries.get(self.site)
-        name = entry.upload if entry and self._repeats(entry.recent[0], entry.examples) else self.name
+        name = entry.upload if entry and self._known.is_entry(entry) else self.name
         return rules.earlier_receipt(self.model, self.site, self.round, name)
 
     async def accept(self, source: Source, size: int) -> Receipt:
         try:
-            self._check_wanted()
+            await self.call.services.mirror.check(lambda _: self._check_unread())
             return await self._accept(source, size)
         except Refused:
             # A refusal must come from a current view, in which no twin attempt has won.
-            judged_by = self._rules()
+            judged_by = self.model.policy
             await self.call.services.mirror.sync()
             if receipt := await self.receipt():
                 return receipt
-            if judged_by != self._rules():
+            if judged_by != self.model.policy:
                 raise Unavailable("the model's policy changed during the upload") from None
             raise
 
-    def _rules(self) -> object:
-        enrolment = self.model.sites.get(self.site)  # It may have been erased.
-        return self.model.policy, enrolment and enrolment.max_examples
+    def _check_unread(self) -> None:
+        """What can be refused before the node asks for a byte."""
+        if not (rules.earlier_receipt(self.model, self.site, self.round, self.name) or self.had_receipt):
+            rules.check_private(self.model, self.site, self.metrics)
 
     def _offer(self, header: Header, cover_part: bytes) -> rules.Offer:
         header.check(0, cover_part)
@@ -126,9 +133,7 @@ class Incoming:
             raise Refused(f"an upload that starts from version {cover.version} belongs to round {cover.version + 1}")
         model = self.model
         factors, hashed = upload.factors_digest(header, cover), token_hash(self.call.token)
-        adapter = upload.adapter_name(factors, cover.examples)
-        self.call.upload = Named(self.round, self.name, adapter)
-        return rules.Offer(
+        offer = rules.Offer(
             model.name,
             self.name,
             cover,
@@ -146,7 +151,10 @@ class Incoming:
                 values=cover.values,
             ),
             why_unverified=self.why_unverified,
+            had_receipt=self.had_receipt,
         )
+        self.call.upload = offer.named
+        return offer
 
     async def _accept(self, source: Source, size: int) -> Receipt:
         services, store = self.call.services, self.call.services.store
@@ -160,7 +168,7 @@ class Incoming:
         resent = rules.earlier_receipt(self.model, self.site, self.round, self.name) is not None
         if not resent:
             upload.check_format(offer.cover)
-            rules.check_offer(self.model, offer)
+            await services.mirror.check(lambda _: rules.check_offer(self.model, offer))
             if not self.call.form:  # A form is here whole, and its factors may show a graver fault first.
                 rules.check_proof(self.model, offer)
         # Bytes that were accepted once are not judged again, whatever the policy has become.
