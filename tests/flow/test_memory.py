@@ -11,13 +11,14 @@ import pytest
 from exactmerge.arithmetic.grid import Grid
 from exactmerge.errors import Refused
 from exactmerge.flow import memory
-from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, Urgency, finishing_bytes, plan_for
+from exactmerge.flow.memory import PROCESS_BYTES, MemoryPlan, finishing_bytes, plan_for
+from exactmerge.flow.queueing import Urgency, awaited
 from exactmerge.flow.recent import ENTRY_BYTES, FEWEST, Recent
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.limits import MIB
 from exactmerge.server.gateway.upload.receiving import buffer_bytes
 from exactmerge.server.merger.keeping import AtHand, Kept
-from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.merger.reserving import SumMemory, Work
 from exactmerge.server.store.heads import Heads
 
 LARGE = Matrix("key", "module", "linear", "BF16", 4096, 4096)
@@ -151,7 +152,7 @@ async def test_heads_past_their_share_use_the_sums_memory_until_a_sum_wants_it()
     memory = SumMemory(200 * MIB)
     heads = Heads(100 * MIB, partial(memory.lend, Urgency.HEADS))
     assert [await reads_for_an_upload(heads) for _ in range(2)] == [[*range(224)], []]
-    async with memory.reserve(100 * MIB, lambda: Urgency.OPEN):
+    async with memory.reserve(100 * MIB, Work("m", lambda: Urgency.OPEN)):
         assert await reads_for_an_upload(heads) == [*range(200, 224)]
     assert await reads_for_an_upload(heads, "next") == [*range(224)]
     assert memory.free == 76 * MIB
@@ -163,7 +164,7 @@ async def test_kept_results_give_way_to_a_sum_and_end_with_their_version():
     kept = Kept(memory)
     for shard in range(4):
         kept.keep(("m", shard), 1 + shard % 2, pieces)
-    async with memory.reserve(20 * MIB, lambda: Urgency.OPEN):
+    async with memory.reserve(20 * MIB, Work("m", lambda: Urgency.OPEN)):
         assert [("m", shard) in kept for shard in range(4)] == [True, True, False, False]
     kept.forget("m", but_for=2)
     assert [kept.take(("m", shard)) for shard in (0, 1, 1)] == [AtHand(), pieces, AtHand()]
@@ -193,7 +194,7 @@ async def test_sums_wait_for_each_other_sooner_than_take_the_baselines_memory():
         give_back = sums.lend(Urgency.BASELINES, 50, lambda: (recalled.append(number), give_back()))
 
     async def merge(size):
-        async with sums.reserve(size, lambda: Urgency.CLOSED):
+        async with sums.reserve(size, Work("m", awaited)):
             order.append((size, recalled.copy()))
             await asyncio.sleep(0)
 

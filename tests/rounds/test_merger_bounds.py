@@ -7,12 +7,13 @@ import weakref
 import pytest
 
 from exactmerge import limits
-from exactmerge.flow.memory import MemoryPlan, Urgency
+from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.queueing import awaited
 from exactmerge.formats.layout import Layout
 from exactmerge.rounds.cluster import placement
 from exactmerge.server.merger import job, scheduler, summing
 from exactmerge.server.merger.job import Job
-from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.merger.reserving import SumMemory, Work
 from exactmerge.server.merger.tools import Tools
 from tests.rounds.common.job import Node
 from tests.rounds.toy import LAYOUT, Toy
@@ -59,10 +60,11 @@ async def test_jobs_that_wait_for_room_share_one_walk_over_the_blobs(monkeypatch
         async with Job(tools, toy.model(), LAYOUT, [0])._room(is_dense=True):
             pass
 
-    async with tools.sums.reserve(tools.memory.sums, lambda: Urgency.CLOSED):
+    async with tools.sums.reserve(tools.memory.sums, Work("other", awaited)):
         waiting = [asyncio.create_task(wait_for_room()) for _ in range(50)]
-        await asyncio.sleep(0)
-        assert len(walks) == 1
+        while not walks:
+            await asyncio.sleep(0)
+        assert tools.sums.waiting == 50 and len(walks) == 1
     await asyncio.gather(*waiting)
 
 

@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from exactmerge.flow.memory import MemoryPlan
+from exactmerge.flow.queueing import awaited
 from exactmerge.formats.layout import Layout
 from exactmerge.server.merger import scheduler
+from exactmerge.server.merger.reserving import Work
 from tests.rounds.toy import LAYOUT, Toy
 
 WIDE = Layout((), (), LAYOUT.matrices[:1] * 12)
@@ -16,6 +18,7 @@ WIDE = Layout((), (), LAYOUT.matrices[:1] * 12)
 class IdleJob:
     def __init__(self, tools, model, layout, shards):
         self.shards = set(shards)
+        self.work = Work("m", awaited)
 
     async def run(self):
         await asyncio.Event().wait()

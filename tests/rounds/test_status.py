@@ -29,11 +29,11 @@ def test_a_result_that_lacks_its_second_copy():
     assert cause(toy).startswith("a second copy of 1 of its 2 results")
 
 
-def test_another_model_that_is_being_merged():
+def test_another_model_that_has_the_memory():
     toy = closed()
     assert cause(toy) == "the merge of 2 of 2 matrices"
-    toy.put("model/other", replace(toy.model().round, model_id="m2"))
-    assert "memory that they use for 'other'" in cause(toy)
+    tell(toy, "b", troubles={status.wait_key(toy.model()): "memory that is in use for 'other'"})
+    assert cause(toy).endswith("It is in line on 'b', on b for memory that is in use for 'other'")
 
 
 def test_a_layout_that_cannot_be_read():

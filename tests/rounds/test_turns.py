@@ -6,10 +6,11 @@ from contextlib import AsyncExitStack
 
 import pytest
 
+from exactmerge.flow.queueing import awaited
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Threads
 from exactmerge.server.merger.cores import Cores
-from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.merger.reserving import SumMemory, Work
 
 
 async def test_the_party_that_holds_least_goes_first():
@@ -46,10 +47,10 @@ async def test_a_small_sum_does_not_wait_for_large_ones():
     memory = SumMemory(100, spare=5)
 
     async def small():
-        async with memory.reserve(5, lambda: 1):
+        async with memory.reserve(5, Work("small", awaited)):
             return memory.free
 
-    async with memory.reserve(100, lambda: 1):
+    async with memory.reserve(100, Work("large", awaited)):
         assert await asyncio.wait_for(asyncio.create_task(small()), 30) == -5
 
 

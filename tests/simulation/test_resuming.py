@@ -93,10 +93,10 @@ def with_lines_that_never_move(cluster):
     """Each node sends on what it can, and checks only the uploads that go first."""
     model, claim, tries = federation(cluster), Budget.claim, []
 
-    def only_the_first(budget, amount, timeout_s, priority=0, party=""):
+    def only_the_first(budget, amount, timeout_s, priority=0, *others, **options):
         is_stuck = budget._what == "checks" and priority < 1e6 * admission.RESUMED_S
         tries.extend([host.now()] * is_stuck)
-        return claim(Budget(0, "nothing") if is_stuck else budget, amount, timeout_s, priority, party)
+        return claim(Budget(0, "nothing") if is_stuck else budget, amount, timeout_s, priority, *others, **options)
 
     def fits(budget, claim, fits=Budget._fits):
         return budget._what != "nothing" and fits(budget, claim)

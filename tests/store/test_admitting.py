@@ -157,6 +157,23 @@ async def test_the_largest_waiting_upload_is_let_in_first_and_every_way_out_free
     assert entered == [2, 8, 5, 1, 3]
 
 
+async def test_another_models_upload_and_an_overdue_one_do_not_wait_for_all_that_are_larger():
+    (gate, _), entered, go_on = gate_for(), [], asyncio.Event()
+
+    async def upload(size, model="large", buffer_bytes=1 << 30, is_resumed=False):
+        async with gate.slot(size, buffer_bytes, is_resumed=is_resumed, model=model):
+            entered.append(size)
+            await go_on.wait()
+
+    others = upload(3, is_resumed=True), upload(2, "other"), upload(1, "tiny", 1)
+    uploads = asyncio.gather(*map(upload, (9, 8, 7, 6)), *others)
+    await asyncio.sleep(0)
+    assert entered == [9, 1]
+    go_on.set()
+    await uploads
+    assert entered == [9, 1, 3, 2, 8, 7, 6]
+
+
 async def test_a_full_node_tells_an_upload_to_try_again_and_then_takes_it(monkeypatch):
     monkeypatch.setattr(limits, "QUEUE_S", 0.01)
     gate, _ = gate_for()

@@ -13,10 +13,11 @@ from exactmerge import Admin, Refused
 from exactmerge.deploy import local
 from exactmerge.deploy.local import down
 from exactmerge.flow.memory import MemoryPlan, least_memory
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.layout import Layout, Matrix
 from exactmerge.limits import MIB
 from exactmerge.server.files import Files
-from exactmerge.server.merger.reserving import SumMemory
+from exactmerge.server.merger.reserving import SumMemory, Work
 from tests.client.federation import Federation
 from tests.ops.tools import until
 
@@ -109,7 +110,7 @@ async def test_sums_wait_for_room_and_an_open_round_gives_way_to_a_closed_one():
     memory, running = SumMemory(10), []
 
     async def job(name, size, is_urgent):
-        async with memory.reserve(size, lambda: is_urgent):
+        async with memory.reserve(size, Work(name, lambda: Urgency.AWAITED if is_urgent else Urgency.OPEN)):
             running.append(name)
             try:
                 await asyncio.Event().wait()

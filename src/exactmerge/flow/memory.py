@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from enum import IntEnum, auto
 from typing import NamedTuple, TypeVar
 
 from exactmerge.arithmetic.grid import is_worth_deferring
@@ -12,6 +11,7 @@ from exactmerge.arithmetic.types import FLOATS
 from exactmerge.codec import deferring
 from exactmerge.codec.finishing import work_bytes, work_bytes_with_sum
 from exactmerge.errors import Refused
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.layout import ITEM_BYTES, Layout, Matrix
 from exactmerge.formats.shards import Shape, Shard
 from exactmerge.limits import MIB
@@ -226,21 +226,6 @@ def plan_for(total: int, cache_bytes: int | None) -> MemoryPlan:
             "lower it, or give the node more memory"
         )
     return MemoryPlan(left)
-
-
-class Urgency(IntEnum):
-    """Of work that holds memory, from the least. Whatever gives way can be done again later."""
-
-    EARLY = auto()  # the previous version, read ahead
-    BASELINES = auto()  # as far as they are not `spared`
-    HEADS = auto()  # beyond their own share
-    OPEN_REPEAT = auto()
-    OPEN = auto()  # The round is open, or waits for a fold or for lost data.
-    KEPT_SUMS = auto()  # for a fold that has yet to begin
-    FOLD = auto()
-    LACKS_HEADS = auto()  # Tiles of a closed round wait for heads, which they must not keep out of the memory.
-    REPEAT = auto()
-    CLOSED = auto()
 
 
 class Reservation(NamedTuple):

@@ -2,16 +2,15 @@
 
 import asyncio
 import logging
-from bisect import insort
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
 from exactmerge.errors import ExactMergeError, Unavailable
+from exactmerge.flow.queueing import Queue, Urgency, Urgent, awaited
 from exactmerge.flow.retrying import Backoff
 from exactmerge.server import host
 
@@ -57,13 +56,17 @@ class Claim:
     budget: "Budget"
     amount: int
     timeout_s: float | None
-    priority: int
+    priority: float
     party: str
-    granted: "asyncio.Future[None]" = field(init=False, repr=False)  # only of one that has had to queue,
-    number: int = field(init=False, repr=False)  # like this, which is in the order of arrival
+    urgency: Urgent
+    is_lent: bool = False
+    is_of_the_spare: bool = False
+    granted: "asyncio.Future[None]" = field(init=False, repr=False)  # only of one that has had to queue
 
     async def __aenter__(self) -> Self:
-        await self.budget.take(self)
+        self.budget.join(self)
+        if not self.is_lent:
+            await self.budget.wait(self)
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -71,99 +74,115 @@ class Claim:
 
 
 class Budget:
-    """Lends out a fixed amount: by priority, then to the party that holds least, and then in turn.
+    """Lends out a fixed amount, in the order of a `Queue`. What is given back is kept for the first in line.
 
-    A claim larger than all of it takes all of it. A party that wants no more than the `spare` may use that too.
+    A claim larger than all of it takes all of it. A party that wants no more than the `spare` in all may have that
+    out of turn. It is counted apart, so that its holders never keep the first in line waiting.
     """
 
     def __init__(self, total: int, what: str, most_waiting: int = 20_000, spare: int = 0) -> None:
         self._total, self._spare, self._what, self._most_waiting = total, spare, what, most_waiting
-        self.lent = self.waiting = 0
-        self._held, self._numbers = defaultdict[str, int](int), count()
-        self._queues: dict[str, deque[Claim]] = {}  # by party
+        self.lent = self._spare_lent = self.waiting = 0  # What is lent includes that of the spare.
+        self._held, self._queue = defaultdict[str, int](int), Queue[Claim]()
 
     def resize(self, total: int) -> None:
         """What is lent out stays so."""
         self._total = total
         self._grant()
 
-    def claim(self, amount: int, timeout_s: float | None, priority: int = 0, party: str = "") -> Claim:
-        return Claim(self, amount, timeout_s, priority, party)
+    def claim(
+        self, amount: int, timeout_s: float | None, priority: float = 0, party: str = "", urgency: Urgent = awaited
+    ) -> Claim:
+        return Claim(self, amount, timeout_s, priority, party, urgency)
 
-    async def take(self, claim: Claim) -> None:
+    def join(self, claim: Claim) -> None:
+        """Unless the claim `is_lent` then, the caller must `wait` for it."""
+        if not self.waiting and self._fits(claim):
+            return self._lend(claim)
         if self.waiting >= self._most_waiting:
             raise self._busy()
-        if not self._queues and self._fits(claim):
-            return self._lend(claim.party, claim.amount)
-        claim.granted, claim.number = asyncio.get_running_loop().create_future(), next(self._numbers)
-        insort(self._queues.setdefault(claim.party, deque()), claim, key=lambda other: -other.priority)
+        claim.granted = asyncio.get_running_loop().create_future()
+        self._queue.join(claim, claim.party, claim.priority, claim.urgency)
         self.waiting += 1
         self._grant()
+
+    async def wait(self, claim: Claim) -> None:
         try:
+            if claim.timeout_s is None:
+                return await claim.granted
             async with asyncio.timeout(claim.timeout_s):
                 await claim.granted
         except BaseException as error:
-            self._withdraw(claim)
+            if claim in self._queue:
+                self._unqueue(claim)
+                self._grant()
+            self.shrink(claim, 0)
             if isinstance(error, TimeoutError):
                 raise self._busy() from None
             raise
 
-    def _withdraw(self, claim: Claim) -> None:
-        if not claim.granted.cancel() and not claim.granted.cancelled():
-            self._lend(claim.party, -claim.amount)
-        elif claim in self._queues.get(claim.party, ()):
-            self._unqueue(claim)
-        self._grant()
-
     def shrink(self, claim: Claim, amount: int) -> None:
         """Takes back all of a granted claim that is over this amount."""
-        if amount < claim.amount:
-            self._lend(claim.party, amount - claim.amount)
+        if claim.is_lent and amount < claim.amount:
+            self._count(claim, amount - claim.amount)
             claim.amount = amount
             self._grant()
+
+    def kept_waiting(self) -> dict[str, list[str]]:
+        """The parties whose awaited work waits while others hold some of the budget, each with those others."""
+        parties = {claim.party for claim in self._queue.fronts({}) if claim.urgency() == Urgency.AWAITED}
+        holders = sorted(filter(None, self._held))
+        return {party: others for party in parties if (others := [each for each in holders if each != party])}
 
     def _busy(self) -> Unavailable:
         return Unavailable(f"the node has no room for more {self._what} just now", "busy")
 
-    def _lend(self, party: str, amount: int) -> None:
+    def _lend(self, claim: Claim) -> None:
+        claim.is_lent = True
+        self._count(claim, claim.amount)
+
+    def _count(self, claim: Claim, amount: int) -> None:
         self.lent += amount
-        self._held[party] += amount
-        if not self._held[party]:
-            del self._held[party]
+        if claim.is_of_the_spare:
+            self._spare_lent += amount
+        self._held[claim.party] += amount
+        if not self._held[claim.party]:
+            del self._held[claim.party]
 
-    def _unqueue(self, claim: Claim) -> None:
+    def _unqueue(self, claim: Claim, has_its_turn: bool = False) -> None:
         self.waiting -= 1
-        self._queues[claim.party].remove(claim)
-        if not self._queues[claim.party]:
-            del self._queues[claim.party]
-
-    def _is_small(self, claim: Claim) -> bool:
-        return self._held.get(claim.party, 0) + claim.amount <= self._spare
+        self._queue.leave(claim, has_its_turn)
 
     def _fits(self, claim: Claim) -> bool:
-        return not self.lent or self.lent + claim.amount <= self._total + self._spare * self._is_small(claim)
+        lent = self.lent - self._spare_lent
+        return not lent or lent + claim.amount <= self._total
 
-    def _rank(self, queue: deque[Claim]) -> tuple[int, int, int]:
-        first = queue[0]
-        return -first.priority, self._held.get(first.party, 0), first.number
+    def _fits_the_spare(self, claim: Claim) -> bool:
+        return max(self._spare_lent, self._held.get(claim.party, 0)) + claim.amount <= self._spare
 
-    def _next(self) -> Claim:
-        """No party's priority keeps the spare from one that holds less."""
-        if self._spare:
-            neediest = min(self._queues.values(), key=lambda queue: self._rank(queue)[1:])[0]
-            if self._is_small(neediest):
-                return neediest
-        return min(self._queues.values(), key=self._rank)[0]
+    def _admit(self, claim: Claim, is_of_the_spare: bool = False) -> Literal[True]:
+        """One whose task has just been cancelled only leaves the queue."""
+        is_wanted = not claim.granted.cancelled()
+        self._unqueue(claim, has_its_turn=is_wanted and not is_of_the_spare)
+        if is_wanted:
+            claim.is_of_the_spare = is_of_the_spare
+            self._lend(claim)
+            claim.granted.set_result(None)
+        return True
+
+    def _admit_to_the_spare(self, fronts: list[Claim]) -> bool:
+        small = next(filter(self._fits_the_spare, fronts), None) if self._spare_lent < self._spare else None
+        return small is not None and self._admit(small, is_of_the_spare=True)
 
     def _grant(self) -> None:
-        while self._queues:
-            claim = self._next()
-            if not claim.granted.cancelled():
-                if not self._fits(claim):
-                    return
-                self._lend(claim.party, claim.amount)
-                claim.granted.set_result(None)
-            self._unqueue(claim)
+        while self.waiting:
+            if self.lent - self._spare_lent >= max(1, self._total) and self._spare_lent >= self._spare:
+                return  # Nothing could fit, so the queue need not be ranked.
+            fronts = self._queue.fronts(self._held)
+            if self._fits(first := fronts[0]) or first.granted.cancelled():
+                self._admit(first)
+            elif not self._admit_to_the_spare(fronts):
+                return
 
 
 def spawn(work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":

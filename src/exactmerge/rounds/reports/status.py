@@ -49,8 +49,8 @@ def hindrances(view: View, model: Model, just_left: Set[str] = frozenset()) -> l
                 f"The fold of version {model.version} is stuck, unless the nodes still have its sums. "
                 f"{_missing(view, inputs)}{way_out}"
             )
-    elif model.is_folding and (troubles := _troubles(view, round_key(model.id, model.version))):
-        causes.append(f"The fold of version {model.version} {troubles}{way_out}")
+    elif failures := fold_failures(view, model):
+        causes.append(failures + way_out)
     if full := sorted(node for node in view.live if view.presence[node].full):
         causes.append(
             f"There is no room on the disks of {obstacles.listed(full)}: free some space, add nodes, or lower "
@@ -93,6 +93,11 @@ def fold_lacks(view: View, model: Model) -> str:
     own = (blob for blob in placement.unreachable_inputs(view, model) if blob.round in (0, model.version))
     unreachable = list(dict.fromkeys((*folding.unreachable_inputs(view, model), *own)))
     return _missing(view, unreachable) if unreachable else ""
+
+
+def fold_failures(view: View, model: Model) -> str:
+    troubles = _troubles(view, round_key(model.id, model.version)) if model.is_folding else ""
+    return troubles and f"The fold of version {model.version} {troubles}"
 
 
 def _refused_for_want_of_proof(model: Model) -> list[str]:
@@ -200,7 +205,7 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
         troubles = _troubles(view, trouble_key(model))
-        return _merge_step(view, model, layout) + (f". It {troubles}" if troubles else "")
+        return _merge_step(view, model, layout) + _waits(view, model) + (f". It {troubles}" if troubles else "")
     if model.deadline is not None and now > model.deadline + OVERDUE_S:
         return (
             "the nodes' own count of its time, though its deadline has passed by this node's clock: check their "
@@ -209,10 +214,6 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
     if model.policy.round_every_s and not model.round_s:
         return "an admin to confirm its sites"
     return _triggers(model, now) or f"an admin to run `exactmerge round close {model.name}`"
-
-
-def _is_merging(model: Model) -> bool:
-    return model.version >= 0 and not (model.round.open or model.held)
 
 
 def unmerged(view: View, model: Model, layout: Layout) -> set[int]:
@@ -227,9 +228,7 @@ def _merge_step(view: View, model: Model, layout: Layout | None) -> str:
     if model.awaits_fold:
         return f"the fold of version {model.version}, with {counted(folding.left(view, model), 'shard')} left"
     if missing := unmerged(view, model, layout):
-        others = sorted(other.name for other in view.models.values() if other.name != model.name and _is_merging(other))
-        rivals = f", for which the nodes may first need the memory that they use for {obstacles.listed(others)}"
-        return f"the merge of {len(missing)} of {len(layout.matrices)} matrices" + (rivals if others else "")
+        return f"the merge of {len(missing)} of {len(layout.matrices)} matrices"
     if short := sum(not rules.is_durable(view, model.blob(recorded.blob)) for recorded in model.results.values()):
         count = len(layout.shards)
         return f"a second copy of {short} of its {count} results, which takes another node with room and a link"
@@ -246,6 +245,18 @@ def trouble_key(model: Model) -> str:
     """In an open round, a trouble is over once any node has taken another upload."""
     key = round_key(model.round.model_id, model.round.number)
     return f"{key}/{len(model.accepted)}" if model.round.open else key
+
+
+def wait_key(model: Model) -> str:
+    return f"{round_key(model.round.model_id, model.round.number)}/waits"
+
+
+def _waits(view: View, model: Model) -> str:
+    key = wait_key(model)
+    nodes = sorted(node for node in view.live if key in view.presence[node].troubles)
+    if not nodes:
+        return ""
+    return f". It is in line on {obstacles.listed(nodes)}, on {nodes[0]} for {view.presence[nodes[0]].troubles[key]}"
 
 
 def trouble_keys(view: View) -> set[str]:

@@ -69,7 +69,7 @@ class Presence(Struct, frozen=True):
     volume: str = ""  # the same for nodes whose folders share a file system
     cut_off: bool = False  # it is slow because most of its peers do not answer it
     unreached: tuple[str, ...] = ()  # while it is drained: the live peers that do not answer it
-    troubles: dict[str, str] = {}  # by `status.trouble_key`: why its work on a round has last failed
+    troubles: dict[str, str] = {}  # by the keys of `status`: why its work on a round has last failed, or waits
     hangs: bool = False  # some call on its disk does not return
 
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import Future, wait
 from typing import TypeVar
 
+from exactmerge.flow.queueing import Urgent, awaited
 from exactmerge.server.asyncio_tools import Budget
 from exactmerge.server.host import Pool
 
@@ -26,7 +27,7 @@ class Cores:
     def idle(self) -> int:
         return max(0, self._idle)
 
-    async def run(self, model: str, work: Callable[[], R], priority: int = 0) -> R:
+    async def run(self, model: str, work: Callable[[], R], priority: int = 0, urgency: Urgent = awaited) -> R:
         def on_a_core() -> R:
             self._add_idle(-1)
             try:
@@ -34,7 +35,7 @@ class Cores:
             finally:
                 self._add_idle(1)
 
-        async with self._turns.claim(1, None, priority, model):
+        async with self._turns.claim(1, None, priority, model, urgency):
             return await self._threads.run(on_a_core)
 
     def spread(self, work: Callable[[T], R], items: Iterable[T]) -> list[R]:

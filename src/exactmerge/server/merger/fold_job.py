@@ -13,7 +13,8 @@ from exactmerge.arithmetic.types import Head, Spill
 from exactmerge.codec.shard import spill_bases_in, spills_in
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import LONGEST_PAUSE_S
-from exactmerge.flow.memory import Urgency, few_components, finishing_bytes, record_bytes
+from exactmerge.flow.memory import few_components, finishing_bytes, record_bytes
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import BORROWED, Manifest, Receipts
 from exactmerge.formats.shards import Shard
@@ -27,6 +28,7 @@ from exactmerge.server.merger.inputs import stored_bytes
 from exactmerge.server.merger.job import cause_of
 from exactmerge.server.merger.keeping import baselines_label, sums_label, worth_keeping
 from exactmerge.server.merger.packing import PackedResult
+from exactmerge.server.merger.reserving import Work
 from exactmerge.server.merger.summing import Sums
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.catalog import Catalog
@@ -57,16 +59,11 @@ class FoldJob:
         self._tools, self._version, self.has_sums = tools, version, has_sums
         self._store, self._catalog, self._layout = tools.store, tools.catalog, version.layout
         self._name, self._number = version.manifest.model, version.manifest.version
-        self._model_id = self._model.id
+        self._model_id, self.work = self._model.id, Work(self._name, self._urgency)
 
     @property
     def _model(self) -> Model:
         return self._store.mirror.view.model(self._name)
-
-    @property
-    def _priority(self) -> int:
-        """Sums, which sites wait for, go first until the next round waits for this."""
-        return -2 if self._model.round.open else 0
 
     def _note(self, cause: str) -> None:
         self._store.health.note_trouble(self._model_id, self._number, cause)
@@ -85,9 +82,13 @@ class FoldJob:
         await asyncio.sleep(LONGEST_PAUSE_S)
 
     def _urgency(self) -> Urgency:
+        """For the memory, the cores and all else."""
         view = self._store.mirror.view
         model = view.models.get(self._name)
-        return Urgency.FOLD if model and not folding.unreachable_inputs(view, model) else Urgency.OPEN
+        if model is None or (not self.has_sums and folding.unreachable_inputs(view, model)):
+            return Urgency.OPEN
+        is_awaited = not model.round.open or self._catalog.urgent_folds.get(self._name) == self._version.digest
+        return Urgency.AWAITED if is_awaited else Urgency.FOLD
 
     async def _sum_and_fold(self) -> None:
         tools, layout, receipts = self._tools, self._layout, self._version.receipts
@@ -95,7 +96,7 @@ class FoldJob:
         log.info("summing shards %s of model %s again, for their fold", sorted(self.shards), self._name)
         ranks = sum(receipts.measures[one.site].rank or layout.max_rank for one in receipts.counted)
         need = tools.memory.need(specs, ranks > few_components(layout, specs)) + record_bytes(layout, specs)
-        async with tools.sums.reserve(min(need, tools.memory.sums), self._urgency):
+        async with tools.sums.reserve(min(need, tools.memory.sums), self.work):
             await self._fold_all(await self._sum(specs))
 
     async def _sum(self, specs: list[Shard]) -> dict[int, list[Accumulator]]:
@@ -108,7 +109,7 @@ class FoldJob:
         async with aclosing(reading) as waves:
             async for wave in waves:
                 sums.keep(self.shards)
-                await sums.add_wave(wave, tools.summers, self._name, self._priority)
+                await sums.add_wave(wave, tools.summers, self._name, self.work.urgency)
         sums.keep(self.shards)
         return sums.close(self._version.manifest.examples)
 
@@ -122,10 +123,13 @@ class FoldJob:
     async def _attempt(self, shard: Shard, totals: dict[int, list[Accumulator]]) -> None:
         """The shard stays wanted if its sums have had to give way, or a failed attempt has used them up."""
         tools, catalog, name, number = self._tools, self._catalog, self._name, self._number
-        key, priority = (name, shard.number), min(-1, self._priority)
+        key, urgency = (name, shard.number), self.work.urgency
         size = finishing_bytes(shard, await stored_bytes(catalog, self._model, number - 1, shard))
         size += tools.kept_sums.size_of(key)
-        async with tools.results.claim(1, None, priority, name), tools.finishing.claim(size, None, priority, name):
+        async with (
+            tools.results.claim(1, None, party=name, urgency=urgency),
+            tools.finishing.claim(size, None, party=name, urgency=urgency),
+        ):
             if shard.number not in self.shards:
                 return
             model, at_hand = self._model, tools.kept.take(key)
@@ -141,7 +145,7 @@ class FoldJob:
             failpoints.reach("before_folding")
             published = self._version.manifest.shards[shard.number]
             work = partial(results.fold, earlier, own, heads, published, borrowed, spills, tools.summers.spread)
-            made = await tools.summers.run(name, work, self._priority)
+            made = await tools.summers.run(name, work, urgency=urgency)
             original = earlier.original
             del work, own, earlier, at_hand
             # Before the record, since the job may be cancelled as soon as that lands.
@@ -164,7 +168,7 @@ class FoldJob:
             return [None] * len(shard.tiles)
 
     async def _record(self, shard: int, made: PackedResult) -> None:
-        async with self._tools.fold_writes.claim(made.header.total_size, None, party=self._name):
+        async with self._tools.fold_writes.claim(made.header.total_size, None, 0, self._name, self.work.urgency):
             if shard not in self.shards:
                 return
             failpoints.reach("before_fold")

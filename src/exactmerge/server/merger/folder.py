@@ -48,6 +48,7 @@ class Folder:
         self._store, self._mirror, self._node = tools.store, tools.store.mirror, tools.store.node
         self._assigner = Assigner(self._name, version.layout, self._node)
         self._jobs: dict[FoldJob, asyncio.Task[None]] = {}
+        self._has_given_way = False  # with any of its jobs
         published, nodes = self._model.versions[self._model.version], max(1, len(self._mirror.view.fit))
         sending_s = published.download_bytes * published.sites / nodes / SENT_BYTES_PER_S
         self._due_at = host.now() + min(DEADLINE_S, FOLD_DEADLINE_S + sending_s)
@@ -96,6 +97,7 @@ class Folder:
         for shard in self._model.folds.keys() - missing.keys():
             tools.kept_sums.drop((self._name, shard))
         for job, task in list(self._jobs.items()):
+            self._has_given_way |= job.work.has_given_way
             job.shards.intersection_update(() if self._store.health.is_degraded() else missing)
             if task.done() or not job.shards:
                 task.cancel()
@@ -110,6 +112,8 @@ class Folder:
         for group in filter(None, [summed, *groups(self._version.layout, fresh - summed, tools.memory)]):
             job = FoldJob(tools, self._version, group, has_sums=group is summed)
             self._jobs[job] = spawn(job.run())
+        for job in self._jobs:
+            job.work.has_given_way = self._has_given_way
 
     def _has_sums(self, shard: int) -> bool:
         return self._tools.kept_sums.get((self._name, shard), self._version.sums_label) is not None

@@ -7,7 +7,8 @@ from functools import partial
 
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.types import Head
-from exactmerge.flow.memory import Urgency, finishing_bytes
+from exactmerge.flow.memory import finishing_bytes
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
 from exactmerge.rounds import rules
@@ -15,6 +16,7 @@ from exactmerge.rounds.state.view import Model
 from exactmerge.server.asyncio_tools import all_of, persist, spawn
 from exactmerge.server.merger import deferring, results
 from exactmerge.server.merger.keeping import baselines_label
+from exactmerge.server.merger.reserving import Work
 from exactmerge.server.merger.tools import Tools
 from exactmerge.server.store.catalog import Catalog
 
@@ -73,20 +75,23 @@ class Inputs:
     def kept_baselines(self, previous: deferring.Previous) -> Sequence[Baseline] | None:
         return self._tools.baselines.get((self._name, previous.shard.number), self._label(previous))
 
-    async def baselines(self, previous: deferring.Previous, priority: int = 0) -> Sequence[Baseline]:
+    def _urgency(self) -> Urgency:
+        model = self._tools.store.mirror.view.models.get(self._name)
+        return Urgency.AWAITED if model and not model.round.open else Urgency.EARLY
+
+    async def baselines(self, previous: deferring.Previous) -> Sequence[Baseline]:
         """One for each of the shard's tiles, or none if it cannot be deferred. To make them takes a dense read."""
         tools, name, shard = self._tools, self._name, previous.shard
         async with self._measuring[shard.number]:
             if (kept := self.kept_baselines(previous)) is not None or not deferring.has_a_grid_to_lend(previous):
                 return kept or ()
             key, heads = (name, shard.number), await self.heads([shard.number])
-            async with tools.finishing.claim(
-                finishing_bytes(shard, await self.size(shard.number)), None, priority, name
-            ):
+            size = finishing_bytes(shard, await self.size(shard.number))
+            async with tools.finishing.claim(size, None, party=name, urgency=self._urgency):
                 at_hand = tools.kept.peek(key)
                 earlier = await results.read_earlier(tools.catalog, self.model, shard.number, self._version, at_hand)
                 work = partial(deferring.baselines, earlier, heads, tools.summers.spread)
-                made = await tools.summers.run(name, work, priority)
+                made = await tools.summers.run(name, work, urgency=self._urgency)
             tools.baselines.keep(key, self._label(previous), made, sum(baseline.nbytes for baseline in made))
             return made
 
@@ -95,7 +100,7 @@ class Inputs:
         if not (shard.tiles and self.may_defer(shard)):
             return False
         previous = await self.previous(shard)
-        return bool(await self.baselines(previous, priority=-1)) and (previous.published.deferred or not self._version)
+        return bool(await self.baselines(previous)) and (previous.published.deferred or not self._version)
 
     async def earlier(self, shard: int) -> results.Earlier:
         self._taken.add(shard)
@@ -114,7 +119,7 @@ class Inputs:
         total = sum(sizes.values())
         while sizes and total > sums.free:
             total -= sizes.popitem()[1]
-        async with sums.reserve(total, lambda: Urgency.EARLY):
+        async with sums.reserve(total, Work("", lambda: Urgency.EARLY)):
             try:
                 for shard in sizes:
                     await persist(partial(self._read_one_ahead, shard, shards), what, self._note)

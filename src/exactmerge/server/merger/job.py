@@ -10,7 +10,8 @@ from itertools import groupby
 from exactmerge.arithmetic.sums.accumulate import Accumulator, most_put_off
 from exactmerge.errors import ExactMergeError
 from exactmerge.flow.constants import FEWEST_SAMPLES, LONGEST_PAUSE_S, SAMPLES, TICK_S
-from exactmerge.flow.memory import Urgency, few_components, record_bytes, sum_bytes
+from exactmerge.flow.memory import few_components, record_bytes, sum_bytes
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
@@ -22,6 +23,7 @@ from exactmerge.server.merger.finisher import Finisher
 from exactmerge.server.merger.following import Shares, follow
 from exactmerge.server.merger.inputs import Inputs
 from exactmerge.server.merger.keeping import sums_label
+from exactmerge.server.merger.reserving import Work
 from exactmerge.server.merger.summing import Sums
 from exactmerge.server.merger.tools import Tools
 
@@ -40,6 +42,7 @@ class Job:
         self.name, self.round = model.name, model.round
         self.shards = set(shards)  # those still wanted; others may remove from it at any time
         self.is_repeat = False  # of other nodes' work
+        self.work = Work(self.name, self._urgency)
         self.summed: list[Receipt] = []
         self.busy_s = 0.0  # that the sums have taken, without their waits for uploads
         self._wasted: set[int] = set()  # shards that wait for the others, to be summed again
@@ -141,7 +144,7 @@ class Job:
         tools = self._tools
         need = tools.memory.need(self._specs(), is_dense) + record_bytes(self._layout, self._specs())
         try:
-            async with tools.sums.reserve(min(need, tools.memory.sums), self._urgency):
+            async with tools.sums.reserve(min(need, tools.memory.sums), self.work, priority=-self.is_repeat):
                 tools.summing[self] = None
                 yield
         finally:
@@ -166,7 +169,7 @@ class Job:
         model = view.models.get(self.name)
         if model is None or model.round.open or model.awaits_fold or placement.unreachable_inputs(view, model):
             return Urgency.OPEN_REPEAT if self.is_repeat else Urgency.OPEN
-        return Urgency.LACKS_HEADS if self.lacks_heads() else Urgency.REPEAT if self.is_repeat else Urgency.CLOSED
+        return Urgency.LACKS_HEADS if self.lacks_heads() else Urgency.AWAITED
 
     async def _merge(self, is_dense: bool) -> None:
         """Ends early if the uploads have become too many for sums that are not dense."""

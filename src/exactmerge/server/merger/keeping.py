@@ -5,7 +5,7 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from exactmerge.arithmetic.grid import Grid
-from exactmerge.flow.memory import Urgency
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import KINDS, Receipt, Result
 from exactmerge.formats.pack import Buffer, digest

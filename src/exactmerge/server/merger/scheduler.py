@@ -75,6 +75,7 @@ class Scheduler:
         self._tools, self._name, self._layout, self._mirror = tools, name, layout, tools.store.mirror
         self._assigner, self._assigned = Assigner(name, layout, tools.store.node), NO_SHARDS
         self._jobs: dict[Job, asyncio.Task[None]] = {}
+        self._gave_way = set[int]()  # the shards whose sums of this round have done so
         self._lookout = Lookout(tools.store, self._model, layout)
 
     @property
@@ -138,6 +139,7 @@ class Scheduler:
         if not _same_work(self._lookout.round, model.round):
             self._lookout = Lookout(tools.store, model, self._layout)
             self._keep(set())
+            self._gave_way.clear()
             if not model.is_folding:  # A fold wants the sums, and the version before.
                 tools.kept.forget(self._name, but_for=model.version)
                 tools.kept_sums.forget(self._name)
@@ -168,6 +170,8 @@ class Scheduler:
 
     def _keep(self, shards: set[int]) -> None:
         for job, task in list(self._jobs.items()):
+            if job.work.has_given_way:
+                self._gave_way |= job.shards
             job.shards &= shards
             if task.done() or not job.shards:
                 task.cancel()
@@ -180,5 +184,6 @@ class Scheduler:
         self._keep(held - fresh)
         for group in groups(self._layout, fresh, self._tools.memory):
             job = Job(self._tools, self._model, self._layout, group)
+            job.work.has_given_way = not self._gave_way.isdisjoint(group)
             self._jobs[job] = spawn(job.run())
         return fresh

@@ -13,6 +13,7 @@ from exactmerge.arithmetic.types import Factors, Head
 from exactmerge.codec import change
 from exactmerge.codec.upload import RUN_VALUES, Parsed, decode_to_merge, in_runs
 from exactmerge.errors import ExactMergeError
+from exactmerge.flow.queueing import Urgent, awaited
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.shards import Shard
 from exactmerge.formats.upload import Coded, parse_record, records_in
@@ -57,10 +58,10 @@ class Sums:
                 self._totals[matrix].drop_head()
         self.parts &= {shard.part for shard in self._shards.values()}
 
-    async def add_wave(self, wave: Sequence[Slice], cores: Cores, model: str, priority: int = 0) -> None:
+    async def add_wave(self, wave: Sequence[Slice], cores: Cores, model: str, urgency: Urgent = awaited) -> None:
         parts, lanes = sorted(self.parts), min(len(self.parts), cores.count)
         work = (partial(self.add, wave, parts[lane::lanes], cores) for lane in range(lanes))
-        await all_of(*(cores.run(model, one, priority) for one in work))
+        await all_of(*(cores.run(model, one, urgency=urgency) for one in work))
 
     def add(self, wave: Sequence[Slice], parts: Iterable[int], cores: Cores) -> None:
         """Separate parts may be added on separate threads."""

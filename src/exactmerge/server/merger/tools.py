@@ -10,10 +10,12 @@ from typing import Protocol
 from exactmerge.arithmetic.spills.baseline import Baseline
 from exactmerge.arithmetic.sums.accumulate import Accumulator
 from exactmerge.flow.constants import LANES
-from exactmerge.flow.memory import MemoryPlan, Urgency, sent_bytes
+from exactmerge.flow.memory import MemoryPlan, sent_bytes
+from exactmerge.flow.queueing import Urgency
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.shards import Shard
 from exactmerge.limits import MIB
+from exactmerge.rounds.review.obstacles import listed
 from exactmerge.rounds.state.facts import Round
 from exactmerge.server import host
 from exactmerge.server.asyncio_tools import Budget
@@ -84,6 +86,15 @@ class Tools:
         if host.now() >= self._backlog_at + BACKLOG_S * len(self.summing):
             self._backlog, self._backlog_at = sum(job.backlog_bytes() for job in self.summing), host.now()
         return self._backlog
+
+    def waits(self) -> dict[str, str]:
+        """By model, what its awaited work lacks that other models have. For `status`."""
+        lacks = ("room for results", self.results), ("memory for results", self.finishing), ("memory", self.sums)
+        return {
+            model: f"{what} that is in use for {listed(others, 3)}"
+            for what, budget in lacks
+            for model, others in budget.kept_waiting().items()
+        }
 
     def summed(self, name: str, number: int) -> dict[int, int]:
         """For each shard that this node works on, how many of that round's uploads it has added."""

@@ -85,6 +85,7 @@ class Node:
         self._tools = Tools(self.store, catalog, config.threads or host.cores, memory, host.threads, host.workers)
         self._membership = Membership(config, self.store, memory.total, host.aside, seats)
         self.store.health.merge_backlog = self._tools.backlog_bytes
+        self.store.health.merge_waits = self._tools.waits
         self.store.health.is_finishing = lambda: self._tools.finishing.lent > 0
         checkers = host.threads(min(self._tools.cores, MOST_CHECKERS), "check", CHECK_NICENESS)
         files = self.files = FilePlan.of(host.open_files, memory.total)

@@ -6,7 +6,6 @@ from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import accumulate
 from typing import Any, NamedTuple, TypeVar
 
@@ -26,7 +25,7 @@ from exactmerge.formats.pack import Buffer
 from exactmerge.formats.shards import Shard, Tile
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.rounds.state.view import Model
-from exactmerge.server.asyncio_tools import Signal, spawn
+from exactmerge.server.asyncio_tools import Budget, Claim, spawn
 from exactmerge.server.store.blobs import Store
 
 T = TypeVar("T")
@@ -62,6 +61,7 @@ async def _read(store: Store, address: Address, largest_bytes: int) -> memoryvie
 
 @dataclass
 class _Cached:
+    room: Claim
     data: "asyncio.Task[memoryview]"
     readers: int = 0
 
@@ -70,10 +70,9 @@ class PieceCache:
     """Pieces that are being sent count against the bound too, so slow readers cannot push memory past it."""
 
     def __init__(self, store: Store, limit_bytes: int, largest_bytes: int) -> None:
-        self._largest_bytes = largest_bytes
-        self.limit_bytes, self._store, self._used_bytes = limit_bytes, store, 0
-        self._pieces: OrderedDict[Address, _Cached] = OrderedDict()
-        self._released = Signal()
+        self.limit_bytes, self._store, self._largest_bytes = limit_bytes, store, largest_bytes
+        self._room = Budget(limit_bytes, "downloads")
+        self._pieces: OrderedDict[Address, _Cached] = OrderedDict()  # and those that wait for room
 
     def peek(self, address: Address) -> memoryview | None:
         """The piece if it is here, for a caller that copies from it at once."""
@@ -84,44 +83,56 @@ class PieceCache:
         return cached.data.result()
 
     def has_room(self, address: Address) -> bool:
-        return address in self._pieces or self._make_room(address.size)
+        """Whether `hold` would not queue."""
+        if cached := self._pieces.get(address):
+            return cached.room.is_lent
+        return self._make_room(address.size)
 
     @asynccontextmanager
     async def hold(self, address: Address) -> AsyncIterator[memoryview]:
-        if not self.has_room(address) and not await self._released.until(partial(self.has_room, address), ROOM_WAIT_S):
-            raise Unavailable("the node has no room for more downloads just now", "busy")
-        cached = self._pieces.get(address)
-        if cached is None:
-            cached = self._pieces[address] = _Cached(spawn(self._fill(address)))
-            self._used_bytes += address.size
+        cached = self._pieces.get(address) or self._add(address)
         self._pieces.move_to_end(address)
         cached.readers += 1
         try:
             yield cached.data.result() if cached.data.done() else await asyncio.shield(cached.data)
         finally:
             cached.readers -= 1
-            self._released.fire()
+            self._make_way()
 
-    async def _fill(self, address: Address) -> memoryview:
+    def _add(self, address: Address) -> _Cached:
+        self._make_room(address.size)
+        self._room.join(room := self._room.claim(address.size, ROOM_WAIT_S, party=address.blob.model_id))
+        cached = self._pieces[address] = _Cached(room, spawn(self._fill(address, room)))
+        cached.data.add_done_callback(lambda _: self._make_way())  # Its readers may all have left.
+        return cached
+
+    async def _fill(self, address: Address, room: Claim) -> memoryview:
         try:
+            if not room.is_lent:
+                await self._room.wait(room)
             return await _read(self._store, address, self._largest_bytes)
         except BaseException:
             self._drop(address)
             raise
 
     def _drop(self, address: Address) -> None:
-        if self._pieces.pop(address, None):
-            self._used_bytes -= address.size
+        if cached := self._pieces.pop(address, None):
+            self._room.shrink(cached.room, 0)
 
     def _make_room(self, size: int) -> bool:
-        short, going = self._used_bytes + size - self.limit_bytes, []
+        """Whether a piece of this size then fits, and none waits before it."""
+        short, going = self._room.lent + size - self.limit_bytes, []
         for address in self._idle() if short > 0 else ():
             going.append(address)
             if (short := short - address.size) <= 0:
                 break
         for address in going:
             self._drop(address)
-        return self._used_bytes + size <= self.limit_bytes or not self._pieces
+        return not self._room.waiting and (self._room.lent + size <= self.limit_bytes or not self._room.lent)
+
+    def _make_way(self) -> None:
+        while self._room.waiting and (address := next(self._idle(), None)):
+            self._drop(address)
 
     def _idle(self) -> Iterator[Address]:
         """Least recently used first."""

@@ -15,7 +15,7 @@ from exactmerge.flow.rates import Rate
 from exactmerge.flow.soundness import Soundness
 from exactmerge.flow.troubles import Troubles
 from exactmerge.rounds.cluster import placement
-from exactmerge.rounds.reports.status import round_key, trouble_key, trouble_keys
+from exactmerge.rounds.reports.status import round_key, trouble_key, trouble_keys, wait_key
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import BlobId, Presence
 from exactmerge.rounds.state.view import View
@@ -44,12 +44,14 @@ class Health:
         self.holds_up_a_publish = False  # by its merge, at the last tick
         self.in_line: Callable[[], int] = int  # for a place in that queue
         self.merge_backlog: Callable[[], float] = float  # in bytes
+        self.merge_waits: Callable[[], dict[str, str]] = dict  # by model: what it lacks that other models have
         self.is_finishing: Callable[[], bool] = bool  # results, which moves no bytes until they are made
         self.evict: Callable[[], object] = bool  # the uploads under way
         self.hang_up: Callable[[], object] = bool  # on them, from any thread
         self._downloads_by, self._is_aside = 0.0, False
         self._working_as: Standing | None = None  # while it has work to be slow at
         self._retiming, self._soundness, self._troubles = Retiming(), Soundness(), Troubles()
+        self._waits = Troubles()
         self._silent = self._unreached = frozenset[str]()  # at the last look for peers, and at the last two
         self._capacity, self._busy, self._probes, self._check = OwnCapacity(), Rate(), Probes(), SelfCheck()
 
@@ -96,9 +98,17 @@ class Health:
             volume=disk.volume,
             cut_off=self._probes.is_cut_off,
             unreached=tuple(sorted(self._unreached)),
-            troubles=self._troubles.told(trouble_keys(view)),
+            troubles=self._troubles.told(trouble_keys(view)) | self._lasting_waits(),
             hangs=is_hung or is_stuck or disk.reads.too_many_hang,
         )
+
+    def _lasting_waits(self) -> dict[str, str]:
+        """Of closed rounds."""
+        models = ((self._mirror.view.models.get(name), lack) for name, lack in self.merge_waits().items())
+        waits = {wait_key(model): lack for model, lack in models if model and not model.round.open}
+        for key, lack in waits.items():
+            self._waits.note(host.now(), key, lack)
+        return self._waits.told(waits)
 
     def note_trouble(self, model_id: str, number: int, cause: str) -> None:
         """Of work on this round that has failed, and will be tried again."""

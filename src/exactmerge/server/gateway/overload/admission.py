@@ -1,6 +1,7 @@
 """Lets uploads in by the window of flow/admission.py. It paces them, and has no say in whether they are accepted."""
 
 import asyncio
+import math
 import socket
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
@@ -46,6 +47,7 @@ RESUMED_S = 3600.0  # A resumed upload goes first, since its stored start hides 
 class _Admitted:
     """An upload in the window."""
 
+    model: str
     site: Hashable
     size: int
     eviction: asyncio.Timeout
@@ -61,7 +63,7 @@ class Admission:
         self._checking = Budget(2 * checkers.count, "checks")  # Each thread has its next one at hand.
         self._mirror, self._meters, self._health = mirror, meters, health
         self._window = Window(memory_bytes)
-        self._budget = Budget(self._window.size, "uploads", MOST_QUEUED)
+        self._budget = Budget(self._window.size, "uploads", MOST_QUEUED, spare=LEAST_SLOT_BYTES)
         self._under_way: dict[asyncio.Timeout, socket.socket | None] = {}
         self._began, self._expected = Signal(), dict[Hashable, float]()
         self.moved = Signal()  # when an upload ends
@@ -99,6 +101,7 @@ class Admission:
         sender: asyncio.BaseTransport | None = None,
         site: Hashable = None,
         is_resumed: bool = False,
+        model: str = "",
     ) -> AsyncIterator[None]:
         """Raises Unavailable if the site is better off with another node, even halfway through its upload."""
         self._expected.pop(site, None)
@@ -110,12 +113,12 @@ class Admission:
                 stack.callback(self._under_way.pop, eviction)
                 stack.callback(self.moved.fire)
                 self._began.fire()
-                await self._wait(stack, size, buffer_bytes)
+                await self._wait(stack, model, math.inf if is_resumed else size, buffer_bytes)
                 self._intake.hold(host.now(), buffer_bytes)
                 stack.callback(lambda: self._intake.hold(host.now(), -buffer_bytes))
                 may_move, link_s = bool(site) and site not in self._sent_on, RESUMED_S * is_resumed
                 task = asyncio.current_task()
-                self._admitted[task] = _Admitted(site, size, eviction, may_move and not is_resumed, link_s)
+                self._admitted[task] = _Admitted(model, site, size, eviction, may_move and not is_resumed, link_s)
                 stack.callback(self._admitted.pop, task)
                 yield
         except TimeoutError:
@@ -135,7 +138,7 @@ class Admission:
     async def compute(self, left_s: float, work: Callable[[], T]) -> T:
         """Checks take a thread a core, however many uploads are in. More would starve the loop, and cost the lease.
 
-        The upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
+        A model's upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
         It keeps that place to its end. Otherwise all would end together, and the sums could begin only then.
         Raises Unavailable if an upload's check is so long in coming that its site would take the node for hung.
         """
@@ -145,7 +148,7 @@ class Admission:
             upload.waits = Unchecked(upload.size, host.now(), left_s)
         wait_s = UNCHECKED_S if upload and upload.site else None
         try:
-            async with self._checking.claim(1, wait_s, priority=int(1e6 * left_s)):
+            async with self._checking.claim(1, wait_s, int(1e6 * left_s), upload.model if upload else ""):
                 if upload and not upload.has_begun:
                     upload.has_begun = True
                     self._begun_bytes += upload.size
@@ -153,13 +156,13 @@ class Admission:
         finally:
             self._intake.count_checks(-1)
 
-    async def _wait(self, stack: AsyncExitStack, size: int, buffer_bytes: int) -> None:
-        """The largest go first. One that began last would keep the round open after the links had fallen idle."""
+    async def _wait(self, stack: AsyncExitStack, model: str, size: float, buffer_bytes: int) -> None:
+        """A model's largest go first. One that began last would keep the round open after the links had fallen idle."""
         until = host.now() + limits.QUEUE_S
         wait_s = redirect_after_s(self._budget.waiting, len(self._mirror.view.fit))
         while True:
             try:
-                await stack.enter_async_context(self._budget.claim(buffer_bytes, wait_s, priority=size))
+                await stack.enter_async_context(self._budget.claim(buffer_bytes, wait_s, size, model))
                 return
             except Unavailable:
                 wait_s = TICK_S

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import NamedTuple, cast
 
 from exactmerge import limits
-from exactmerge.flow.constants import LONGEST_RETURN_S, LOOK_S, MOVED_A_TICK, SITES_A_TURN, TICK_S
+from exactmerge.flow.constants import LONGEST_RETURN_S, LOOK_S, MOVED_A_TICK, PASSED_OVER_S, SITES_A_TURN, TICK_S
 from exactmerge.flow.line import Line
 from exactmerge.formats.api import WAITS_IN_LINE, Problem
 from exactmerge.formats.documents import encode
@@ -31,6 +31,7 @@ HEAD_CHARACTERS = 4096  # that are looked at
 UPLOAD = re.compile(rb"(PUT|GET) /v1/models/[^/ ]+/rounds/[0-9]+/uploads/[0-9a-f]+[? ]")
 TOKEN = re.compile(rb"\r\nAuthorization: Bearer ([!-~]+)\r\n", re.IGNORECASE)
 LENGTH = re.compile(rb"\r\nContent-Length: ([0-9]{1,18})\r\n", re.IGNORECASE)
+WAITED = re.compile(rb"[^\r]*[?&]waited=([0-9]{1,9})")
 CAN_WAIT = re.compile(rb"\r\nConnection: %b\r\n" % WAITS_IN_LINE.encode(), re.IGNORECASE)
 ROUTE = f"PUT {uploads.UPLOAD}"  # for which the crowd books them. A GET there only asks how to begin that.
 NOTICE = b"HTTP/1.1 102 Processing\r\nRetry-After: %d\r\n\r\n"
@@ -43,7 +44,7 @@ BUSY = (
 class _Upload(NamedTuple):
     site: SiteName
     method: str
-    size: float  # One that asks where to resume goes first, since it has waited before.
+    size: float  # One that asks where to resume goes first, as does one that has been trying for minutes.
     can_wait: bool
     came_at: float
 
@@ -74,16 +75,16 @@ class LoadShedder:
             self._turn_away(*self.leave(upload.site))
         if not (upload.can_wait and self._crowd.has_a_place_in_line(len(self._line))) or self._is_unfit():
             return self._turn_away(caller, upload)
-        self._line.join(upload.came_at, upload.site, upload.size)
+        self._line.join(upload.came_at, upload.site, upload.site.model, upload.size)
         self._waiting[upload.site], caller.in_line_as = (caller, upload), upload.site
         self._notify(caller, upload)
         if self._moving is None or self._moving.done():
             self._moving = spawn(self._move_line())
 
-    def leave(self, site: SiteName) -> "tuple[_Caller, _Upload]":
+    def leave(self, site: SiteName, has_its_turn: bool = False) -> "tuple[_Caller, _Upload]":
         caller, upload = self._waiting.pop(site)
         caller.in_line_as = None
-        self._line.leave(site)
+        self._line.leave(site, has_its_turn)
         return caller, upload
 
     def _upload_in(self, data: bytes) -> _Upload | None:
@@ -95,7 +96,8 @@ class LoadShedder:
         site = takeover.holder(view, site, secret)
         if not access.is_site_token(view, site, secret):
             return None
-        size = int(length[1]) if (length := LENGTH.search(head)) else math.inf
+        is_overdue = (waited := WAITED.match(head)) and int(waited[1]) > 2 * PASSED_OVER_S
+        size = int(length[1]) if (length := LENGTH.search(head)) and not is_overdue else math.inf
         can_wait = len(data) <= HEAD_CHARACTERS and CAN_WAIT.search(head) is not None
         return _Upload(site, request[1].decode(), size, can_wait, host.now())
 
@@ -138,13 +140,13 @@ class LoadShedder:
         admission, line = self._services.admission, self._line
         if not line:
             return False
-        if self._needs_a_place(line.first):
+        if self._needs_a_place(first := line.first):
             if admission.has_enough_waiting(
                 self._services.upload_batches.backlog(self._services.mirror.writes_waiting)
             ):
                 return False
-            admission.expect(line.first)
-        self.leave(line.first)[0].let_in()
+            admission.expect(first)
+        self.leave(first, has_its_turn=True)[0].let_in()
         return True
 
     def _send_elsewhere(self) -> None:

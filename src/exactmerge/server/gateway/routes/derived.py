@@ -55,7 +55,7 @@ def _made_here(services: Services, model: Model, number: int, file: str, shard: 
         if kept := await on_disk.get(blob, file):
             return memoryview(kept)
         # Large uploads claim from the same budget, and go first.
-        async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S, priority=-1, party="derived"):
+        async with services.bulk.claim(WORK_BYTES * shard.weights, ROOM_WAIT_S, party="derived"):
             data = await services.catalog.piece(model, number, shard.number, "grid")
             if (await _chosen(services, model, number, file))[1] != grid:
                 raise Unavailable(f"version {number} has just been merged again")

@@ -4,14 +4,14 @@ from dataclasses import replace
 from functools import partial
 
 from exactmerge.errors import Refused, Unavailable, unless_landed
-from exactmerge.flow.constants import LOOK_S
+from exactmerge.flow.constants import LOOK_S, REWORD_S
 from exactmerge.formats.api import Action
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.formats.mentions import models_with_site
 from exactmerge.formats.names import check_name, check_site_name
 from exactmerge.formats.people import SiteHistory
-from exactmerge.rounds import admin, participation
+from exactmerge.rounds import admin, folding, participation
 from exactmerge.rounds.archive import backup
 from exactmerge.rounds.identity import erasure, erasure_requests
 from exactmerge.rounds.reports import status
@@ -138,10 +138,12 @@ async def _leave_log(store: Store, fence: Fence, name: str, site: str, whose: st
 
 
 async def _wait_for_fold(call: Call, number: int) -> None:
-    """It needs the site's upload, and may take minutes. One that is stuck is not waited for."""
-    mirror, name = call.services.mirror, call.model.name
+    """It needs the site's upload, and may take minutes. One that is stuck, or fails and stands still, ends the wait."""
+    mirror, name, first_seen_at = call.services.mirror, call.model.name, dict[int, float]()
     while erasure.waits_for_fold(call.model, number):
-        if lacks := status.fold_lacks(mirror.view, call.model):
+        still_s = host.now() - first_seen_at.setdefault(folding.left(mirror.view, call.model), host.now())
+        failures = status.fold_failures(mirror.view, call.model) if still_s > REWORD_S else ""
+        if lacks := status.fold_lacks(mirror.view, call.model) or failures:
             raise Unavailable(f"the erasure waits for the fold of version {number}, which is stuck. {lacks}", "folding")
         call.services.hurry_fold(call.model)
         await mirror.signals(name).milestone.wait(LOOK_S)

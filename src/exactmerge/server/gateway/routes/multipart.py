@@ -244,13 +244,14 @@ async def push_adapter(call: Call) -> Receipt:
         return receipt_despite(error, found, {named[0], call.upload.round if call.upload else 0}, "forgotten")
 
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size)),
+        services.admission.slot(size, buffer_bytes(layout, size), model=call.model.name),
         spooled(call, size) as spool,
     ):
         call.form = digest(*spool.adapter_hashes, b"%d" % asked.examples)[:NAME_CHARACTERS]
         saved, shows_start = Saved(), False
         try:
-            async with services.forms.claim(form_bytes(layout, size), None):  # The slots bound this queue.
+            # The slots bound this queue.
+            async with services.forms.claim(form_bytes(layout, size), None, party=call.model.name):
                 saved = await spool.read(lambda: identify(spool.folder, layout))
                 call.form = short(upload.adapter_name(saved.values, asked.examples)) or call.form
                 if isinstance(read := await read_form(), Receipt):

@@ -201,7 +201,7 @@ async def pull_archive(call: Call) -> web.StreamResponse:
         for spec in layout.matrices
     )
     folding_bytes = max(start_bytes(layout, matrix) for matrix in range(len(layout.matrices)))
-    async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S):
+    async with call.services.archives.claim(adapter_bytes + folding_bytes, limits.QUEUE_S, party=call.model.name):
         await _check_range(call, layout, stamp)
         hashed = [*layout.by_key, *hashed_files(layout)]
         samples = dict.fromkeys(layout.trained, "0" * SAMPLE_DIGITS)

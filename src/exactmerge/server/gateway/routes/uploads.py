@@ -98,7 +98,9 @@ async def put_upload(call: Call) -> Receipt:
     # Without that header it may only have waited at the door. But old sites never send it, nor does a repeated push.
     is_resumed = offset > 0 or asked.waited > PASSED_OVER_S * (1 if SENT_HEADER in call.request.headers else 2)
     async with (
-        services.admission.slot(size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed),
+        services.admission.slot(
+            size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed, call.model.name
+        ),
         aclosing(_resumed(call, blob, offset)) as chunks,
     ):
         try:
