@@ -21,7 +21,7 @@ from exactmerge.rounds.state.facts import Volume
 from exactmerge.server.gateway.routes import cluster
 from exactmerge.server.gateway.scores import ranker, standings
 from exactmerge.server.gateway.scores.columns import ColumnCache
-from exactmerge.server.gateway.scores.desk import Desk
+from exactmerge.server.gateway.scores.desk import MOST_WRITES, Desk
 from tests.rounds.common.restoring import restore_in_place
 from tests.rounds.common.scores import Programme, sheet
 from tests.rounds.toy import Toy
@@ -551,6 +551,26 @@ def test_only_one_of_them_lands_though_the_second_node_has_not_seen_the_first():
         desk, subject = Desk(SimpleNamespace(view=view, transact=transact)), Subject(0, "manifest", True, ("f1",))
         asyncio.run(desk.file(view.model("m"), subject, Line(1, measured_at, 1, (value,), 1), "x", view.revision))
     assert len(toy.view().rows) == len(view.rows) + 1
+
+
+async def test_scores_of_many_small_models_wait_only_for_a_turn_to_be_written(monkeypatch):
+    view, writing, most = Toy().view(), [], []
+
+    async def transact(*_):
+        writing.append(None)
+        most.append(len(writing))
+        await asyncio.sleep(0.001)
+        writing.pop()
+
+    async def send(version):
+        for site in range(3):
+            subject, line = Subject(version, "manifest", True, ("f1",)), Line(site, 0, 1, (0.5,), 1)
+            assert await desk.file(view.model("m"), subject, line, "x", view.revision)
+
+    monkeypatch.setattr("exactmerge.server.gateway.scores.desk.GATHER_S", 3600)
+    desk = Desk(SimpleNamespace(view=view, transact=transact))
+    await asyncio.wait_for(asyncio.gather(*map(send, range(25))), 30)
+    assert (len(most), max(most)) == (75, MOST_WRITES)
 
 
 def test_sites_do_not_race_each_other_and_a_deletion_takes_their_marks():

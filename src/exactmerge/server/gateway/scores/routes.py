@@ -33,7 +33,7 @@ from exactmerge.server.gateway.access import check_site_token
 from exactmerge.server.gateway.admin_changes import ChangeQuery, change
 from exactmerge.server.gateway.call import MODEL, Access, Call, Number, Routes
 from exactmerge.server.gateway.scores.ranker import rank_now
-from exactmerge.server.gateway.scores.reading import read_own_sheets, read_sheets
+from exactmerge.server.gateway.scores.reading import own_sheets, published_manifest, read_sheets
 
 REQUESTS = "requests/"
 ROWS_AT_ONCE = 65_000  # that one answer is made from, if every site scored each version
@@ -63,12 +63,15 @@ def _versions_at_once(model: Model) -> int:
     return max(FEWEST_VERSIONS, min(MOST_VERSIONS, ROWS_AT_ONCE // max(1, len(model.sites))))
 
 
+async def _filed(call: Call, version: int) -> list[bytes]:
+    return await call.services.desk.filed.of(call.services.store, call.model, version)
+
+
 async def _manifest(call: Call, number: int, named: str | None) -> str:
     """Of a version that has expired, only the earlier scores tell."""
-    if number <= call.model.version and number not in call.model.versions:
-        for sheet in await read_sheets(call.services, call.model, [number]):
-            if sheet.state == "published" and named in (None, sheet.manifest):
-                return sheet.manifest
+    has_expired = number <= call.model.version and number not in call.model.versions
+    if has_expired and (manifest := published_manifest(await _filed(call, number), named)):
+        return manifest
     await call.services.mirror.check(lambda _: filing.manifest_for(call.model, call.site or "", number, named))
     return filing.manifest_for(call.model, call.site or "", number, named)
 
@@ -89,7 +92,7 @@ async def _check_not_overtaken(call: Call, subject: Subject, line: Line, is_time
     revision = call.services.view.revision
     if since >= filing.turn(call.services.view, call.model):
         return revision
-    sheets = await read_own_sheets(call.services.store, call.model, subject.version, site, line.site)
+    sheets = own_sheets(await _filed(call, subject.version), site, line.site)
     # A client's late repeat loses to a later turn anyway, and needs no refusal.
     last = since if stated and is_timed else filing.turn(call.services.view, call.model)
     if any(sheet.has_another(site, subject, line, range(since, last + 1)) for sheet in sheets):
