@@ -21,7 +21,6 @@ from exactmerge.server.gateway.call import Call, Number
 ROUND, POLICY = "round/", "policy/"
 NAMES = "name/"  # of models, which a creation or a restore takes
 DELETING = "delete-"
-WITNESS_S = 5.0
 
 
 class ChangeQuery(Struct):
@@ -123,13 +122,3 @@ async def carry_out(call: Call, fence: Fence, decide: Decide, step: str = "", on
 
     await attempt(call, fence, rule, step)
     check_granted(call, fence)
-
-
-async def witnessed(call: Call) -> None:
-    """Before a token is said to have ended. Until its witness has that, this node would take up a ledger without it."""
-    if not await call.services.has_witnessed(WITNESS_S):
-        raise Unavailable(
-            f"the token has ended, but the disk of node {call.services.store.node} has not taken a note of that, "
-            "so an old copy of the ledger could revive it. Mend the disk or make room, and repeat this",
-            "disk_full",
-        )

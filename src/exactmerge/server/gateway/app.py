@@ -17,6 +17,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
 from exactmerge.formats.staging import STAGED_HEADER
+from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.state import audit_log
 from exactmerge.server import host
@@ -169,9 +170,11 @@ async def _save_witness(call: Call, route: Route, answer: object) -> None:
     """Before a change is confirmed."""
     services = call.services
     if isinstance(receipt := answer.receipt if isinstance(answer, UploadState) else answer, Receipt):
-        await services.witness_receipt(receipt)
+        await services.confirm_receipt(receipt)
+    elif isinstance(answer, Withdrawal):
+        await services.confirm_change("the withdrawal is in force")
     elif route.method != "GET" and (call.site or call.admin) and route.body is not BYTES:
-        await services.has_witnessed(ANSWER_WAITS_S)
+        await services.store.confirmer.try_to_confirm(services.mirror.position.revision, ANSWER_WAITS_S)
 
 
 async def _answer(call: Call, route: Route) -> web.StreamResponse:

@@ -42,6 +42,7 @@ from exactmerge.server.workers import Workers, memory_of
 
 # For the witness to be saved. An admin must be able to drain a node whose disk hangs, and sites to read from it.
 ANSWER_WAITS_S = 2.0
+CHANGE_WAITS_S = 5.0  # the same, before a revocation or a withdrawal is said to be unconfirmed
 ALONE = "no other node has answered, so this one cannot tell whether the ledger was rolled back while it was away"
 
 
@@ -124,18 +125,25 @@ class Services:
     def has_ledger(self) -> bool:
         return not self.mirror.problem and host.now() - self.mirror.confirmed_at <= 5
 
-    async def has_witnessed(self, patience_s: float) -> bool:
-        """Until then, this node would take up a ledger that lacks its last writes if it were killed."""
-        return await self.store.memory.has_saved(self.mirror.position.revision, patience_s)
-
-    async def witness_receipt(self, receipt: Receipt) -> None:
+    async def confirm_receipt(self, receipt: Receipt) -> None:
         """A slow disk is waited for, as it is for the upload, unless the other nodes can do without this one."""
         view, revision = self.view, self.mirror.position.revision
         if (model := view.models.get(receipt.model)) and model.receipt(receipt.site) == receipt:
             revision = view.revision_of(key_of.entry(model.name, receipt.site))  # A repeat needs no further save.
         patience_s = ANSWER_WAITS_S if self.store.health.is_degraded() else 2 * HUNG_FOR_GOOD_S  # file and folder
-        if not await self.store.memory.has_saved(revision, patience_s):
-            raise Unavailable(f"the disk of node {self.store.node} has not taken a note of the receipt")
+        try:
+            await self.store.confirmer.confirm(revision, patience_s)
+        except Unavailable as error:
+            raise Unavailable(f"the receipt is not safe yet, since {error}") from error
+
+    async def confirm_change(self, what: str) -> None:
+        """For a change that protects a site, which an old copy of the ledger must not undo."""
+        try:
+            await self.store.confirmer.confirm(self.mirror.position.revision, CHANGE_WAITS_S)
+        except Unavailable as error:
+            raise Unavailable(
+                f"{what}, but an old copy of the ledger could undo that, since {error}. Then repeat this", error.code
+            ) from error
 
     def problem(self) -> str | None:
         """Why this node cannot take part in a round just now. Anyone may be told, so it names no model or site."""

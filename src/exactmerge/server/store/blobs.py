@@ -7,6 +7,7 @@ from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.meter import Meters
 from exactmerge.server.store.peers import Peers
 from exactmerge.server.store.reading import Reader
+from exactmerge.server.store.witness.confirming import Confirmer
 from exactmerge.server.store.witness.ledger_checkpoint import Memory
 from exactmerge.server.store.witness.rollback_detection import Hearing
 from exactmerge.server.store.writing import Writer
@@ -18,6 +19,7 @@ class Store:
         self.holdings = Holdings(node, mirror, disk)
         self.memory = Memory(mirror, disk, self.holdings)
         self.hearing = Hearing(node, mirror, self.memory, peers)
+        self.confirmer = Confirmer(node, mirror, self.memory, peers)
         self.health = Health(node, mirror, disk, peers, meters)
         self.reader = Reader(self.holdings, mirror, disk, peers, meters)
         self.writer = Writer(self.holdings, self.health, mirror, disk, peers, meters)

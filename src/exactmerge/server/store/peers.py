@@ -109,7 +109,7 @@ class Peers:
                         )
                         self.traffic.note_cross_zone(method, path, size)
         except (aiohttp.ClientError, OSError) as error:
-            if path != WITNESS_PATH:
+            if not path.startswith(WITNESS_PATH):
                 self.avoid(node)
             raise Unreachable(f"node {node} cannot be reached: {error or type(error).__name__}") from error
 
@@ -137,7 +137,7 @@ class Peers:
                 await asyncio.wait([sent])
                 return sent.result()
         except TimeoutError:
-            if sent and path != WITNESS_PATH:
+            if sent and not path.startswith(WITNESS_PATH):
                 self._roster.failed(node, host.now())
             raise Unreachable(f"node {node} did not answer in {ASK_S:g} s") from None
 

@@ -165,7 +165,7 @@ async def latest(call: Call) -> Latest | web.StreamResponse:
         fold_lacks=status.fold_lacks(services.view, model),
     )
     published = services.view.revision_of(key_of.version(model.name, model.version))
-    await services.store.memory.has_saved(published, ANSWER_WAITS_S)
+    await services.store.confirmer.try_to_confirm(published, ANSWER_WAITS_S)
     if call.response is None:
         return answer
     await call.response.write_eof(encode(answer))

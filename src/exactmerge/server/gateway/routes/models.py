@@ -30,7 +30,6 @@ from exactmerge.server.gateway.admin_changes import (
     change,
     made_token,
     stated_revision,
-    witnessed,
 )
 from exactmerge.server.gateway.call import MODEL, Access, Call, Routes
 from exactmerge.server.gateway.renewing import dating
@@ -167,7 +166,7 @@ async def rotate_token(call: Call) -> api.Enrolled:
         return admin.set_token(view, name, site, hashed, now)
 
     await change(call, about(SITES, site), decide, hashed)
-    await witnessed(call)
+    await call.services.confirm_change("the token has ended")
     return api.Enrolled(site, token)
 
 
@@ -176,7 +175,7 @@ async def revoke_token(call: Call) -> None:
     """Shut a site out. An upload that is already accepted still counts."""
     name, site = call.model.name, check_site_name(call.path("site"))
     await change(call, about(SITES, site), lambda view: admin.set_token(view, name, site, None, host.wall()))
-    await witnessed(call)
+    await call.services.confirm_change("the token has ended")
 
 
 @routes.add("DELETE", MODEL + "/lock", Access.OWNER, query=ChangeQuery)

@@ -9,7 +9,7 @@ from exactmerge.rounds.identity import people
 from exactmerge.rounds.state.facts import Person
 from exactmerge.server import host
 from exactmerge.server.gateway.access import require
-from exactmerge.server.gateway.admin_changes import ChangeQuery, about, change, made_token, request_name, witnessed
+from exactmerge.server.gateway.admin_changes import ChangeQuery, about, change, made_token, request_name
 from exactmerge.server.gateway.call import Access, Call, Routes
 
 ADMINS = "/v1/admins"
@@ -31,7 +31,7 @@ async def _set_token(call: Call, name: str, hashed: str | None) -> None:
         call, about("admin/", name), lambda view: people.set_token(view, name, hashed, by, host.wall(), own), hashed
     )
     if name != call.admin:  # A caller whose own token has ended could not ask again.
-        await witnessed(call)
+        await call.services.confirm_change("the token has ended")
 
 
 @routes.add("GET", ADMINS, Access.ADMINS, answer=list[AdminStatus])

@@ -6,6 +6,7 @@ from functools import partial
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Action
 from exactmerge.rounds.archive.witness import Note, Witness
+from exactmerge.rounds.state.lineage import Position
 from exactmerge.server.gateway.call import Access, Call, Routes
 from exactmerge.server.store.witness.folder import Report
 
@@ -24,6 +25,12 @@ async def hear_witness(call: Call) -> None:
     told = await call.json(Witness)
     with suppress(Unavailable):
         await call.services.store.hearing.heed([told])
+
+
+@routes.add("PUT", "/peer/witness/{stretch}/{revision}", Access.PEER)
+async def second_write(call: Call) -> int:
+    """Save that the ledger has this write of another node. The answer is the revision that is saved."""
+    return await call.services.store.confirmer.second(Position(call.path("stretch"), call.number("revision")))
 
 
 @routes.add("GET", "/peer/history", Access.PEER)

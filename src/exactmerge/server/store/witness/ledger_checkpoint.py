@@ -26,7 +26,7 @@ from exactmerge.server.store.holdings import Holdings
 from exactmerge.server.store.witness.folder import CURRENT, LEFT, NOTE, OLD_NOTE, WITNESS, Folder, Report
 
 LOOK_S = 0.25
-RUSH_LOOK_S = 1.0  # for the witness. Each receipt's own gateway saves it first, so other nodes need not keep pace.
+RUSH_LOOK_S = 1.0  # for the witness. Two nodes save it for each receipt, so the others need not keep pace.
 NOTE_BYTES_PER_S = 2 * MIB  # so that the note of a large, busy ledger takes little of the disk and the loop
 MISSED = (
     "the ledger lacks writes that this node has seen, since it was recovered while this node was away. "
@@ -53,7 +53,7 @@ class Memory:
         self.folder = Folder(disk.files, disk.folder)
         self.unsaved: set[str] = set()  # the files that the disk would not take
         self.saved = NOWHERE  # of the witness on the disk
-        self._saved_to = 0  # its last revision, which may be that of the node's own write
+        self.saved_to = 0  # its last revision, which may be that of the node's own write
         self._on_disk: tuple[Witness, int] | None = None  # with the incarnation that saved it
         self._keeping: asyncio.Task[None] | None = None  # the last save that answers may wait for,
         self._keeping_since = 0.0  # and when it began
@@ -149,7 +149,7 @@ class Memory:
         witness, incarnation = self.witness, self._holdings.incarnation
         await self._save(WITNESS, replace(witness, is_final=False))
         self._on_disk, self.saved = (witness, incarnation), witness.position
-        self._saved_to = max(witness.position.revision, witness.written.revision)
+        self.saved_to = max(witness.position.revision, witness.written.revision)
 
     def _keep(self) -> "asyncio.Task[None]":
         if self._keeping is None or self._keeping.done():
@@ -158,11 +158,11 @@ class Memory:
 
     async def has_saved(self, revision: int, patience_s: float) -> bool:
         """Brings the witness on the disk to this revision, unless a save fails or takes that long. Callers share it."""
-        while self._saved_to < min(revision, self._mirror.position.revision) and self._at_start is None:
+        while self.saved_to < min(revision, self._mirror.position.revision) and self._at_start is None:
             await asyncio.wait([save := self._keep()], timeout=self._keeping_since + patience_s - host.now())
             if not save.done() or save.cancelled() or save.exception():
                 break
-        return self._saved_to >= revision
+        return self.saved_to >= revision
 
     async def keep_witness(self) -> None:
         while True:
