@@ -8,7 +8,7 @@ import pytest
 
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.rounds.state.ledger import MOST_OPERATIONS, Change, Delete, Is, NotWritten, Put, Reached, Transaction
-from exactmerge.server.ledger import etcd
+from exactmerge.server.ledger import etcd, etcd_pages
 from exactmerge.server.ledger.sqlite import SqliteLedger
 from tests.ledger.members import Members
 
@@ -144,7 +144,7 @@ async def test_random_transactions_match_a_dictionary(clients):
 
 
 async def test_a_snapshot_of_many_pages_is_of_one_revision(clients, monkeypatch):
-    monkeypatch.setattr(etcd, "PAGE_KEYS", 7)
+    monkeypatch.setattr(etcd_pages, "PAGE_KEYS", 7)
 
     keys = sorted([*"Aabz~", *(f"{first}{i:02}" for first in "0Aabkz~" for i in range(15))])
 

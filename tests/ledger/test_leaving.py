@@ -99,12 +99,11 @@ async def test_a_watch_is_on_the_member_that_gave_its_snapshot(scene):
     assert [task.result() for task in done] == [first]
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a read drops its pages once one call leaves its member")
 async def test_a_long_read_outlasts_one_page_that_its_member_is_too_busy_for(scene):
     ledger, first, _ = scene
     page = {"header": {"revision": 7, "raft_term": 1}, "kvs": [{"key": b"/exactmerge/z"}], "more": True}
     busy = web.json_response({"message": "etcdserver: too many requests"}, status=429)
-    first.pages = [web.json_response(body=encode(page)), busy]
+    first.pages = [web.json_response({"header": page["header"]}), web.json_response(body=encode(page)), busy]
     assert [entry.key for entry in (await ledger.snapshot()).entries] == ["z"]
 
 

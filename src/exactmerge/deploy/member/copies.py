@@ -1,17 +1,18 @@
 """Whether a member's copy of the ledger's keys is the true one. A newcomer has only the leader's word for it."""
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Awaitable, Mapping
 from enum import Enum, auto
 from typing import NamedTuple
 
 import msgspec
 
-from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls
+from exactmerge.deploy.member.calls import SLOW_CALL_S, Calls, answers_of
 from exactmerge.rounds.state.checksums import DamagedFact, opened
 from exactmerge.rounds.state.ledger import Change
 from exactmerge.server.ledger import etcd_wire as wire
-from exactmerge.server.ledger.etcd import PAGE_KEYS
+from exactmerge.server.ledger.etcd_gateway import CallFailed
+from exactmerge.server.ledger.etcd_pages import Patience, last_key, walk
 
 
 class Copy(NamedTuple):
@@ -51,15 +52,33 @@ def is_whole(fact: Change) -> bool:
     return True
 
 
-async def read_copy(calls: Calls, url: str, revision: int, learner: bool = False) -> Copy:
-    """Reads the keys themselves, since the gateway of older releases cannot reach etcd's hash of them."""
-    digest, whole, start = hashlib.sha256(), True, wire.ROOT
-    while True:
-        request = wire.page_request(start, revision, PAGE_KEYS) | {"serializable": learner}
-        page = await calls.call(url, "kv/range", request, wire.Page, SLOW_CALL_S / 6)
-        for entry in page.kvs:
-            digest.update(msgspec.msgpack.encode(entry))
-            whole = whole and is_whole(entry.change())
-        if not page.more:
-            return Copy(digest.digest(), whole)
-        start = page.kvs[-1].key + b"\0"
+async def read_copies(calls: Calls, own: str, others: Mapping[int, str], votes: bool) -> tuple[Copy, dict[int, Copy]]:
+    """This member's copy, and those of the others that answer to the end. The arguments are their URLs.
+
+    All are read in step, each page at a revision that this member has just reached, so their digests can be compared.
+    It reads the keys themselves, since the gateway of older releases cannot reach etcd's hash of them.
+    """
+    copies, patience = dict.fromkeys((own, *others.values()), Copy(b"")), Patience()
+
+    def ask(url: str, request: wire.Request) -> Awaitable[wire.Page]:
+        request = request | {"serializable": url == own and not votes}
+        return patience.read(url, lambda: calls.call(url, "kv/range", request, wire.Page, SLOW_CALL_S))
+
+    async def step(start: bytes, end: bytes, limit: int) -> bytes | None:
+        request = wire.page_request(start, (await ask(own, {"key": wire.ROOT})).header.revision, limit, end)
+        pages = await answers_of(copies, lambda url: ask(url, request))
+        if own not in pages:
+            raise CallFailed(own, "it did not give a page of its keys")
+        last = min(filter(None, map(last_key, pages.values())), default=None)
+        for url in copies.keys() - pages.keys():
+            del copies[url]
+        judged: dict[bytes, bool] = {}
+        for url, page in pages.items():
+            entries = [entry for entry in page.kvs if last is None or entry.key <= last]
+            if (digest := hashlib.sha256(msgspec.msgpack.encode(entries)).digest()) not in judged:
+                judged[digest] = all(is_whole(entry.change()) for entry in entries)
+            copies[url] = Copy(hashlib.sha256(copies[url].digest + digest).digest(), copies[url].whole & judged[digest])
+        return last
+
+    await walk(step, ranges_at_once=1)
+    return copies[own], {member: copies[url] for member, url in others.items() if url in copies}

@@ -13,17 +13,17 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain, pairwise
+from operator import attrgetter
 from typing import Any, TypeVar
 
 from exactmerge.errors import Unavailable
 from exactmerge.formats.api import LedgerMember
 from exactmerge.rounds.state.ledger import Change, Guard, Snapshot, Transaction
-from exactmerge.rounds.state.tables import TABLES
 from exactmerge.server.ledger import etcd_wire as wire
 from exactmerge.server.ledger import supervisors
 from exactmerge.server.ledger.bounds import CALL_DEADLINE_S, check_transaction
 from exactmerge.server.ledger.etcd_gateway import CallFailed, Gateway
+from exactmerge.server.ledger.etcd_pages import Patience, last_key, walk
 
 PROBE: wire.Request = {"key": wire.ROOT, "serializable": True}
 PROBE_AFTER_S = 0.4
@@ -32,9 +32,7 @@ PROBE_TRY_S = 0.3
 RETRY_PAUSE_S = 0.05
 STUCK_PROBES = 5  # How often a member may be found ahead of its own silent watch
 MOST_CALLS = 64
-PAGE_KEYS, MOST_PAGE_KEYS, QUICK_PAGE_S = 2000, 16_000, 0.5
-# A large ledger is read in ranges, one for each table.
-EDGES, RANGES_AT_ONCE = (*sorted(wire.ROOT + table.encode() for table in TABLES), wire.END), 6
+RANGES_AT_ONCE = 6
 
 T = TypeVar("T")
 
@@ -82,38 +80,52 @@ class EtcdLedger:
             raise
         return outcome.header.revision if outcome.succeeded else None
 
-    async def snapshot(self, revision: int = 0) -> Snapshot:
-        """By default at the newest revision. All of it is from one member, since two may not agree."""
-        request = wire.page_request(wire.ROOT, revision, PAGE_KEYS)
-        source, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
-        revision, entries = revision or page.header.revision, [entry.change() for entry in page.kvs]
-        if page.more:
-            start, slots = page.kvs[-1].key + b"\0", asyncio.Semaphore(RANGES_AT_ONCE)
-            edges = [start, *(edge for edge in EDGES if edge > start)]
-            ranges = [asyncio.create_task(self._range(source, revision, *each, slots)) for each in pairwise(edges)]
-            try:
-                entries += chain.from_iterable(await asyncio.gather(*ranges))
-            finally:
-                await _cancel(*ranges)
-        self._source, self._read_at = source, revision
-        return Snapshot(revision, entries)
+    async def snapshot(self) -> Snapshot:
+        """All of it is from one member, since two may not agree."""
+        source, reply = await self._call_any("kv/range", {"key": wire.ROOT}, wire.Reply, lambda _: True)
+        try:
+            snapshot = await self._read_all(source, reply.header.revision)
+        except CallFailed as failure:
+            self._failed(source, failure)
+            raise
+        self._source, self._read_at = source, snapshot.revision
+        return snapshot
 
-    async def _range(
-        self, source: _Member, revision: int, start: bytes, end: bytes, slots: asyncio.Semaphore
-    ) -> list[Change]:
-        """For each page etcd walks all keys up to the end of its range. So pages grow while they come quickly."""
-        entries, limit = list[Change](), PAGE_KEYS
-        async with slots:
-            while True:
-                request, began = wire.page_request(start, revision, limit, end), time.monotonic()
-                member, page = await self._call_any("kv/range", request, wire.Page, _not_compacted)
-                if member is not source:
-                    raise CallFailed(source.url, "it was left during a snapshot")
-                entries += [entry.change() for entry in page.kvs]
-                if not page.more:
-                    return entries
-                start = page.kvs[-1].key + b"\0"
-                limit = min(2 * limit, MOST_PAGE_KEYS) if time.monotonic() < began + QUICK_PAGE_S else limit
+    async def _read_all(self, source: _Member, revision: int) -> Snapshot:
+        """A watch brings the earlier pages up to date. While it lasts, they are all of one process's history too."""
+        entries, changes, patience = list[Change](), list[Change](), Patience()
+        is_long = asyncio.Event()
+
+        def latest() -> int:
+            return changes[-1].revision if changes else revision
+
+        async def follow() -> None:
+            await is_long.wait()
+            async with aclosing(self._changes(source, revision, needs_leader=False)) as batches:
+                async for batch in batches:
+                    changes.extend(batch)
+
+        async def step(start: bytes, end: bytes, limit: int) -> bytes | None:
+            def call() -> Awaitable[wire.Page]:
+                request = wire.page_request(start, latest(), limit, end) | {"serializable": True}
+                return self._gateway.call(source.url, "kv/range", request, wire.Page, needs_leader=False)
+
+            page = await patience.read(source.url, call)
+            entries.extend(entry.change() for entry in page.kvs)
+            if page.more:
+                is_long.set()
+            return last_key(page)
+
+        following, reading = asyncio.create_task(follow()), asyncio.create_task(walk(step, RANGES_AT_ONCE))
+        try:
+            for task in (await asyncio.wait([following, reading], return_when=asyncio.FIRST_COMPLETED))[0]:
+                task.result()
+        finally:
+            await _cancel(following, reading)
+        changed = {change.key: change for change in changes}
+        entries = [entry for entry in entries if entry.key not in changed]
+        entries += (change for change in changed.values() if change.value is not None)
+        return Snapshot(latest(), sorted(entries, key=attrgetter("key")))
 
     async def excerpt(self, revision: int, prefixes: Sequence[str], guards: Sequence[Guard]) -> list[Change] | None:
         request = wire.excerpt_request(revision, prefixes, guards)
@@ -299,11 +311,13 @@ class EtcdLedger:
         self._term = max(self._term, renewal.result.header.raft_term)
         return renewal.result
 
-    async def _changes(self, member: _Member, after: int) -> AsyncGenerator[list[Change], None]:
+    async def _changes(
+        self, member: _Member, after: int, needs_leader: bool = True
+    ) -> AsyncGenerator[list[Change], None]:
         # A watch that starts exactly at the compacted revision silently lacks that revision's deletions in some
         # releases. Starting one revision early turns that case into an error.
         request = wire.watch_request(max(after, 1))
-        async with aclosing(self._gateway.stream(member.url, "watch", request, wire.WatchLine)) as stream:
+        async with aclosing(self._gateway.stream(member.url, "watch", request, wire.WatchLine, needs_leader)) as stream:
             async for lines in stream:
                 messages: list[list[Change]] = []
                 for line in lines:
@@ -325,7 +339,7 @@ class EtcdLedger:
         """Before 3.4.31 and 3.5.13, etcd skips what was compacted while a watch was behind, and does not say so."""
         request = {"key": wire.ROOT, "revision": str(max(revision, 1)), "serializable": True}
         try:
-            await self._gateway.call(member.url, "kv/range", request, wire.Reply)
+            await self._gateway.call(member.url, "kv/range", request, wire.Reply, needs_leader=False)
         except CallFailed as failure:
             if _not_compacted(failure):
                 raise

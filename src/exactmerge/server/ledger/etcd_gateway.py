@@ -45,11 +45,13 @@ class Gateway:
             async with await self._post(url, path, request, needs_leader) as response:
                 return msgspec.json.decode(await response.read(), type=reply, strict=False)
 
-    async def stream(self, url: str, path: str, request: Request, reply: type[T]) -> AsyncGenerator[list[T], None]:
+    async def stream(
+        self, url: str, path: str, request: Request, reply: type[T], needs_leader: bool = True
+    ) -> AsyncGenerator[list[T], None]:
         """The replies that have arrived, one a line. aiohttp's own line reader refuses lines as long as these."""
         decoder = msgspec.json.Decoder(reply, strict=False)
         with _failures(url):
-            async with await self._post(url, path, request, needs_leader=True) as response:
+            async with await self._post(url, path, request, needs_leader) as response:
                 unfinished = bytearray()
                 async for chunk in response.content.iter_any():
                     lines, newline, rest = chunk.rpartition(b"\n")
