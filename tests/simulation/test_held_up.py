@@ -117,11 +117,11 @@ def test_second_copies_of_old_versions_leave_room_for_the_round():
     assert simulate(two_nodes_die_on_tight_disks) == (27, 2)
 
 
-def four_rounds(cluster):
+def kept_rounds(cluster, count=4):
     nodes = cluster.add_nodes(3)
-    _, (site,) = create(cluster, width=64, keep_versions=9)
+    _, (site,) = create(cluster, width=64, keep_versions=count + 5)
     admin = cluster.admin()
-    for number in range(1, 5):
+    for number in range(1, count + 1):
         push(site)
         admin.close_round("notes", number, wait=True, timeout=60)
     time.sleep(30)
@@ -130,7 +130,7 @@ def four_rounds(cluster):
 
 def close_on_full_disks(cluster, prepare):
     """Returns the newest version, and the fewest whole copies of what was there before."""
-    nodes, site, admin = four_rounds(cluster)
+    nodes, site, admin = kept_rounds(cluster)
     push(site)
     time.sleep(10)
     before = set(files(nodes[0]))
@@ -165,7 +165,7 @@ def test_a_third_copy_makes_way_only_once_the_other_two_have_been_read():
 
 
 def push_to_full_disks(cluster, is_node_out):
-    nodes, site, _ = four_rounds(cluster)
+    nodes, site, _ = kept_rounds(cluster)
     limit(nodes, most_used(nodes) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
     if is_node_out:
         (fourth,) = cluster.add_nodes(1)
@@ -179,12 +179,12 @@ def test_third_copies_make_way_for_uploads_only_while_a_node_is_out(is_node_out,
     assert simulate(push_to_full_disks, is_node_out) == (is_node_out, copies)
 
 
-def rounds_beside_an_empty_node(cluster, last_counted):
+def rounds_beside_an_empty_node(cluster, before, last_counted):
     """As after a replacement: the three have every copy. Also returns the fewest copies up to that round."""
-    nodes, site, admin = four_rounds(cluster)
+    nodes, site, admin = kept_rounds(cluster, before)
     limit(nodes, most_used(nodes) + cluster.ledger.view().models["notes"].round.version_bytes - 1)
     (empty,) = cluster.add_nodes(1)
-    for number in (5, 6):
+    for number in (before + 1, before + 2):
         if wait_until(lambda: push(site) == "done", 30, 1.0):
             admin.close_round("notes", number, wait=True, timeout=60)
     time.sleep(150)
@@ -196,12 +196,13 @@ def rounds_beside_an_empty_node(cluster, last_counted):
 
 
 def test_copies_move_to_an_empty_node_when_the_others_have_no_room_for_a_round():
-    assert simulate(rounds_beside_an_empty_node, 4) == (6, 3, True)
+    assert simulate(rounds_beside_an_empty_node, 4, 4) == (6, 3, True)
 
 
-@pytest.mark.xfail(strict=True, reason="copies move for a round, and not to make room for other third copies")
-def test_the_rounds_beside_an_empty_node_get_their_third_copies_too():
-    assert simulate(rounds_beside_an_empty_node, 6) == (6, 3, True)
+@pytest.mark.parametrize("before", [8, 12])
+def test_the_rounds_beside_an_empty_node_get_their_third_copies_too(before):
+    """After only four rounds, the three disks could not hold two copies of everything beside their reserves."""
+    assert simulate(rounds_beside_an_empty_node, before, before + 2) == (before + 2, 3, True)
 
 
 def merge_that_keeps_failing(cluster, error):

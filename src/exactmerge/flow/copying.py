@@ -35,6 +35,12 @@ class Shortfall(NamedTuple):
     is_merging: bool = False  # its round, so a publish is near
     is_upload: bool = False
     can_be_copied: bool = True  # as far as the ledger tells
+    is_folding: bool = False  # its round's version
+
+    @property
+    def is_a_versions_input(self) -> bool:
+        """A published version is lost with it, until its fold ends."""
+        return self.is_upload and self.is_folding
 
     @property
     def holds_up_a_publish(self) -> bool:
@@ -45,7 +51,8 @@ class Shortfall(NamedTuple):
     def order(self) -> tuple[int, ...]:
         """A drained node's blobs go before new uploads, of which there may always be more."""
         safety = min(self.reachable, self.quorum)
-        return not self.holds_up_a_publish, safety, not self.is_draining, self.reachable, self.is_upload
+        waits = not self.is_a_versions_input, not self.is_draining
+        return not self.holds_up_a_publish, safety, *waits, self.reachable, self.is_upload
 
 
 def copies_at_once(short: Shortfall, is_busy: bool) -> int:
@@ -75,9 +82,17 @@ class CopyPlan(Generic[K]):
         self.lost = lost
 
     def priority(self, now: float, blob: K, short: Shortfall, has_room: bool) -> Priority:
-        """An admin waits for the copies of a node that is being drained, so they do not wait for room."""
+        """An admin waits for the copies of a node that is being drained, so they do not wait for room.
+
+        Nor do those of a published version's inputs.
+        """
         short_for_s = now - self._short_since.get(blob, now)
-        if short.reachable < short.quorum or short.is_draining or short_for_s >= DEADLINE_S:
+        if (
+            short.reachable < short.quorum
+            or short.is_draining
+            or short.is_a_versions_input
+            or short_for_s >= DEADLINE_S
+        ):
             return Priority.FOREGROUND
         is_calm = has_room and now >= self._yield_until and not short.is_merging
         may_return = short.holder_is_down and short_for_s < RETURN_S

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from exactmerge.errors import Unavailable
 from exactmerge.flow.constants import (
@@ -16,7 +17,7 @@ from exactmerge.flow.constants import (
     SMALL_UPLOAD_BYTES,
 )
 from exactmerge.flow.copying import CopyPlan, Priority, Shortfall, copies_at_once
-from exactmerge.rounds.cluster import placement, retention
+from exactmerge.rounds.cluster import disk_room, making_room, placement, retention
 from exactmerge.rounds.cluster.disk_room import Need
 from exactmerge.rounds.cluster.retention import AT_ONCE
 from exactmerge.rounds.state.facts import BlobId, Copies
@@ -48,7 +49,9 @@ class Repair:
         self._suspects: set[BlobId] = set()  # of batches that failed. They go alone, so that one holds up no other.
         self._looked_at = -1  # a revision
 
-    def _shortfall(self, view: View, blob: BlobId, is_merging: bool, can_be_copied: bool) -> Shortfall:
+    def _shortfall(
+        self, view: View, blob: BlobId, is_merging: bool, is_folding: bool, can_be_copied: bool
+    ) -> Shortfall:
         copies, reachable = view.blobs[blob], len(view.live_holders(blob))
         holder_is_down, lasting = reachable < len(copies.holders), placement.lasting_holders(view, copies)
         return Shortfall(
@@ -60,6 +63,7 @@ class Repair:
             is_merging=is_merging,
             is_upload=copies.kind == "upload",
             can_be_copied=can_be_copied,
+            is_folding=is_folding,
         )
 
     def _shortfalls(self, view: View) -> dict[BlobId, Shortfall]:
@@ -77,7 +81,8 @@ class Repair:
                 return None
             if (holders := frozenset(copies.holders)) not in possible:
                 possible[holders] = placement.can_be_copied(view, copies, self._plan.lost)
-            return self._shortfall(view, blob, (blob.model_id, blob.round) in merging, possible[holders])
+            is_folding = model is not None and model.is_folding and blob.round == model.version
+            return self._shortfall(view, blob, (blob.model_id, blob.round) in merging, is_folding, possible[holders])
 
         shorts = {}
         for blob, copies in view.blobs.items():
@@ -139,6 +144,24 @@ class Repair:
         await self._mirror.milestone.until(lambda: view.live != live, look_again_at - host.now())
         rest_s = min(LONGEST_REST_S, math.inf if self._mirror.is_in_a_rush else len(view.blobs) / PLANNED_BLOBS_PER_S)
         await self._mirror.milestone.until(lambda: self._mirror.milestones != milestones, started + rest_s - host.now())
+
+    async def make_room_elsewhere(self) -> None:
+        """Takes over old copies of nodes that are too full for the new ones."""
+        store, view = self._store, self._mirror.view
+        for blob, giver in ({} if self._mirror.problem else making_room.moves(view, self._node)).items():
+            reserve = disk_room.reserve(view, self._node, Need.EXTRA)
+            if blob in self._copying or blob not in view.blobs:
+                continue
+            if self._disk.room_beside(reserve) < view.blobs[blob].size or not store.has_room_for_copies():
+                return
+            rule = partial(making_room.take_over, blob=blob, giver=giver, node=self._node)
+            self._copying.add(blob)
+            try:
+                incarnation = store.holdings.incarnation
+                await self._copy_one(blob, Priority.BACKGROUND, Need.EXTRA)
+                await self._mirror.transact(partial(rule, incarnation=incarnation))
+            finally:
+                self._copying.discard(blob)
 
     def is_copying(self, blob: BlobId) -> bool:
         return blob in self._copying

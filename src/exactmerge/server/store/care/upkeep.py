@@ -43,6 +43,7 @@ class Upkeep:
     async def run(self) -> None:
         await all_of(
             forever(self._repair.step, 0.25, "repair"),
+            forever(self._repair.make_room_elsewhere, RETURN_S, "taking over copies of full nodes"),
             forever(self._collect, 0.25, "collection"),
             forever(self._sweep, 0.5, "the sweep of the disk"),
             forever(self._shedding.step, 0.5, "giving up surplus copies"),
