@@ -25,6 +25,7 @@ from exactmerge.client.http.versions import get_version
 from exactmerge.codec import finishing
 from exactmerge.formats.manifest import Receipt
 from exactmerge.rounds.review.exposure import fingerprint
+from exactmerge.rounds.state.receipts import counted_in
 from exactmerge.server.merger import deferring, folder, results
 from exactmerge.server.merger.fold_job import FoldJob
 from exactmerge.server.store.health import Health
@@ -455,3 +456,36 @@ def test_a_fold_gives_a_crowd_longer_only_while_no_admin_waits_for_it():
     runs = [Run(beside_a_crowds_downloads, (action,)) for action in WAITING_FOR_A_FOLD]
     took_s = dict(zip(WAITING_FOR_A_FOLD, simulate_each(runs, 2), strict=True))
     assert took_s.pop("fetch ahead") > 110 and max(took_s.values()) < 45, took_s
+
+
+def given_up_before_its_receipts_are_filed(cluster):
+    """No node's upkeep gets to them."""
+    with mock.patch("exactmerge.server.store.care.upkeep.file_and_expire", mock.AsyncMock(return_value=False)):
+        model, _ = folding(cluster, keep_versions=8)
+        uploaded = {blob.hash for blob in uploads(cluster)}
+        model.admin.rollback(model.name, 1, give_up=2)
+    view = cluster.ledger.view()
+    return (
+        sorted(view.model(model.name).versions),
+        len(uploaded),
+        counted_in(view, view.model(model.name), 2) == uploaded,
+    )
+
+
+def test_a_version_that_is_given_up_has_its_receipts_filed_first():
+    assert simulate(given_up_before_its_receipts_are_filed) == ([0, 1, 3], 3, True)
+
+
+def copies_while_the_sites_keep_the_nodes_busy(cluster):
+    Health.has_room = lambda _: False
+    model, _ = federation(cluster), hold_folds()
+    model.push()
+    time.sleep(10)
+    before = {len(copies.holders) for copies in uploads(cluster).values()}
+    model.close()
+    time.sleep(5)
+    return before, model.is_folding(), {len(copies.holders) for copies in uploads(cluster).values()}
+
+
+def test_the_uploads_of_a_deferred_version_get_their_third_copies_at_once():
+    assert simulate(copies_while_the_sites_keep_the_nodes_busy) == ({2}, True, {3})

@@ -17,6 +17,7 @@ from exactmerge.rounds.state.facts import Recorded, Round
 from exactmerge.rounds.state.view import Model
 from exactmerge.server import host
 from exactmerge.server.store.blobs import Store
+from exactmerge.server.store.care.expiring import file_receipts
 from exactmerge.server.store.catalog import Catalog
 
 CLOSE_TURN_S = 0.05
@@ -69,6 +70,8 @@ async def publish(store: Store, catalog: Catalog, name: str) -> None:
     results = rules.results_to_publish(store.mirror.view, model, count)
     if results is None or model.round != current:
         return
+    if model.is_folding and store.mirror.view.live_holders(model.version_blob(model.version)):
+        await file_receipts(store, model, model.version)  # This publish gives that version up.
     manifest, parts = _documents(model, layout, results, origin)
     failpoints.reach("before_manifest")
     placed = await store.writer.put(current.model_id, current.number, parts)

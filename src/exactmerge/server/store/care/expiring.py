@@ -28,7 +28,7 @@ async def file_and_expire(store: Store, name: str, may_collect: bool) -> bool:
     filed = set[int]()
     for number in wanted:
         try:
-            await _file(store, model, number)
+            await file_receipts(store, model, number)
             filed.add(number)
         except ExactMergeError as error:
             log.debug("the receipts of version %d of model %s cannot be filed yet: %s", number, name, error)
@@ -37,7 +37,7 @@ async def file_and_expire(store: Store, name: str, may_collect: bool) -> bool:
     return len(filed) == len(wanted)
 
 
-async def _file(store: Store, model: Model, number: int) -> None:
+async def file_receipts(store: Store, model: Model, number: int) -> None:
     """Writes the pages that the book lacks."""
     keys = receipts.key(number, 0), receipts.key(number, count := receipts.page_count(model))
     pages = log_compaction.rows(store, Title(model.name, receipts.BOOK), Page, *keys, skips_lost=True)
