@@ -142,3 +142,19 @@ def test_no_event_loop_outlives_a_node_that_is_stopped(start_cluster):
         node.send_signal(signal.SIGTERM)
         threads = node.communicate(timeout=60)[0]
     assert node.returncode == 0 and "MainThread" in threads and "aside" not in threads
+
+
+@pytest.mark.parametrize(
+    ("number", "cause"),
+    [(signal.SIGTERM, "stopping on SIGTERM"), (signal.SIGBUS, "Bus error"), (signal.SIGABRT, "Aborted")],
+)
+def test_a_node_logs_why_it_ends(start_cluster, capfd, number, cause):
+    cluster = start_cluster(nodes=1)
+    down(cluster.dir)
+    with only_node(cluster, "-m", "exactmerge") as node:
+        until(lambda: (answer := ready(cluster)) and answer.status == 200, "the node to be ready")
+        resource.prlimit(node.pid, resource.RLIMIT_CORE, (0, 0))
+        node.send_signal(number)
+        node.wait(60)
+    logged = capfd.readouterr().err
+    assert cause in logged and ("has stopped in order" in logged) == (number == signal.SIGTERM)

@@ -6,9 +6,7 @@ The first node to reach a step for which the folder CHECK_TRAPS has a file renam
 stops itself.
 """
 
-import atexit
 import contextlib
-import faulthandler
 import os
 import signal
 import sys
@@ -27,8 +25,5 @@ def stop_at_traps(config, traps):
 
 if configs := [word for word in sys.orig_argv if word.endswith("node.toml")]:
     os.posix_fadvise = lambda descriptor, offset, length, advice: None
-    # So the log tells a crash from an orderly end, and both from a kill.
-    faulthandler.enable()
-    atexit.register(print, "the process ends in order", file=sys.stderr)
     if "CHECK_TRAPS" in os.environ:
         stop_at_traps(configs[0], os.environ["CHECK_TRAPS"])

@@ -1,6 +1,7 @@
 """Runs a node as a process of a real machine."""
 
 import asyncio
+import faulthandler
 import logging
 import os
 import resource
@@ -40,21 +41,29 @@ from exactmerge.wire.pumps import Pumps
 
 LINGER_S = 5.0  # for threads to end, once the node has stopped
 
+log = logging.getLogger(__name__)
+
 
 def run(config_path: Path) -> None:
     """Returns once the node is told to stop. The process then ends soon, whatever its threads do."""
     config = load_config(config_path)
     log_to_stderr(config.name)
+    faulthandler.enable()  # A fatal signal leaves its name and the threads' stacks in the log.
     tune_process()
     check_enough(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     status = 1
     try:
         _run(config)
         status = 0
+        log.info("the node has stopped in order")
     except Refused as refusal:
         if refusal.code == NEW_LEDGER:
-            logging.getLogger(__name__).warning("starting afresh: %s", refusal)
+            log.warning("starting afresh: %s", refusal)
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+        log.error("the node has stopped: %s", refusal)
+        raise
+    except BaseException:
+        log.exception("the node has stopped on an error")
         raise
     finally:  # Python would wait for ever for a thread on which a file hangs.
         timer = threading.Timer(LINGER_S, os._exit, [status])
@@ -114,8 +123,13 @@ async def _serve(config: NodeConfig, files: Files, workers: Workers) -> None:
     )
     node, stop = Node(config, host, seats), asyncio.get_running_loop().create_future()
     log_to_stderr(config.name, lambda text: erasure.is_a_name(node.services.view, text))
+
+    def stop_on(number: signal.Signals) -> None:
+        log.info("stopping on %s", number.name)
+        stop.cancel()
+
     for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop.cancel)
+        asyncio.get_running_loop().add_signal_handler(number, stop_on, number)
     listener = Listener(config.host, config.port, pumps, await node.start(), node.files.connections, node.files.sites)
     if for_sites:
         spawn(for_sites.keep_current())
