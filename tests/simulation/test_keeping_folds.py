@@ -462,7 +462,7 @@ def given_up_before_its_receipts_are_filed(cluster):
     """No node's upkeep gets to them."""
     with mock.patch("exactmerge.server.store.care.upkeep.file_and_expire", mock.AsyncMock(return_value=False)):
         model, _ = folding(cluster, keep_versions=8)
-        uploaded = {blob.hash for blob in uploads(cluster)}
+        uploaded = {blob.hash for blob in uploads(cluster) if blob.round == 2}
         model.admin.rollback(model.name, 1, give_up=2)
     view = cluster.ledger.view()
     return (
