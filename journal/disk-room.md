@@ -35,6 +35,23 @@ A node gives those up (`store/care/shedding.py`) only if all of these hold:
 It frees as much as a third copy must leave, or each of a round's results would wait for its own turn. From the base and the newest version it
 takes only what the refused write lacks.
 
+## Old copies move to a node with room
+
+A new blob can lie on a replaced node and one other, while the only nodes that may make its third copy are full. [Three earlier rules](bugs/replaced-node-leaves-others-full.md) let the full node decide, and failed:
+it cannot know another's room from the ledger, so copies never came to rest.
+
+Now the node with room decides, since it knows its own. It fetches an old blob, and one write puts it in the full node's place among the holders. The full node then finds an unlisted copy, which it already deletes once the others have been read. So no blob ever has fewer copies for a move, and neither the ledger nor the rule for surplus copies has changed.
+
+Only a node that may make none of the lacking copies takes any over. So givers and takers are different nodes for as long as the same copies are lacking, and moves end. A node moves at most the lacking bytes every 10 s, and only while the sites leave room.
+
+| Rounds before a node is added | Blobs | Short of a copy before | After | Changes of holders in 150 idle seconds |
+|---|---|---|---|---|
+| 4 | 25 | 6 | 2 | 0 |
+| 8 | 37 | 2 | 0 | 0 |
+| 12 | 49 | 2 | 0 | 0 |
+
+These are simulated. No rule can mend the first row: two copies of everything are 365 KB, and the three full disks have 313 KB beside their reserves.
+
 ## Staged bodies make way
 
 A body that arrives in pieces frees its room only once it is whole, so half-sent bodies can keep each other out. `flow/staged.py` has the rule.

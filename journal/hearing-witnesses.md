@@ -30,6 +30,8 @@ After a start, or 30 s without the ledger, a node also serves nothing until one 
 
 ## What no rule can close
 
+Superseded for three nodes by [the second witness](second-witness.md).
+
 Take two runs. In the first, nodes b and c are away, a confirms a write, a goes down, the ledger is put back, and b and c return. In the second, a goes down before that write, and nothing is put back.
 The disks of b, c and the ledger are the same in both. So is every message that they get, until a returns or a caller comes that a has answered since. The second run has two nodes and a ledger, so rounds must go on. So they go on in the first.
 

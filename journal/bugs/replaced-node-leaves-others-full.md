@@ -1,5 +1,7 @@
 # After a node was replaced, the others stayed full and rounds stopped
 
+What this left open is [mended](new-blobs-stay-at-two-copies.md).
+
 **Found by:** a model-run test of the core.
 
 **How it showed:** One of four nodes lost its disk and was replaced, while the model still grew. The repair had filled the other three. Four
