@@ -1,6 +1,7 @@
 """Bytes arrive whole and in order, memory stays bounded, and every connection comes to an end."""
 
 import asyncio
+import ctypes
 import gc
 import random
 import select
@@ -305,6 +306,29 @@ async def test_closing_the_pumps_ends_every_connection(tls, start_pumps, serve):
     assert all(ours.lost.done() for ours in ends)
 
 
+class Heap(ctypes.Structure):
+    """glibc's mallinfo2."""
+
+    _fields_ = (
+        ("_", ctypes.c_size_t * 4),
+        ("mapped", ctypes.c_size_t),
+        ("__", ctypes.c_size_t * 2),
+        ("in_use", ctypes.c_size_t),
+        ("___", ctypes.c_size_t * 2),
+    )
+
+
+def allocated_bytes():
+    """Resident memory would count what the sanitizer keeps in quarantine, which moves by tens of MiB."""
+    process = ctypes.CDLL(None)
+    if count := getattr(process, "__sanitizer_get_current_allocated_bytes", None):
+        count.restype = ctypes.c_size_t
+        return count()
+    process.mallinfo2.restype = Heap
+    heap = process.mallinfo2()
+    return heap.in_use + heap.mapped
+
+
 async def test_thousands_of_connections_leave_nothing_behind(tls, start_pumps):
     pumps, chance, process, data = start_pumps(tls), random.Random(0), psutil.Process(), BULK[:100_000]
 
@@ -330,12 +354,12 @@ async def test_thousands_of_connections_leave_nothing_behind(tls, start_pumps):
         await asyncio.sleep(0.01)
         gc.collect()
         transports = sum(type(each) is transport.Transport for each in gc.get_objects())
-        return (process.num_fds(), sys.getrefcount(data), transports), process.memory_info().rss
+        return (process.num_fds(), sys.getrefcount(data), transports), allocated_bytes()
 
     counts, memory = await after(15)
     later_counts, later_memory = await after(50)
     assert later_counts == counts
-    assert later_memory - memory < 16 * MIB
+    assert later_memory - memory < 2 * MIB
 
 
 async def test_a_caller_that_reads_nothing_is_dropped_and_a_slow_one_is_not(connect, monkeypatch):
