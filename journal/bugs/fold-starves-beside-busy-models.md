@@ -13,3 +13,6 @@ An erasure also stops, with the cause, for a fold that fails and has stood still
 **Test.** `tests/simulation/test_queues.py`, and the random models of `tests/rounds/test_queues.py`.
 
 **Cost.** Another model's round may wait for one job of a fold.
+
+The first form of the fix let an awaited fold keep its memory while a piece of its own version was out of reach, which would have shut other models out. We found that by reading.
+`test_a_fold_that_cannot_end_gives_way_whoever_waits_for_it` shows it.

@@ -180,7 +180,7 @@ async def with_random_claims(seed):
                     await use(party, next(ids), awaited, most, rng.uniform(0, 60))
 
     async def lone(urgency):
-        return [await use("lone", -1, urgency, 150) for _ in range(10)]
+        return [await use("lone", -1, urgency, 150, timeout_s=100) for _ in range(10)]
 
     async def both():
         return await lone(awaited), await lone(lambda: Urgency.EARLY)
@@ -213,6 +213,46 @@ async def with_sums_that_wait_for_days():
 
 def test_no_room_is_kept_for_an_open_round():
     in_virtual_time(with_sums_that_wait_for_days)
+
+
+async def with_a_fold_beside_its_next_round():
+    memory, rng = SumMemory(100), random.Random(0)
+
+    async def hold(size, model, urgency, seconds):
+        async with memory.reserve(size, Work(model, urgency)):
+            await asyncio.sleep(seconds)
+
+    async def close_rounds(model):
+        while True:
+            await hold(60, model, awaited, rng.uniform(0, STEP_S))
+
+    async def fold():
+        await asyncio.sleep(5)
+        await asyncio.wait_for(hold(80, "m", awaited, 0), 4 * STEP_S)
+
+    await beside([hold(20, "m", lambda: Urgency.OPEN, 1e4), *map(close_rounds, "xyz")], fold())
+
+
+def test_sums_that_wait_for_a_fold_do_not_put_it_behind_models_that_hold_nothing():
+    in_virtual_time(with_a_fold_beside_its_next_round)
+
+
+async def with_work_that_gives_way(rival):
+    memory, work = SumMemory(100), Work("m", lambda: Urgency.OPEN)
+
+    async def hold():
+        async with memory.reserve(100, work):
+            await asyncio.sleep(1e4)
+
+    holder = asyncio.create_task(hold())
+    await asyncio.sleep(1)
+    async with memory.reserve(100, Work(rival, awaited)):
+        assert holder.cancelled() and work.has_given_way == (rival != "m")
+
+
+@pytest.mark.parametrize("rival", ["m", "other"])
+def test_work_has_given_way_only_if_another_model_took_its_room(rival):
+    in_virtual_time(with_work_that_gives_way, rival)
 
 
 async def with_sums_for_a_fold():

@@ -15,7 +15,7 @@ from exactmerge.server.merger.job import Job
 from exactmerge.server.merger.reserving import Work
 from tests.drivers.programs import wait_until
 from tests.simulation.common.folds import DEADLINE_S, federation, names
-from tests.simulation.common.keeping_folds import folding
+from tests.simulation.common.keeping_folds import folding, lose
 from tests.simulation.runner import simulate
 
 
@@ -65,6 +65,22 @@ def folded_beside_busy_models(cluster, waiter):
 def test_a_fold_ends_beside_busy_models_and_gives_way_at_most_once(waiter):
     most, errors = simulate(folded_beside_busy_models, waiter)
     assert most in (1, 2) and not errors
+
+
+def awaited_without_a_piece_of_its_version(cluster):
+    model, free = folding(cluster)
+    lose(cluster, cluster.ledger.view().model(model.name).blob(model.manifest().shards[-1].blob, 2))
+    free.update(names(cluster))
+    for tools in (node.node._tools for node in cluster.nodes):
+        tools.catalog.urgent_folds[model.name] = cluster.ledger.view().model(model.name).versions[2].manifest
+    time.sleep(30)
+    assert any(node.node._tools.sums._held.get(model.name) for node in cluster.nodes)
+    add_neighbours(cluster, 1e4, 0)
+    return wait_until(lambda: all("other" in node.node._tools.sums._held for node in cluster.nodes), DEADLINE_S)
+
+
+def test_a_fold_that_cannot_end_gives_way_whoever_waits_for_it():
+    assert simulate(awaited_without_a_piece_of_its_version)
 
 
 def left_open_beside_a_busy_model(cluster):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from exactmerge.errors import Unavailable
 from exactmerge.formats.documents import encode
 from exactmerge.rounds import rules
+from exactmerge.rounds.cluster import placement
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import BlobId, Fold, Placed, Recorded
 from exactmerge.rounds.state.ledger import Delete, NotWritten, Put, Transaction, Write
@@ -68,6 +69,14 @@ def unreachable_inputs(view: View, model: Model) -> list[BlobId]:
     if model.unreachable_for_fold is None or model.unreachable_for_fold[0] != view.losses:
         model.unreachable_for_fold = view.losses, [blob for blob in inputs(view, model) if not view.live_holders(blob)]
     return [blob for blob in model.unreachable_for_fold[1] if not view.live_holders(blob)]
+
+
+def unreachable_reads(view: View, model: Model) -> list[BlobId]:
+    """Besides its inputs, a fold reads version 0 and its own version, which no rollback can do without either."""
+    if not model.is_folding:
+        return []
+    own = (blob for blob in placement.unreachable_inputs(view, model) if blob.round in (0, model.version))
+    return list(dict.fromkeys((*unreachable_inputs(view, model), *own)))
 
 
 def is_lost(view: View, model: Model) -> bool:

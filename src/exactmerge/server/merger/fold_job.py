@@ -85,7 +85,7 @@ class FoldJob:
         """For the memory, the cores and all else."""
         view = self._store.mirror.view
         model = view.models.get(self._name)
-        if model is None or (not self.has_sums and folding.unreachable_inputs(view, model)):
+        if model is None or (not self.has_sums and folding.unreachable_reads(view, model)):
             return Urgency.OPEN
         is_awaited = not model.round.open or self._catalog.urgent_folds.get(self._name) == self._version.digest
         return Urgency.AWAITED if is_awaited else Urgency.FOLD
