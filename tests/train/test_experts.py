@@ -5,6 +5,7 @@ import copy
 import json
 import re
 import tarfile
+import threading
 
 import pytest
 import torch
@@ -237,3 +238,28 @@ def test_packed_experts_without_their_adapter_are_not_passed_off_as_the_version(
     with pytest.raises(Refused, match="no reference model"), (round := next(turns)).model.disable_adapter():
         pass
     assert gap(round.model, federation.merged().float()) < 1e-5
+
+
+@pytest.mark.usefixtures("always_short_of_time")
+@pytest.mark.parametrize("overlap", [False, True])
+def test_only_the_callers_thread_clears_a_gradient_that_experts_share(cluster, tmp_path, monkeypatch, overlap):
+    """Two threads that clear one gradient may free it twice."""
+    federation, threads = federate(cluster, tmp_path, "mixtral", "experts"), set()
+    rounds = (learner := federation.learner("site", rank=2)).rounds(overlap=overlap)
+    fit((round := next(rounds)).model)
+    round.push(1)
+    if overlap:
+        fit((round := next(rounds)).model)
+        learner.trip.awaiter()()
+    for parameter in learner.live.trained():
+        parameter.grad = torch.ones_like(parameter)
+
+    def noted(parameter, name, value):
+        threads.add(threading.current_thread())
+        torch.Tensor.__setattr__(parameter, name, value)
+
+    monkeypatch.setattr(torch.nn.Parameter, "__setattr__", noted)
+    federation.close()
+    take_version(round) if overlap else next(rounds)
+    assert learner.start.version == 1 and all(each.grad is None for each in learner.live.trained())
+    assert threads == {threading.current_thread()}

@@ -223,6 +223,7 @@ class Member(Generic[R]):
     def _begin_load(self, shape: Stamp) -> int:
         """The seed for a fresh adapter."""
         self._loads, self._ready, self.loaded = self._loads + 1, False, None  # An interrupted load is redone in full.
+        self.live.model.zero_grad()
         # A fresh adapter must explore new directions each round, even though a Trainer reseeds torch each time.
         drawn = self.group.each("load_newest", lambda: 0 if shape.rank else int(torch.randint(1 << 62, ())))[0]
         return drawn + (self._stamp.version + self._loads) * len(self.layout.matrices)

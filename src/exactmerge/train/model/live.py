@@ -67,7 +67,10 @@ class Lora:
 
 
 class LiveModel:
-    """Matrices may be set from several threads at once."""
+    """Matrices may be set from several threads at once, so a setter writes only its own matrix's values.
+
+    Experts share their parameters, and two threads that clear one gradient may free it twice.
+    """
 
     def __init__(self, model: Any, layout: Layout) -> None:
         self.model = self._body = model  # A PeftModel around the given one, once there is an adapter.
@@ -175,7 +178,7 @@ class LiveModel:
             return None
         weight.data.copy_(tensor.T if spec.transposed else tensor.view(weight.shape))
         if spec.whole:
-            self._whole_starts[matrix], weight.grad = as_array(weight), None
+            self._whole_starts[matrix] = as_array(weight)
             if matrix in self._originals:
                 self._originals[matrix].data.copy_(weight.data)
             else:
@@ -330,9 +333,8 @@ class LiveModel:
             self._wholes[matrix].data.copy_(as_tensor(value))
 
     def set_factors(self, matrix: int, b: Array, a: Array) -> None:
-        for parameter, own, values in zip(self._factors(matrix), self._own_factors(matrix), (b, a), strict=True):
+        for own, values in zip(self._own_factors(matrix), (b, a), strict=True):
             own.copy_(as_tensor(values))
-            parameter.grad = None
 
     def values(self, stamp: Stamp) -> dict[int, Factors | Array]:
         """A copy of what was trained."""
