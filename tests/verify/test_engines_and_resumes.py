@@ -1,6 +1,7 @@
-"""Starts that the verifier misjudges under DeepSpeed without ZeRO, and under FSDP."""
+"""Starts under DeepSpeed without ZeRO, and resumes under FSDP."""
 
 import importlib.util
+import json
 import os
 import subprocess
 import sys
@@ -24,23 +25,36 @@ def load():
 def optimizer_of(model):
     return torch.optim.AdamW([each for each in model.parameters() if each.requires_grad], 1e-4)
 """
-STALE_ENGINE = """
+ENGINES = """
+import itertools, json
 import deepspeed
-from exactmerge.verify.trainer.verifier import WrongStart
-model = load()
-factors = [each.data for name, each in model.named_parameters() if "lora_B" in name]
-for each in factors:
-    each.fill_(1)
-config = dict(train_micro_batch_size_per_gpu=1, bf16=dict(enabled=True))
-engine = deepspeed.initialize(model=model, optimizer=optimizer_of(model), config=config)[0]
-for name, each in model.named_parameters():
-    if "lora_B" in name:
+from deepspeed.runtime.fp16.fused_optimizer import FP16_Optimizer
+from exactmerge.verify import switch
+from exactmerge.verify.trainer.verifier import Verifier, WrongStart
+switch.was_asked, found = True, {}
+for kind, start in itertools.product(("unfused", "fused"), ("right", "stale")):
+    model = load()
+    factors = [each for name, each in model.named_parameters() if "lora_B" in name]
+    for each in factors:
+        each.data.fill_(1e-3 * (start == "stale"))
+    optimizer = optimizer_of(model)
+    optimizer.param_groups[0].update(lr=0.05, weight_decay=0.1)
+    config = dict(train_micro_batch_size_per_gpu=1, bf16=dict(enabled=True))
+    engine = deepspeed.initialize(model=model, optimizer=optimizer, config=config)[0]
+    if kind == "fused":  # DeepSpeed itself takes it only for its kernels.
+        engine.optimizer = FP16_Optimizer(optimizer_of(model), engine, low_precision_dtype=torch.bfloat16)
+    for each in factors:
         each.data.zero_()
-try:
-    engine.backward(engine(tokens)[0].square().mean())
-    engine.step()
-except WrongStart:
-    open("stopped", "w").close()
+    verifier = Verifier.of(model.get_base_model())
+    assert not verifier.has_spoken
+    try:
+        engine.backward(engine(tokens)[0].square().mean())
+        engine.step()
+        found[f"{kind}, {start}"] = verifier.verdict().state
+    except WrongStart:
+        found[f"{kind}, {start}"] = "stopped"
+with open("found", "w") as file:
+    json.dump(found, file)
 """
 RESUME = """
 import torch.distributed.checkpoint as checkpoints
@@ -83,10 +97,14 @@ def run(script, processes):
 @pytest.mark.skipif(
     not (importlib.util.find_spec("deepspeed") or (DEEPSPEED / "deepspeed").exists()), reason="needs DeepSpeed"
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only ZeRO's copies are compared with the adapter")
 def test_an_engine_without_zero_is_stopped_if_its_copies_are_stale(pull):
-    run(STALE_ENGINE, 1)
-    assert Path("stopped").exists()
+    run(ENGINES, 1)
+    assert json.loads(Path("found").read_text()) == {
+        "unfused, right": "verified",
+        "unfused, stale": "stopped",
+        "fused, right": "verified",
+        "fused, stale": "stopped",
+    }
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load into a shard is not looked at anew")

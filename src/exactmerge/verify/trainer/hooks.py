@@ -132,9 +132,14 @@ def _find_models(stepper: Any) -> tuple[set[int], weakref.WeakSet[Verifier]]:
         stepped = {id(each) for group in stepper.param_groups for each in group["params"]}
     models = [model for model in _models.copy() if not stepped.isdisjoint(map(id, model.parameters()))]
     for model in _models.copy() if switch.was_asked and not models else ():
-        if not Verifier.of(model).has_spoken and any(each.grad is not None for each in model.parameters()):
+        if not Verifier.of(model).has_spoken and any(map(_has_learnt, model.parameters())):
             Verifier.of(model).warn(NOT_STEPPED)
     return stepped, weakref.WeakSet(map(Verifier.of, models))
+
+
+def _has_learnt(parameter: torch.Tensor) -> bool:
+    """DeepSpeed steps on zeros as it sets up. To read a shard's gradient would wait for the other processes."""
+    return parameter.grad is not None and (type(parameter.grad) is not torch.Tensor or bool(parameter.grad.any()))
 
 
 def _after_step(stepper: Any, *_: Any) -> None:

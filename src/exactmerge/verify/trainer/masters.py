@@ -20,10 +20,28 @@ DEPTH = 7  # of lists, dicts and other optimizers within an optimizer
 WATCHED_WEIGHTS = 8  # An adapter is set as a whole, so a few of its tensors tell.
 WATCHED_STEPS = 1000  # Lookahead writes its slow weights after about 5, and DiLoCo after 500.
 LEAST_PULL = 0.1  # A slow copy moves at least this share of its lag, where a stale one takes only a step.
+FIRST_DECAY = 0.01  # Without ZeRO an engine begins with a step on zero gradients, which may decay its copies.
 TRIED_PLACES = 64  # of one weight in a flat tensor
 
 
-def has_stale_zero_copies(held: Held) -> bool:
+def has_stale_copies(engine: Any, held: Held) -> bool:
+    """DeepSpeed's, each process for its own part."""
+    return _has_stale_zero_copies(held) or any(
+        not torch.allclose(master, own.to(master), rtol=FIRST_DECAY, atol=0)
+        for master, own in _without_zero(engine.optimizer)
+    )
+
+
+def _without_zero(optimizer: Any) -> Iterator[tuple[Tensor, Tensor]]:
+    """In 16 bits each parameter has a copy in float32, alone or in a flat tensor for its group."""
+    for at, group in enumerate(getattr(optimizer, "fp32_groups", ())):
+        yield from zip(group, optimizer.fp16_groups[at], strict=True)
+    for at, flat in enumerate(optimizer.fp32_groups_flat if hasattr(optimizer, "fp16_groups_flat") else ()):
+        own = [each.flatten() for each in optimizer.fp16_groups[at]]
+        yield from zip(flat.split([len(each) for each in own]), own, strict=True)
+
+
+def _has_stale_zero_copies(held: Held) -> bool:
     return any(
         not own.equal(master.to(own)) for _, weight in held.trained_weights() for master, own in _of_zero(weight)
     )

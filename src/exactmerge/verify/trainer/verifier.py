@@ -331,7 +331,7 @@ class Verifier:
         if stepper in run.steppers or run.origin.state == "wrong":
             return
         run.steppers.add(stepper)
-        if isinstance(stepper, torch.nn.Module) and masters.has_stale_zero_copies(run.held):
+        if isinstance(stepper, torch.nn.Module) and masters.has_stale_copies(stepper, run.held):
             self._stop(run, masters.STALE)
         if masters.may_keep_copies(stepper):
             is_at_the_start = not (run.has_stepped or run.has_moved or run.origin.marks)
