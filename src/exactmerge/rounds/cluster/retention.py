@@ -214,6 +214,11 @@ def is_under_way(view: View, blob: BlobId) -> bool:
     return blob.round > 0 and any(0 <= model.round.number - blob.round <= model.is_folding for model in own)
 
 
+def is_ahead(view: View, blob: BlobId) -> bool:
+    """Whether the blob is of a round that its model has yet to begin. A restore leaves those of a later state."""
+    return any(model.id == blob.model_id and blob.round > model.round.number for model in view.models.values())
+
+
 def is_orphan(view: View, blob: BlobId) -> bool:
     """Whether the blob belongs to no model: to a creation that was started over, or that is about to begin."""
     return blob.model_id != LOG_ID and all(model.round.model_id != blob.model_id for model in view.models.values())

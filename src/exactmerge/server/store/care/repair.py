@@ -77,7 +77,10 @@ class Repair:
         def judge(blob: BlobId, copies: Copies) -> Shortfall | None:
             model = models.get(blob.model_id)  # The log has none.
             is_expired = model and copies.kind == "upload" and retention.uploads_expired(model, blob.round)
-            if is_expired or placement.is_spread(view, placement.lasting_holders(view, copies)):
+            lasting = placement.lasting_holders(view, copies)
+            # Third copies would take the room that the rest of a creation or a restore needs.
+            can_wait = model and model.version < 0 and len(lasting) == len(copies.holders) >= view.quorum
+            if is_expired or can_wait or placement.is_spread(view, lasting):
                 return None
             if (holders := frozenset(copies.holders)) not in possible:
                 possible[holders] = placement.can_be_copied(view, copies, self._plan.lost)

@@ -132,12 +132,14 @@ class Upkeep:
                 await self._disk.delete(blob)
 
     def _is_dropped(self, blob: BlobId) -> bool:
+        """Of one that the ledger does not list."""
         view = self._mirror.view
-        return blob not in view.blobs and retention.is_under_way(view, blob)
+        is_of_this_round = self._disk.is_full and retention.is_under_way(view, blob)
+        return is_of_this_round or retention.is_ahead(view, blob)
 
     async def _reclaim(self) -> None:
-        """On a full disk, what the round under way does not name, such as the merge from before an exclusion. After an
-        erasure or a prune, what is left of rounds that were given up.
+        """On a full disk, what the round under way does not name, such as the merge from before an exclusion. On a
+        tight one, and after an erasure or a prune, what is left of rounds that were given up.
 
         A paused node could yet name this one as a holder of any of it. A new incarnation rules that out.
         """
@@ -145,14 +147,12 @@ class Upkeep:
         if self._mirror.problem or not holdings.incarnation:
             return
         now = host.now()
-        unwanted = [
-            *filter(self._is_dropped, disk.added_at if disk.is_full else ()),
-            *sorted(self._leftovers.to_erase()),
-        ]
+        strays = [blob for blob in disk.added_at if blob not in self._mirror.view.blobs] if disk.is_tight else []
+        unwanted = [*filter(self._is_dropped, strays), *sorted(self._leftovers.to_erase())]
         dropped = {blob: at for blob in unwanted if now - (at := disk.added_at[blob]) > RETURN_S}
         if not dropped:
             return
-        cause = "the disk is full" if disk.is_full else "a site was erased or a history pruned"
+        cause = "the disk is full" if disk.is_tight else "a site was erased or a history pruned"
         log.warning("%s, so this node joins again without %d blobs that no round needs", cause, len(dropped))
         holdings.incarnation = 0
         while not holdings.incarnation:
