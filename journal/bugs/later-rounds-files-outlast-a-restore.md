@@ -9,6 +9,8 @@ all eight deleted versions. It took no more third copies, and the rounds stopped
 **Cause:** A restore uses the model's old id. A node purges a deleted model only while that id is gone, and sweeps an unlisted blob only once the
 model has passed its round. On a full disk it reclaims only those of the round under way. So the files go as rounds pass, and keep them from passing.
 
-**Open.** `model delete` with every node up, before the restore, removes them.
+**Fix:** A disk that has no room for a third copy also reclaims the unlisted blobs of rounds that their model has yet to begin. As for the round under way, the node first joins again, so that no late write can name it as their holder.
 
-**Test:** `test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot` in `tests/ops/test_restoring_room.py`.
+**Test:** `test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot` in `tests/ops/test_restoring_room.py`, and `test_a_node_that_was_away_gives_up_the_deleted_rounds_once_it_needs_the_room` in `tests/simulation/test_restoring.py`.
+
+**What remains:** On a disk with room, those files still stay until the restored model passes their rounds.

@@ -9,6 +9,8 @@ a link so fast that it ended before the third copies began.
 **Cause:** No [room is kept](../disk-room.md) for a model that has no version yet, so third copies fill the disks while it is restored. They do
 not make way for a restore's blob, nor for an upload while no node is out.
 
-**Open.** More room is the way out.
+**Fix:** A model that has no version yet gets no third copies, unless a holder is down or draining. To keep a round's room in the meantime would not do, since no node knows how much of the restore is still to come.
 
-**Test:** `test_third_copies_leave_room_for_the_first_round_of_a_model_that_is_being_restored` in `tests/ops/test_restoring_room.py`.
+**Test:** `test_third_copies_take_no_room_until_a_restore_has_ended` in `tests/simulation/test_restoring.py`.
+
+**Cost:** A model has two copies until its creation or restore has ended. Its checkpoint or backup is still at hand then. One that was given up counts in `blobs_short_of_copies` until it is deleted.

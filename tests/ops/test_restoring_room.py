@@ -8,17 +8,12 @@ import pytest
 from exactmerge import Admin, ExactMergeError, Unavailable
 from exactmerge.client.admin.backup import back_up, restore, restoring
 from exactmerge.deploy.local import down
-from exactmerge.rounds import admin
-from exactmerge.rounds.archive import backup
-from exactmerge.rounds.cluster import disk_room
 from tests.client.federation import Federation
 from tests.client.roles import auditor
 from tests.ops.common.backup import admin_of
 from tests.ops.common.backup_faults import copies, hasty
-from tests.rounds.toy import Toy
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="files of later rounds stay until the model passes those")
 def test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot(start_cluster, tmp_path, monkeypatch):
     federation, folder = Federation(start_cluster(nodes=1), tmp_path, keep_versions=4), tmp_path / "backup"
     taken = []
@@ -36,16 +31,6 @@ def test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot(start_cluster
         patch.setattr(restoring, "_send", cut_at_the_end)
         restore(admin_of(cluster), folder)
     assert restore(Admin(cluster.url, cluster.admin_token), folder, snapshot=taken[0].snapshot).restored
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no room is kept for a model that is being restored")
-def test_third_copies_leave_room_for_the_first_round_of_a_model_that_is_being_restored():
-    toy = Toy()
-    toy.round()
-    (saved,) = backup.snapshot(toy.view(), 0.0).models
-    toy.commit(admin.delete_model(toy.view(), saved.name, saved.id, 0.0))
-    toy.commit(backup.begin(toy.view(), saved))
-    assert disk_room.reserve(toy.view(), "a", disk_room.Need.EXTRA).own_bytes >= saved.round.version_bytes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside a fold, each lost file is tried twice in turn")
