@@ -1,5 +1,7 @@
 # Abandoned tries stayed in the line of checks
 
+Superseded by [resuming in place](../resuming-in-place.md), which bounds the whole request.
+
 **How it showed:** On an overloaded node, tries were still waiting for a check a minute after their sites had left them. They kept their places in the window, and were then checked for nothing.
 
 **Cause:** Only the wait for an upload's first check had a limit. The node cannot see that a site has left, since it reads nothing from a connection whose bytes wait for a check.

@@ -161,6 +161,29 @@ async def test_a_body_that_keeps_leaving_the_buffers_is_not_cut(monkeypatch, ans
     assert len(begun) == 1
 
 
+async def test_a_site_leaves_a_node_that_has_hung_up_though_its_window_stays_shut(monkeypatch):
+    monkeypatch.setattr(transports, "QUIET_S", 0.5)
+    connections, body = [], Body([bytes(50_000_000)])
+
+    class HangsUp(asyncio.Protocol):
+        def connection_made(self, transport):
+            connections.append(transport)
+            self.transport = transport
+
+        def data_received(self, data):
+            if data.startswith(b"GET /live"):
+                return self.transport.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+            self.transport.pause_reading()
+            asyncio.get_running_loop().call_later(0.2, self.transport.write_eof)
+
+    async with await asyncio.get_running_loop().create_server(HangsUp, "127.0.0.1") as server:
+        async with Transport(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "token", patience_s=0) as site:
+            with pytest.raises(Unavailable, match="the connection was cut"):
+                await site.call(lambda attempt: body.send(attempt, "PUT", "/v1/x", {}))
+        for connection in connections:
+            connection.abort()
+
+
 def test_nor_is_one_whose_kernel_buffer_is_filled_to_the_same_level_at_each_look(monkeypatch):
     monkeypatch.setattr("exactmerge.client.http.outflow.unsent_bytes", lambda _: 50_000)
     held = iter([400_000, 275_000, 275_000])

@@ -49,6 +49,12 @@ class Server:
         self._loops = [process]
         process.call_later(START_S, lambda: process.create_task(self._serve(process)), context=contextvars.Context())
 
+    def stop(self) -> None:
+        """As SIGTERM does. Returns once the node has ended."""
+        self.process.call_soon_threadsafe(self._stop.set_result, None)
+        while self.process:
+            time.sleep(0.05)
+
     def kill(self, loses_power: bool = False) -> None:
         if self.process:
             for loop in self._loops:
@@ -118,7 +124,9 @@ class Server:
             self.node = node = Node(config, host)
             process.context = contextvars.copy_context()
             cluster.network.listeners[machine] = (process, await node.start())
-            await node.run(process.create_future(), lambda: cluster.network.listeners.pop(machine))
+            self._stop = process.create_future()
+            await node.run(self._stop, lambda: cluster.network.listeners.pop(machine))
+            self.kill()
         except (
             Refused
         ) as refusal:  # A write of its last life can land late and take its name. A supervisor restarts it.

@@ -142,6 +142,9 @@ class Disk(Files):
         self._folder(path.parent)[path.name] = Inode()
         return self.open(path)
 
+    def reopen(self, path: Path) -> File:
+        return self.open(path)
+
     def create_synced(self, contents) -> None:
         files = []
         for path, data in contents.items():

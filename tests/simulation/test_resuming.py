@@ -13,7 +13,7 @@ from benchmarks.crowd import MATRICES, WIDTH
 from exactmerge.arithmetic.types import Factors
 from exactmerge.client.http import uploading
 from exactmerge.client.http.transport import Transport
-from exactmerge.flow.constants import PASSED_OVER_S, UNCHECKED_S
+from exactmerge.flow.constants import PASSED_OVER_S, UNANSWERED_S
 from exactmerge.formats.resumption import Sent
 from exactmerge.formats.upload import Cover, upload_buffers
 from exactmerge.server import host
@@ -109,7 +109,7 @@ def with_lines_that_never_move(cluster):
 def test_an_upload_that_was_sent_on_jumps_no_line_until_it_starves_and_its_site_does_not_give_up():
     accepted, errors, in_lines_s = simulate(with_lines_that_never_move)
     assert (accepted, errors) == (1, [])
-    assert PASSED_OVER_S - UNCHECKED_S - 5 < in_lines_s <= PASSED_OVER_S
+    assert PASSED_OVER_S - UNANSWERED_S - 5 < in_lines_s <= PASSED_OVER_S
 
 
 def with_a_site_that_names_no_tries(cluster):

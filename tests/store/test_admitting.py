@@ -58,6 +58,7 @@ async def test_a_throttled_node_sends_its_sites_away_while_its_loop_stands_still
         async with gate.slot(100, 1, transport):
             threading.Thread(target=health.watch_cores, args=(0.0,)).start()
             assert sites.recv(1) == b""  # It blocks the loop.
+            assert ours.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER)  # so its close is a reset
 
 
 @pytest.mark.parametrize(("size", "has_room"), [(60e3, True), (40e6, False)])

@@ -136,6 +136,27 @@ def test_a_witness_that_cannot_be_read_stops_the_start_and_is_named(tmp_path, fi
         load_witness(disk)
 
 
+async def test_a_disk_keeps_only_a_blobs_longest_start_and_none_goes_for_a_write_that_cannot_fit(tmp_path, files):
+    disk = Disk(tmp_path, 100, Meter(), files, *[Threads(1, "disk")] * 2)
+    for size in (10, 30, 20):
+        partial = disk.begin(BLOB, 60, Reserve())
+        await partial.extend([bytes(size)])
+        partial.abandon(keep=True)
+    with pytest.raises(Unavailable, match="too full"):
+        await disk.check_room(101, Reserve())
+    await disk.wait_for(bool)
+    assert disk.longest_start(BLOB)[0] == disk.used_bytes == stored_bytes(tmp_path) == 30
+
+
+async def test_a_start_whose_sync_has_failed_is_not_kept(tmp_path, files, monkeypatch):
+    partial = await written(disk := disk_in(tmp_path, files))
+    monkeypatch.setattr(os, "fdatasync", fail)
+    with pytest.raises(Unavailable):
+        await partial.commit()
+    partial.abandon(keep=True)
+    assert disk.longest_start(BLOB) == (0, None)
+
+
 async def test_a_tight_disk_gives_up_only_the_cut_starts_that_it_must_and_the_resumed_one_last(tmp_path, files):
     disk = disk_in(tmp_path, files, limit=100)
     for name, size in {"resumed": 10, "long": 50, "short": 20}.items():

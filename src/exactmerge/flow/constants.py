@@ -49,7 +49,9 @@ RETRY_TICKS = 4  # between tries at a saturated node, in case it only seemed so
 REDIRECTS_PER_S = 10  # at most, from a saturated node's queue to other nodes, since each costs a handshake
 FULLER = 1.5  # times its peers' unchecked bytes, from which a node sends uploads on. It hears from only three.
 SENT_ON_A_TICK = 16  # at most. Each costs a handshake at two nodes, and a step of its bytes.
-UNCHECKED_S = 40.0  # after which an upload is told that the node is busy. At 50 s its site would count a failure.
+UNANSWERED_S = 40.0  # of its site's silence, after which an upload is told that the node is busy. A try lapses at 50 s.
+BUFFERED_BYTES = 8 * MIB  # of a body may have left its site and not been read yet. Linux gives a socket up to 6 MiB.
+SUPERSEDED_S = 2.0  # without a byte, after which a try gives way to a later one of the same upload
 PASSED_OVER_S = 120.0  # after which an upload that was sent on goes first, so that longer ones cannot starve it
 MOST_QUEUED = 256  # uploads. Each probes the node while it waits, and thousands would leave it time for nothing else.
 

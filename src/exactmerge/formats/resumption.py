@@ -1,12 +1,25 @@
-"""What a site says of its earlier tries when it resumes an upload, so that few nodes need be asked for the start."""
+"""What a site and a node tell each other of an upload that takes several tries."""
 
 from typing import NamedTuple
 
+from exactmerge.errors import Unavailable
+
 SENT_HEADER = "Exactmerge-Sent"
+CHECKED_HEADER = "Exactmerge-Checked"  # of a 503: the bytes of the upload that this node will not check again
+
+
+class Unfinished(Unavailable):
+    """A node's answer to a try that it could not end in time."""
+
+    code = "busy"
+
+    def __init__(self, checked_bytes: int) -> None:
+        super().__init__("the node has had no time to finish with this upload yet")
+        self.checked_bytes = checked_bytes
 
 
 class Sent(NamedTuple):
-    """Only a hint. Without one that makes sense, every node is asked."""
+    """A hint, so that few nodes need be asked for the start. Without one that makes sense, all are."""
 
     size: int  # the most of the upload that any try has sent
     urls: tuple[str, ...]  # to which those tries went

@@ -59,6 +59,10 @@ class Files:
     def create(self, path: Path) -> File:
         return File(path, os.O_RDWR | os.O_CREAT | os.O_EXCL)
 
+    def reopen(self, path: Path) -> File:
+        """To append to it."""
+        return File(path, os.O_RDWR | os.O_APPEND)
+
     def create_synced(self, contents: Mapping[Path, Buffer]) -> None:
         """New small files, each with its bytes durable. After a failure, any of them may exist."""
         from exactmerge.server import _batch  # A site imports this module, and may lack that one.

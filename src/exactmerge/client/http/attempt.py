@@ -21,6 +21,7 @@ from exactmerge.flow.constants import LONGEST_NOTICE_S, LONGEST_RETURN_S
 from exactmerge.formats.api import NODES_HEADER, WITNESS_HEADER, Problem
 from exactmerge.formats.documents import decode
 from exactmerge.formats.renewals import RENEWAL_HEADER
+from exactmerge.formats.resumption import CHECKED_HEADER
 
 T = TypeVar("T")
 
@@ -51,6 +52,7 @@ class Postponed(Unavailable):
 
     retry_after_s = 0.0
     down: tuple[str, ...] = ()
+    checked_bytes = 0  # of an upload
 
 
 def parse(data: bytes, kind: type[T]) -> T:
@@ -86,6 +88,7 @@ class Attempt:
 
     A connection that is being made is its own probe. A second handshake could only slow a crowded node further.
     With `may_wait` the node can keep a request in its line. The silence that it then announces does not count.
+    Such a request is taken to wait at a busy node for as long as probes are answered, even if it lapses.
     """
 
     def __init__(
@@ -110,8 +113,9 @@ class Attempt:
         self._loop = asyncio.get_running_loop()
         self._began_at = self._heard_at = self._drained_at = self._loop.time()
         self.may_move = False  # to another node, without loss
+        self.should_stay = False  # whether the next attempt is best made at the same node
         self.may_wait = self.has_waited = False  # in a node's line
-        self.held_at = 0.0  # when a probe last showed that a live node kept the request waiting, within `hold_s`
+        self.held_at = 0.0  # when a probe last showed that a live node kept the request waiting, as long as it may
         self._is_uninvited = self._is_connecting = self._is_in_line = self._has_body = False
         self._connecting_s = 0.0  # that its last connection took, and so a probe's may
         self._timeout: asyncio.Timeout | None = None
@@ -237,8 +241,12 @@ class Attempt:
         self._watchers.append(self._loop.create_task(self._watch(due_at)))
 
     async def _watch(self, due_at: float) -> None:
+        asked_at = due_at
         # The same sum as in the last pause, or rounding could leave a silence that is not over and has no time left.
-        while (asked_at := self._loop.time()) < self._lapses_at():
+        while (now := self._loop.time()) < self._lapses_at():
+            if self._outflow:
+                self._outflow.abort_if_hung_up()
+            asked_at = now
             heard_at, silent_s = self._heard_at, asked_at - self._heard_at
             has_listened = asked_at < due_at + STALL_S
             is_silent = has_listened and silent_s > 0.9 * self._quiet_s
@@ -261,7 +269,9 @@ class Attempt:
             due_at = self._loop.time() + pause_s
             await asyncio.sleep(min(pause_s, self._lapses_at() - self._loop.time()))
         else:
-            self.has_lapsed = True
+            self.has_lapsed, first = True, self._first or self
+            if self.may_wait and first.held_at >= asked_at:
+                first.held_at = now
         self.abandon()
 
     def _has_drained(self) -> bool:
@@ -293,7 +303,8 @@ class Attempt:
                     **options,
                 ) as response,
             ):
-                if response.status < 500 and self.silent_s < self._hold_s:  # A proxy with no node answers too.
+                may_be_held = self.may_wait or self.silent_s < self._hold_s
+                if response.status < 500 and may_be_held:  # A proxy with no node answers too.
                     (self._first or self).held_at = self._loop.time()
                 return True
         except (aiohttp.ClientError, OSError) as error:
@@ -359,4 +370,5 @@ async def _error_in(response: aiohttp.ClientResponse) -> ExactMergeError:
     error.down = problem.down
     with contextlib.suppress(ValueError):
         error.retry_after_s = max(0.0, float(response.headers.get("Retry-After", 0)))
+        error.checked_bytes = int(response.headers.get(CHECKED_HEADER, 0))
     return error

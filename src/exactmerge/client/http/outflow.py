@@ -25,6 +25,13 @@ class Outflow:
         self._transport = transport
         self._unsent: int | None = None
 
+    def abort_if_hung_up(self) -> None:
+        """asyncio reports the other side's close only once it has sent all that it holds, which may be never."""
+        if self._transport.is_closing():
+            with suppress(AttributeError):  # It has let go of its socket already.
+                if self._transport.get_write_buffer_size():
+                    self._transport.abort()
+
     def has_moved(self) -> bool:
         """Since the last call."""
         if self._transport.is_closing():

@@ -204,7 +204,9 @@ class Transport:
             elif not isinstance(failure, Postponed):  # The node failed before it could say that it was only busy.
                 alive_at = max(alive_at, attempt.held_at)
             tried = [*(other for other in tried if other != url), url]
-            if failure.code != "resume":
+            if attempt.should_stay:
+                answering = url
+            elif failure.code != "resume":
                 self.nodes.avoid(url, now)
             if isinstance(failure, Postponed):
                 self.nodes.heed(failure.down, now)

@@ -116,6 +116,7 @@ async def send_upload(
     known_offset, began, refused_before = 0, time.monotonic(), False
     headers = {**BYTES, METRICS_HEADER: encode(metrics).decode()} if metrics else BYTES
     gateways: dict[str, None] = {}  # the URLs that may have had bytes from this call
+    checked: dict[str, int] = {}  # bytes, by URL
 
     async def action(attempt: Attempt) -> Receipt:
         nonlocal known_offset
@@ -141,6 +142,11 @@ async def send_upload(
         try:
             answer = await body.send(attempt, "PUT", f"{path}?{query}", headers | hint, offset, expects=True)
             return parse(answer, Receipt)
+        except Postponed as error:
+            if error.checked_bytes > checked.get(attempt.url, 0):  # Any other node would have to check those again.
+                checked[attempt.url] = error.checked_bytes
+                attempt.advanced = attempt.should_stay = True
+            raise
         finally:
             if body.furthest:
                 gateways[attempt.url] = None

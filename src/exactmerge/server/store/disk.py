@@ -5,6 +5,7 @@ import errno
 import functools
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import dataclass, field
 from itertools import groupby
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -43,6 +44,7 @@ FULL_FOR_S = 30.0  # after a blob found no room: longer than any pause before it
 WARM_BYTES = 1024 * MIB
 COLD_SYNC_BYTES = 8 * MIB  # A blob that nobody reads soon is let go as it is written, so it reuses its own pages.
 BLOBS_A_LOOK = 64
+LET_GO_S = 0.02  # between looks at whether the threads of a cut attempt have let go of its file
 # Each read or hash lets go of the interpreter. Many short ones go to a worker, since that trip does so only twice.
 MANY_CALLS, MANY_BLOBS = 8, 4
 SHORT_BYTES = 256 << 10  # for each call. To copy more would cost more than the calls do.
@@ -110,6 +112,41 @@ def _read_slices(reads: Reads, blobs: Sequence[_Stored], parts: Sequence[int]) -
     return memoryview(_batch.join([data for header, runs in found for data in (header.raw, *runs)]))
 
 
+@dataclass(eq=False)
+class Notes:
+    """What the node knows of a file in `partial/`. They pass with it from one attempt to the next."""
+
+    is_spoilt: bool = False  # by a write or a sync that failed
+    progress: object = None  # of whoever checks it
+    _users: set[object] = field(default_factory=set)  # threads, which outlive an attempt that is cancelled
+    _forerunner: "Notes | None" = None  # whose threads may still be adding to the progress
+
+    @property
+    def is_in_use(self) -> bool:
+        return bool(self._users or (self._forerunner and self._forerunner.is_in_use))
+
+    def inherit(self, other: "Notes") -> None:
+        if self.progress is None and other.progress is not None:
+            self.progress, self._forerunner = other.progress, other if other.is_in_use else None
+
+    @contextmanager
+    def using(self) -> Iterator[None]:
+        self._users.add(user := object())
+        try:
+            yield
+        finally:
+            self._users.remove(user)
+
+    @contextmanager
+    def changing(self) -> Iterator[None]:
+        with self.using():
+            try:
+                yield
+            except BaseException:
+                self.is_spoilt = True
+                raise
+
+
 class Disk:
     def __init__(
         self,
@@ -141,7 +178,8 @@ class Disk:
         self.added_at: dict[BlobId, float] = {}
         self._bad_starts: set[Path] = set()
         self._to_look_for: list[BlobId] = []
-        self.cut: dict[Path, tuple[BlobId, int]] = {}
+        self.cut: dict[Path, tuple[BlobId, int]] = {}  # one for each blob at most
+        self._cut_of: dict[BlobId, tuple[Path, Notes]] = {}
         self._litter: dict[Path, int] = {}  # unwanted files in `partial/` whose removal failed. Threads add to it.
         self.calls: set[object] = set()  # one for each that a thread is in just now; see `_watched`
         self.make_folders()
@@ -152,7 +190,7 @@ class Disk:
         for name in sorted(files.names(folder / "partial")):
             if blob := _blob_named(name.rpartition(".")[0]):
                 path = folder / "partial" / name
-                self.cut[path] = (blob, self._size(path) or 0)
+                self.keep_start(blob, path, self._size(path) or 0, Notes())
 
     def _names(self) -> list[BlobId]:
         return list(filter(None, map(_blob_named, sorted(self.files.names(self.folder / "blobs")))))
@@ -377,6 +415,9 @@ class Disk:
         if is_extra:
             self._tight_until = host.now() + FULL_FOR_S
             raise Unavailable(cause, "disk_full")
+        with suppress(OSError):
+            if self.lack(Request(size, reserve)) > sum(stored for _, stored in self.cut.values()):
+                raise self._full(cause)
         # Cut starts only save a site some time, and the shortest save least.
         for blob, _ in sorted(self.cut.values(), key=lambda start: (start[0].hash == name, start[1])):
             if self.room_beside(reserve) >= size:
@@ -469,10 +510,50 @@ class Disk:
         if blob in self._removals:
             await asyncio.wait([self._removals[blob]])
 
+    def keep_start(self, blob: BlobId, path: Path, size: int, notes: Notes) -> None:
+        """Only the blob's longest start stays. It has the other's bytes too, so it inherits what is known of those."""
+        if blob in self._cut_of:
+            other, its_notes = self._cut_of[blob]
+            if self.cut[other][1] >= size and other not in self._bad_starts:
+                its_notes.inherit(notes)
+                return self.waiters.submit(self.discard, path, size)
+            notes.inherit(its_notes)
+            self.drop_start(blob)
+        self.cut[path], self._cut_of[blob] = (blob, size), (path, notes)
+
+    def drop_start(self, blob: BlobId) -> None:
+        if blob in self._cut_of:
+            path, _ = self._cut_of.pop(blob)
+            self.waiters.submit(self.discard, path, self.cut.pop(path)[1])
+
+    async def cut_bytes(self, blob: BlobId) -> int:
+        """Of a start that can be taken up. It waits until no thread works on that."""
+        while blob in self._cut_of:
+            path, notes = self._cut_of[blob]
+            if notes.is_in_use:
+                await asyncio.sleep(LET_GO_S)
+            elif notes.is_spoilt or path in self._bad_starts:
+                self.drop_start(blob)
+            else:
+                return self.cut[path][1]
+        return 0
+
+    async def take_up(self, blob: BlobId, size: int, reserve: Reserve) -> "Partial":
+        """Like `begin`, in the file of the start that `cut_bytes` has just found."""
+        partial = self.begin(blob, size, reserve)
+        partial.path, partial.notes = self._cut_of.pop(blob)
+        partial.written = self.cut.pop(partial.path)[1]
+        try:
+            await partial.reopen()
+        except BaseException as error:
+            partial.abandon(keep=not isinstance(error, Unavailable))
+            raise
+        return partial
+
     async def discard_cut(self, unwanted: Callable[[BlobId], bool]) -> None:
         sizes = {path: size for path, (blob, size) in self.cut.items() if unwanted(blob)}
         for path in sizes:
-            del self.cut[path]
+            del self._cut_of[self.cut.pop(path)[0]]
         await self._discard_all(sizes)
 
     async def discard_litter(self) -> None:
@@ -492,17 +573,29 @@ class Disk:
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""
-        starts = [(size, path) for path, (other, size) in self.cut.items() if other == blob]
+        starts = [(self.cut[cut[0]][1], cut[0])] if (cut := self._cut_of.get(blob)) else []
         starts += [(partial.written, partial.path) for partial in self.arriving if partial.blob == blob]
         if blob in self.blobs:
             starts.append((self.blobs[blob], self.path(blob)))
         return max((start for start in starts if start[1] not in self._bad_starts), default=(0, None))
 
-    async def read_start(self, path: Path, size: int) -> AsyncIterator[bytes]:
-        """Of a file that `longest_start` gave. One that fails is not offered again, or no push could get past it."""
-        try:
-            async for data in self.stream(await self.read([path], lambda: self.reads.open(path)), [(0, size)]):
+    async def read_step(self, path: Path, start: int, end: int) -> bytes:
+        """Like `read_start`, all at once."""
+        with self._reading_start(path):
+            return await self.read([path], lambda: bytes(read_exactly(self.reads.open(path), start, end - start)))
+
+    async def read_start(self, path: Path, start: int, end: int) -> AsyncIterator[bytes]:
+        """Of a file that `longest_start` gave."""
+        with self._reading_start(path):
+            file = await self.read([path], lambda: self.reads.open(path))
+            async for data in self.stream(file, [(start, end - start)]):
                 yield data
+
+    @contextmanager
+    def _reading_start(self, path: Path) -> Iterator[None]:
+        """One that fails is not offered again, or no push could get past it."""
+        try:
+            yield
         except Unavailable as error:
             offered = {*self.cut, *(partial.path for partial in self.arriving), *map(self.path, self.blobs)}
             self._bad_starts = (self._bad_starts & offered) | {path}
@@ -534,17 +627,35 @@ class Partial:
         self._is_extra = is_extra  # a copy beyond a quorum
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
+        self.notes = Notes()
+
+    async def reopen(self) -> None:
+        """The file can be longer than was known, since a thread ends the step that it has begun."""
+
+        def work() -> tuple[File, int]:
+            file = self._disk.files.reopen(self.path)
+            if (size := file.size()) > self.size:
+                raise Damaged("its stored start is longer than all of it")
+            return file, size
+
+        with self._disk._reading_start(self.path):
+            self._file, self.written = await self._disk.run(work)
+        self._synced = self.written
 
     async def append(self, prepare: Callable[[], Sequence[Buffer]], on: Runner | None = None) -> None:
         """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
 
         def work() -> tuple[File, Sequence[Buffer]]:
-            buffers = prepare()
-            file = self._file or self._disk.files.create(self.path)
-            if self._file is None and self not in self._disk.arriving:  # Abandoned before there was a file to remove.
-                self._disk.discard(self.path, sum(map(len, buffers)))
-            with self._disk.taking(sum(map(len, buffers)), self.reserve):
-                file.append(buffers)
+            with self.notes.using():
+                if self not in self._disk.arriving:  # The file may be another attempt's by now.
+                    raise Unavailable("the write was given up")
+                buffers = prepare()
+                with self.notes.changing():
+                    file = self._file or self._disk.files.create(self.path)
+                    if self._file is None and self not in self._disk.arriving:  # It had no file to remove then.
+                        self._disk.discard(self.path, sum(map(len, buffers)))
+                    with self._disk.taking(sum(map(len, buffers)), self.reserve):
+                        file.append(buffers)
             return file, buffers
 
         self._file, buffers = await self._disk.run(work, on)
@@ -577,7 +688,8 @@ class Partial:
                 if packs:
                     partial.written = partial.size
                 elif partial._file:
-                    partial._file.sync()
+                    with partial.notes.changing():
+                        partial._file.sync()
                     if partial._is_cold:
                         partial._file.uncache()
             then()
@@ -591,7 +703,11 @@ class Partial:
     async def commit(self) -> None:
         """The data is durable before the name, so a file in `blobs/` is always whole."""
         # The thread renames the file even if the caller is cancelled, and a file that is not listed is never deleted.
-        await asyncio.shield(spawn(self.commit_all([self])))
+        await asyncio.shield(spawn(self._commit()))
+
+    async def _commit(self) -> None:
+        with self.notes.changing():
+            await self.commit_all([self])
 
     @staticmethod
     async def commit_all(partials: Sequence["Partial"], packs: Sequence[Buffer] = ()) -> None:
@@ -620,6 +736,7 @@ class Partial:
         failpoints.reach("after_blob_sync")
         for partial in partials:
             disk.arriving.discard(partial)
+            disk.drop_start(partial.blob)
             disk.add(partial.blob, partial.size, partial._is_cold)
 
     def abandon(self, keep: bool) -> None:
@@ -627,8 +744,8 @@ class Partial:
         if self not in self._disk.arriving:
             return
         self._disk.arriving.discard(self)
-        if keep:
-            self._disk.cut[self.path] = (self.blob, self.written)
+        if keep and self.written and not self.notes.is_spoilt:
+            self._disk.keep_start(self.blob, self.path, self.written, self.notes)
         else:
             self._disk.waiters.submit(self._disk.discard, self.path, self.written)
 

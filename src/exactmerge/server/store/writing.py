@@ -1,5 +1,6 @@
 """Makes a blob durable: on this disk, and on as many others as a quorum needs."""
 
+import asyncio
 import functools
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping, Sequence
@@ -66,6 +67,7 @@ class Writer:
         self._turns = Counter[tuple[str, int]]()  # results copied so far, in the latest round that had any
         self.refused: dict[Need, Request] = {}  # the last of each kind that copies should make way for
         self.drop_staged: Callable[[str, Request], Awaitable[None]] | None = None  # for a write of that name
+        self.tries: dict[tuple[str, BlobId], dict[object, None]] = {}  # under way, by site and upload, oldest first
         self.disk_cache = DiskCache(self._node, mirror, disk)
 
     async def begin(self, blob: BlobId, size: int, kind: BlobKind, need: Need | None = None) -> Partial:
@@ -73,6 +75,15 @@ class Writer:
         reserve = await self._check_can_hold([blob], size, need or disk_room.need_of(self._mirror.view, blob, kind))
         is_cold = kind == "version" and size > COLD_BYTES
         return self._disk.begin(blob, size, reserve, is_cold, is_extra=need is Need.EXTRA)
+
+    async def resume(self, blob: BlobId, size: int) -> Partial:
+        """Like `begin`, for an upload. It goes on in the file of its cut start, if this node has one."""
+        need = disk_room.need_of(self._mirror.view, blob, "upload")
+        stored = await self._disk.cut_bytes(blob)
+        reserve = await self._check_can_hold([blob], max(0, size - stored), need)
+        if stored and await self._disk.cut_bytes(blob) >= stored:  # It may have had to make way.
+            return await self._disk.take_up(blob, size, reserve)
+        return await self.begin(blob, size, "upload")
 
     async def _check_can_hold(self, blobs: Sequence[BlobId], size: int, need: Need) -> Reserve:
         """The first blob's model must be the one that needs most room."""
@@ -239,5 +250,8 @@ class Writer:
                 raise Damaged(f"blob {partial.blob} does not have the size that its header gives")
             await intake.keeping_the_rest(partial, source, intake.copy_in(partial, header, source, self._disk.digests))
             await partial.commit()
+        except asyncio.CancelledError:  # The node is stopping.
+            partial.abandon(keep=True)
+            raise
         finally:
             partial.abandon(keep=False)

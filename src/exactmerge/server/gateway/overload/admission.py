@@ -3,6 +3,7 @@
 import asyncio
 import math
 import socket
+import struct
 from collections.abc import AsyncIterator, Callable, Hashable, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
@@ -27,7 +28,6 @@ from exactmerge.flow.constants import (
     LONGEST_TURN_WAIT_S,
     MOST_QUEUED,
     TICK_S,
-    UNCHECKED_S,
 )
 from exactmerge.flow.retrying import Allowance
 from exactmerge.server import host
@@ -140,15 +140,13 @@ class Admission:
 
         A model's upload whose link needs longest goes first: it cannot make up for a wait, and the round ends with it.
         It keeps that place to its end. Otherwise all would end together, and the sums could begin only then.
-        Raises Unavailable if an upload's check is so long in coming that its site would take the node for hung.
         """
         self._intake.count_checks(1)
         if upload := self._admitted.get(asyncio.current_task()):
             left_s = upload.link_s = max(upload.link_s, left_s)
             upload.waits = Unchecked(upload.size, host.now(), left_s)
-        wait_s = UNCHECKED_S if upload and upload.site else None
         try:
-            async with self._checking.claim(1, wait_s, int(1e6 * left_s), upload.model if upload else ""):
+            async with self._checking.claim(1, None, int(1e6 * left_s), upload.model if upload else ""):
                 if upload and not upload.has_begun:
                     upload.has_begun = True
                     self._begun_bytes += upload.size
@@ -187,6 +185,8 @@ class Admission:
         """Sends the sites away without the loop. They take it for a cut, and resume elsewhere."""
         for connection in filter(None, list(self._under_way.values())):
             with suppress(OSError):
+                # Only a reset reaches a sender whose window is shut, once the rest has been read and thrown away.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                 connection.shutdown(socket.SHUT_RDWR)
 
     def _reading(self) -> Reading:

@@ -55,8 +55,9 @@ class KindQuery(Struct):
     kind: BlobKind
 
 
-class SizeQuery(Struct):
+class StartQuery(Struct):
     size: Number
+    first: Number = 0
 
 
 def parts_asked(call: Call, count: int) -> list[int]:
@@ -191,14 +192,14 @@ async def start_size(call: Call) -> int:
 
 @routes.add("GET", "/peer/starts/{blob}", Access.PEER)
 async def get_start(call: Call) -> web.StreamResponse:
-    """The first bytes of such an upload."""
-    disk, wanted = call.services.store.disk, call.query(SizeQuery).size
+    """Such an upload's bytes from `first` to `size`. The length of the answer shows where it begins."""
+    disk, asked = call.services.store.disk, call.query(StartQuery)
     size, path = disk.longest_start(blob_in_path(call))
-    if path is None or size < wanted:
+    if path is None or size < asked.size:
         raise Unavailable("the start of this upload is gone", "resume")
-    async for data in disk.read_start(path, wanted):
+    async for data in disk.read_start(path, asked.first, asked.size):
         if call.response is None:  # Only now, so that the caller is told of a file that cannot be read at all.
-            await call.start(wanted)
+            await call.start(asked.size - asked.first)
         await call.write(data)
     return await call.start(0) if call.response is None else call.response
 

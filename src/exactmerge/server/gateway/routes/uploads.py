@@ -1,14 +1,11 @@
 """The routes for uploads in the cluster's own format, which can be resumed through any node."""
 
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
 from itertools import chain
 from typing import Annotated
 
-from aiohttp import ClientTimeout, web
+from aiohttp import web
 from msgspec import Meta, Struct
 
-from exactmerge import limits
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.flow.constants import PASSED_OVER_S
 from exactmerge.formats import upload
@@ -18,6 +15,7 @@ from exactmerge.formats.pack import BadPrefix, Buffer
 from exactmerge.formats.resumption import SENT_HEADER, Sent
 from exactmerge.rounds import refusals
 from exactmerge.rounds.state.facts import BlobId
+from exactmerge.server import host
 from exactmerge.server.asyncio_tools import all_of
 from exactmerge.server.gateway import access_log
 from exactmerge.server.gateway.call import BYTES, MODEL, Access, Call, Number, Routes
@@ -25,15 +23,12 @@ from exactmerge.server.gateway.routes.internal import PartsQuery, parts_asked
 from exactmerge.server.gateway.upload import starts
 from exactmerge.server.gateway.upload.accepting import Incoming, metrics_in
 from exactmerge.server.gateway.upload.receiving import buffer_bytes
-from exactmerge.server.store import intake
-from exactmerge.server.store.intake import Source
+from exactmerge.server.gateway.upload.tries import Try
 
 UPLOAD = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f]+}"
 PACKS = MODEL + "/rounds/{round}/uploads/{name:[0-9a-f,]+}/pack"
 PARTS_A_READ, READS_AT_ONCE = 8, 4
 ADAPTER_CHARACTERS = 100  # More than any `adapter_name` has. A refusal keeps it in the ledger.
-START_IDLE_S = 5.0
-START_TIMEOUT = ClientTimeout(sock_connect=START_IDLE_S, sock_read=START_IDLE_S)
 
 routes = Routes()
 
@@ -59,34 +54,10 @@ def _incoming(call: Call, again: int = 0, had_receipt: bool = False) -> Incoming
     return Incoming(call, call.site or "", named, again, metrics_in(call), had_receipt=had_receipt)
 
 
-async def _starts(call: Call, blob: BlobId, offset: int = 0) -> dict[str, int]:
-    return await starts.find(call.services.store, blob, Sent.parse(call.request.headers.get(SENT_HEADER, "")), offset)
-
-
-async def _resumed(call: Call, blob: BlobId, offset: int) -> AsyncGenerator[bytes, None]:
-    """The start that the cluster already has, and then the body. All of it is checked and copied afresh."""
-    store = call.services.store
-    size, path = store.disk.longest_start(blob)
-    if offset and path and size >= offset:
-        async for chunk in store.disk.read_start(path, offset):
-            yield chunk
-    elif offset:
-        sizes = await _starts(call, blob, offset)
-        node = store.peers.nearest([node for node, size in sizes.items() if size >= offset])
-        if node is None:
-            raise Unavailable("the start of this upload is gone; ask for the offset again", "resume")
-        call.invite()  # The site's link need not idle while the start is fetched, which takes seconds under load.
-        async with store.peers.call(node, "GET", f"starts/{blob}?size={offset}", timeout=START_TIMEOUT) as response:
-            async for chunk in intake.body_chunks(response, START_IDLE_S, store.meters.received):
-                yield chunk
-    async for chunk in call.body(limits.IDLE_S, store.meters.for_sites, store.meters.uploads):
-        yield chunk
-
-
 @routes.add("PUT", UPLOAD, Access.SITE, query=OffsetQuery, body=BYTES, answer=Receipt, current=False, final=True)
 async def put_upload(call: Call) -> Receipt:
     """Send an upload's pack, or the rest of it. The same upload again gets the same receipt."""
-    services, asked = call.services, call.query(OffsetQuery)
+    services, asked, began_at = call.services, call.query(OffsetQuery), host.now()
     incoming = _incoming(call, asked.again, asked.had_receipt)
     offset, call.began = asked.offset, call.began - asked.waited
     if receipt := await incoming.receipt():
@@ -97,20 +68,23 @@ async def put_upload(call: Call) -> Receipt:
     services.store.writer.check_quorum()
     # Without that header it may only have waited at the door. But old sites never send it, nor does a repeated push.
     is_resumed = offset > 0 or asked.waited > PASSED_OVER_S * (1 if SENT_HEADER in call.request.headers else 2)
-    async with (
-        services.admission.slot(
-            size, buffer_bytes(layout, size), call.request.transport, call.caller, is_resumed, call.model.name
-        ),
-        aclosing(_resumed(call, blob, offset)) as chunks,
-    ):
-        try:
-            return await incoming.accept(Source(chunks), size)
-        except (Damaged, BadPrefix) as error:
-            if not offset:
-                raise
-            # A start that was never synced can come back wrong after a power cut.
-            await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
-            raise Unavailable(f"the upload must start over: {error}", "resume") from error
+    this_try, sender = Try(call, blob, offset, size, began_at), call.request.transport
+
+    async def take(has_waited: bool) -> Receipt:
+        if has_waited and (receipt := await incoming.receipt()):
+            return receipt
+        buffer = buffer_bytes(layout, size)
+        async with services.admission.slot(size, buffer, sender, call.caller, is_resumed, call.model.name):
+            try:
+                return await incoming.accept(this_try.source, size)
+            except (Damaged, BadPrefix) as error:
+                if not offset:
+                    raise
+                # A start that was never synced can come back wrong after a power cut.
+                await services.store.peers.ask_all("DELETE", f"starts/{blob}", bool, services.view.live)
+                raise Unavailable(f"the upload must start over: {error}", "resume") from error
+
+    return await this_try.answer(take)
 
 
 @routes.add("GET", UPLOAD, Access.SITE, query=AdapterQuery, answer=UploadState, final=True)
@@ -119,7 +93,8 @@ async def upload_state(call: Call) -> UploadState:
     incoming = _incoming(call)
     if receipt := await incoming.receipt():
         return UploadState(receipt, 0)
-    sizes = await _starts(call, call.model.blob(incoming.name, incoming.round))
+    sent = Sent.parse(call.request.headers.get(SENT_HEADER, ""))
+    sizes = await starts.find(call.services.store, call.model.blob(incoming.name, incoming.round), sent)
     return UploadState(None, max(sizes.values()), refusals.of(call.model, incoming.site).count)
 
 

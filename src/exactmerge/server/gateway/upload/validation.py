@@ -176,6 +176,11 @@ class Inspection:
             bool(self._offer.cover.rounding_error),
         )
 
+    @property
+    def terms(self) -> object:
+        """All that findings depend on, beyond the upload's own bytes and the version that those name."""
+        return self._offer.max_update, self._tolerance
+
     def note(self, findings: Findings | None) -> None:
         self._findings = findings or self._findings
 
