@@ -184,6 +184,18 @@ async def test_a_site_leaves_a_node_that_has_hung_up_though_its_window_stays_shu
             connection.abort()
 
 
+async def test_a_call_that_gives_up_tells_what_a_node_said_though_a_dead_one_was_tried_last(serve):  # noqa: F811
+    async def handler(_):
+        return web.json_response({"outcome": "unavailable", "code": "clock", "message": "its own words"}, status=503)
+
+    with socket.socket() as dead:
+        dead.bind(("127.0.0.1", 0))
+        urls = [await serve(handler), f"http://127.0.0.1:{dead.getsockname()[1]}"]
+        async with Transport(urls, "token", patience_s=1e-6, first=0) as transport:
+            with pytest.raises(Unavailable, match=r"its own words.*cannot connect"):
+                await transport.get("/v1/x", int)
+
+
 def test_nor_is_one_whose_kernel_buffer_is_filled_to_the_same_level_at_each_look(monkeypatch):
     monkeypatch.setattr("exactmerge.client.http.outflow.unsent_bytes", lambda _: 50_000)
     held = iter([400_000, 275_000, 275_000])

@@ -164,6 +164,7 @@ class Transport:
         unusable: set[str] = set()
         unsure = mentioned = False
         answering: str | None = None
+        said: tuple[object, ExactMergeError] | None = None  # the last answer of a node, and its link
         while True:
             began_at = clock()
             url, answering = answering or self.nodes.pick(lane, tried, began_at, wary=not probes), None
@@ -198,7 +199,7 @@ class Transport:
             now = clock()
             if attempt.advanced or not tried:  # One long attempt must not use up the time that is meant for retries.
                 stuck_at = alive_at = now
-                backoff_s = FIRST_BACKOFF_S
+                backoff_s, said = FIRST_BACKOFF_S, None
             elif attempt.has_waited:
                 alive_at = now
             elif not isinstance(failure, Postponed):  # The node failed before it could say that it was only busy.
@@ -210,6 +211,7 @@ class Transport:
                 self.nodes.avoid(url, now)
             if isinstance(failure, Postponed):
                 self.nodes.heed(failure.down, now)
+                said = attempt.link, failure
             if isinstance(failure, Unusable):
                 unusable.add(url)
                 if unusable.issuperset(self.nodes.urls):
@@ -224,7 +226,10 @@ class Transport:
             left_s = min(alive_at + self.patience_s, stuck_at + BUSY_PATIENCE * self.patience_s) - now
             if left_s <= 0:
                 advice = f"gave up after {now - stuck_at:.0f} s without progress; it is safe to try again"
-                raise Unavailable(f"{attempt.link}: {failure} ({advice})", failure.code) from None
+                text = f"{attempt.link}: {failure}"
+                if said and said[0] is not attempt.link:  # That tells more than another node's failure to answer.
+                    text = f"{said[0]}: {said[1]}; {text}"
+                raise Unavailable(f"{text} ({advice})", failure.code) from None
             if not mentioned and now - alive_at > MENTION_AFTER_S and len(tried) >= len(self.nodes):
                 mentioned = True
                 log.warning("%s: %s; still trying", attempt.link, failure)
