@@ -19,9 +19,11 @@ from exactmerge.client.http.attempt import Attempt
 from exactmerge.client.http.transport import Transport
 from exactmerge.errors import Refused
 from exactmerge.formats.upload import Cover, upload_buffers
+from exactmerge.server.gateway.upload import receiving
 from exactmerge.server.gateway.upload.tries import Try
 from exactmerge.server.gateway.upload.validation import Run
 from exactmerge.server.store.disk import Partial
+from exactmerge.server.store.intake import Source
 from tests.simulation.cluster import DATA
 from tests.simulation.disk import OpenFile
 from tests.simulation.network import Socket
@@ -231,6 +233,27 @@ def with_two_programs(cluster):
 
 def test_two_programs_that_send_one_upload_do_not_end_each_others_tries():
     assert simulate(with_two_programs, scale=SCALE) <= 4
+
+
+def with_large_parts(cluster, cuts):
+    """Returns the most memory that a node has lent out while it waits for a slow site."""
+    receiving.LARGEST_BUFFER_BYTES, receiving.REQUEST_BYTES, receiving.STEP_BYTES = 0, 0, 1000
+    scene, take, lent = Scene(cluster, nodes=3), Source.take, [0]
+
+    async def noted(source, size):
+        if isinstance(source, receiving.Resumable) and size:
+            lent.append(size + sum(node.node.services.bulk.lent for node in scene.nodes))
+        return await take(source, size)
+
+    Source.take = noted
+    scene.cut_at(cuts)
+    scene.check_accepted(scene.push(CLINIC))
+    return max(lent), max(scene.checks.values())
+
+
+@pytest.mark.parametrize("cuts", [[], [0.3, 0.31, 0.7]])
+def test_a_large_part_takes_memory_only_for_its_check(cuts):
+    assert simulate(with_large_parts, cuts, scale=SCALE) == (1000, 1)
 
 
 def with_a_node_that_answers_only_probes(cluster):

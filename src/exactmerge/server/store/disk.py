@@ -579,10 +579,10 @@ class Disk:
             starts.append((self.blobs[blob], self.path(blob)))
         return max((start for start in starts if start[1] not in self._bad_starts), default=(0, None))
 
-    async def read_step(self, path: Path, start: int, end: int) -> bytes:
+    async def read_step(self, path: Path, start: int, end: int) -> Buffer:
         """Like `read_start`, all at once."""
         with self._reading_start(path):
-            return await self.read([path], lambda: bytes(read_exactly(self.reads.open(path), start, end - start)))
+            return await self.read([path], lambda: read_exactly(self.reads.open(path), start, end - start))
 
     async def read_start(self, path: Path, start: int, end: int) -> AsyncIterator[bytes]:
         """Of a file that `longest_start` gave."""
@@ -627,6 +627,7 @@ class Partial:
         self._is_extra = is_extra  # a copy beyond a quorum
         self._next_step: asyncio.Future[Sequence[Buffer]] = asyncio.Future()
         self._file: File | None = None
+        self._shown = 0  # bytes, to those who read along
         self.notes = Notes()
 
     async def reopen(self) -> None:
@@ -642,8 +643,13 @@ class Partial:
             self._file, self.written = await self._disk.run(work)
         self._synced = self.written
 
-    async def append(self, prepare: Callable[[], Sequence[Buffer]], on: Runner | None = None) -> None:
-        """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache."""
+    async def append(
+        self, prepare: Callable[[], Sequence[Buffer]], on: Runner | None = None, is_checked: bool = True
+    ) -> None:
+        """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache.
+
+        Those who read along get unchecked bytes only with the next write that `is_checked`, which may be empty.
+        """
 
         def work() -> tuple[File, Sequence[Buffer]]:
             with self.notes.using():
@@ -659,9 +665,11 @@ class Partial:
             return file, buffers
 
         self._file, buffers = await self._disk.run(work, on)
-        self.written += sum(map(len, buffers))
-        self._next_step.set_result(buffers)
-        self._next_step = asyncio.Future()
+        are_next, self.written = self._shown == self.written, self.written + sum(map(len, buffers))
+        if is_checked:
+            self._shown = self.written
+            self._next_step.set_result(buffers if are_next else ())
+            self._next_step = asyncio.Future()
         del buffers  # Only those who read along keep them through a sync.
         every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
         if self.written - self._synced >= every_bytes and self.written < self.size:
@@ -753,9 +761,9 @@ class Partial:
         """The whole blob, as fast as it arrives. Only a reader that has fallen behind needs the file."""
         done = 0
         while done < self.size:
-            if self._file and done < self.written:
+            if self._file and done < self._shown:
                 file = WatchedFile(self._disk.reads, self.path, self._file)
-                async for stored in self._disk.stream(file, [(done, self.written - done)]):
+                async for stored in self._disk.stream(file, [(done, self._shown - done)]):
                     done += len(stored)
                     yield stored
             else:

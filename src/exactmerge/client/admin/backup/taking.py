@@ -216,6 +216,8 @@ class _Run:
         try:
             return await self._admin.transport.call(action, hold_s=limits.QUEUE_S, lane=lane)
         except Unavailable as error:
+            if error.code == "busy":  # That says nothing of the blob.
+                raise
             raise _Unreadable(blob, error) from None
 
 

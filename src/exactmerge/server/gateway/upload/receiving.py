@@ -3,7 +3,7 @@
 import asyncio
 import functools
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from typing import cast
 
@@ -23,13 +23,14 @@ from exactmerge.server.store.intake import Cut, Source
 
 REQUEST_BYTES = 64 << 10  # what any request holds, however small its body
 UNTIMED_BYTES = 128 << 10  # An upload up to this size ends before it can show its link's speed.
+LARGEST_BUFFER_BYTES = 16 * limits.MIB  # A larger part goes to the disk as it comes, and is read back for its check.
 UNEVENNESS = 1.25  # of a part's bytes for each value, over the upload's mean
 
 
 def buffer_bytes(layout: Layout, size: int) -> int:
-    """About the memory that an upload of this size holds at once, if it has one rank throughout."""
+    """The memory that an upload of this size holds while it waits for its site. Most parts fit if it has one rank."""
     largest_part = max(int(UNEVENNESS * layout.largest_part_share * size), 4 * layout.largest_whole_values)
-    return REQUEST_BYTES + min(size, max(STEP_BYTES, largest_part))
+    return REQUEST_BYTES + min(size, max(STEP_BYTES, largest_part if largest_part <= LARGEST_BUFFER_BYTES else 0))
 
 
 @dataclass
@@ -86,9 +87,7 @@ class Arrival:
         header, services = self.header, self.services
         unkept = services.heads.unkept_bytes(self.layout)
         reserved = buffer_bytes(self.layout, header.total_size)
-        async with AsyncExitStack() as stack:
-            if (excess := max(header.sizes) - reserved) > 0:
-                await stack.enter_async_context(services.bulk.claim(excess, limits.QUEUE_S))
+        with ExitStack() as stack:
             if header.total_size > UNTIMED_BYTES:
                 stack.enter_context(services.admission.streaming(source.stream, reserved))
             if header.total_size + sum(unkept) <= SMALL_UPLOAD_BYTES and services.upload_batches.note_arrival():
@@ -176,7 +175,7 @@ class Arrival:
             await partial.append(lambda: [lead])
 
         def prepare(parts: range, chunks: list[Buffer], stored: int, judge: Judge | None) -> Sequence[Buffer]:
-            data, progress.is_changing = memoryview(join(chunks)), True
+            data, progress.is_changing = memoryview(join(chunks) if len(chunks) != 1 else chunks[0]), True
             (found,) = check_runs([Run(header, parts, data, judge)], services.store.disk)
             if isinstance(found, Exception):
                 raise found
@@ -187,21 +186,32 @@ class Arrival:
             return [data[stored:]] if stored < len(data) else []
 
         beside = [sum(unkept[matrices.start : matrices.stop]) for matrices in self.layout.parts] if unkept else []
+        reserved = buffer_bytes(self.layout, header.total_size)
         for parts in intake.runs_of_parts(header, progress.part, beside[progress.part - 1 :], source.stream):
-            judge = await self._judge(parts)
             start, end = header.offsets[parts.start], header.offsets[parts.stop]
-            stored = min(partial.written, end) - start
-            chunks = await source.take(end - start - stored)
-            if stored:
-                chunks.insert(0, await services.store.disk.read_step(partial.path, start, start + stored))
-            services.store.meters.note_end("byte")
-            on = functools.partial(services.admission.compute, source.stream.seconds_for(partial.size - start))
-            await partial.append(functools.partial(prepare, parts, chunks, stored, judge), on)
+            if is_large := max(header.sizes[parts.start : parts.stop]) > reserved:
+                await self._spool(partial, source, end)
+            judge, stored = await self._judge(parts), min(partial.written, end) - start
+            async with services.bulk.claim(end - start - reserved, None) if is_large else nullcontext():
+                chunks = await source.take(end - start - stored)
+                if stored:
+                    chunks.insert(0, await services.store.disk.read_step(partial.path, start, start + stored))
+                services.store.meters.note_end("byte")
+                on = functools.partial(services.admission.compute, source.stream.seconds_for(partial.size - start))
+                await partial.append(functools.partial(prepare, parts, chunks, stored, judge), on)
+                del chunks
             self.check_wanted()
             if partial.written == end:
                 checked()
         if self.inspection:
             self.inspection.finish()
+
+    async def _spool(self, partial: Partial, source: Source, end: int) -> None:
+        """So that a slow link holds no more memory than a step."""
+        while partial.written < end:
+            chunks = await source.take(min(STEP_BYTES, end - partial.written))
+            await partial.append(chunks.copy, is_checked=False)
+            self.check_wanted()
 
     async def _read_back(self, partial: Partial, size: int) -> None:
         """Hashes what earlier tries have left, once. The file was closed meanwhile, so a lost write may go untold."""

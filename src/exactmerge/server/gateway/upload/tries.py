@@ -84,7 +84,7 @@ class Try:
         while (at := self.source.wanted) < self._offset:
             size, path = disk.longest_start(self._blob)
             if path and size > at:
-                yield at, await disk.read_step(path, at, min(size, self._offset, at + STEP_BYTES))
+                yield at, bytes(await disk.read_step(path, at, min(size, self._offset, at + STEP_BYTES)))
                 continue
             async with aclosing(self._fetch(at)) as chunks:
                 async for chunk in chunks:
