@@ -235,6 +235,16 @@ def test_two_programs_that_send_one_upload_do_not_end_each_others_tries():
     assert simulate(with_two_programs, scale=SCALE) <= 4
 
 
+def with_slow_nodes(cluster):
+    scene = Scene(cluster, nodes=3, check_s=700)
+    scene.check_accepted(scene.push())
+    return sum(scene.checks.values())
+
+
+def test_a_site_stays_with_the_node_that_is_checking_its_upload_for_as_long_as_that_gets_on():
+    assert simulate(with_slow_nodes, scale=SCALE) == MATRICES
+
+
 def with_large_parts(cluster, cuts):
     """Returns the most memory that a node has lent out while it waits for a slow site."""
     receiving.LARGEST_BUFFER_BYTES, receiving.REQUEST_BYTES, receiving.STEP_BYTES = 0, 0, 1000

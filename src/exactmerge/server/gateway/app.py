@@ -16,6 +16,7 @@ from exactmerge.formats.api import NODES_HEADER, REPLACED_HEADER, WITNESS_HEADER
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.presence import PRESENCE_HEADER
+from exactmerge.formats.resumption import CHECKED_HEADER, Unfinished
 from exactmerge.formats.staging import STAGED_HEADER
 from exactmerge.formats.withdrawal import Withdrawal
 from exactmerge.rounds.cluster import placement
@@ -98,6 +99,8 @@ def _problem(error: ExactMergeError, down: tuple[str, ...] = (), pause_s: int = 
     if isinstance(error, Unavailable):
         response = _json(Problem("unavailable", error.code, str(error), down), 503)
         response.headers["Retry-After"] = str(pause_s)
+        if isinstance(error, Unfinished):
+            response.headers[CHECKED_HEADER] = str(error.checked_bytes)
         if error.code != "resume":  # Behind a load balancer, only a new connection can reach another node.
             response.force_close()
         return response

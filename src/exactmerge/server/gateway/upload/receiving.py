@@ -192,7 +192,8 @@ class Arrival:
             if is_large := max(header.sizes[parts.start : parts.stop]) > reserved:
                 await self._spool(partial, source, end)
             judge, stored = await self._judge(parts), min(partial.written, end) - start
-            async with services.bulk.claim(end - start - reserved, None) if is_large else nullcontext():
+            room = services.bulk.claim(end - start - reserved, None, party="parts") if is_large else nullcontext()
+            async with room:
                 chunks = await source.take(end - start - stored)
                 if stored:
                     chunks.insert(0, await services.store.disk.read_step(partial.path, start, start + stored))
