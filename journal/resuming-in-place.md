@@ -25,15 +25,17 @@ A node has one file for each cut upload, and what its checks have found stays wi
 | | **Wait for it, and end it after 2 s without a byte** | Kept. |
 | What of the second holder? | Let it resume too | Not built. It needs a new request between nodes, and a way to tell which of them know it. |
 | | **A try begins a copy only if the earlier ones have copied no more than is stored** | Kept. One gateway then sends at most three times the upload. The first resume copies at once, as before. |
-| Where does a site go after a 503? | To the next node, as after any other | With three nodes that each need 900 s for the upload, its 24 parts took 36 checks. |
+| Where does a site go after a 503? | To the next node, as after any other | With three nodes that each need a quarter of an hour for the upload, its 24 parts took 36 checks. |
 | | **Back, if the answer says that more is checked** | Kept: 24 checks. That also counts as progress, so the site's patience begins again. |
 
 An upload that has had no check leaves no start when it is turned away. It would come back as a resume and pass the others, which [has cost a national round 12 s](last-uploads.md).
 
-## A wrong guess
+## Wrong guesses
 
 We first kept only the longer of two starts, with its own findings. But with three nodes, a gateway is also the second holder of the next try. Its longer, unchecked copy replaced its checked start, and the sweep found parts that one node had checked five times.
 Findings are about the bytes and not about the file, so the longer start now inherits them.
+
+The second holder was then shown a file's bytes only with each checked write. A try that found its start whole and checked made no write, so its copy waited for ever. The test with very slow nodes met that before it landed.
 
 ## The sweep
 

@@ -648,7 +648,7 @@ class Partial:
     ) -> None:
         """Write what `prepare` returns. It runs on the same thread, while the bytes are in that core's cache.
 
-        Those who read along get unchecked bytes only with the next write that `is_checked`, which may be empty.
+        Those who read along get unchecked bytes only with the next write that `is_checked`, or with the commit.
         """
 
         def work() -> tuple[File, Sequence[Buffer]]:
@@ -667,13 +667,17 @@ class Partial:
         self._file, buffers = await self._disk.run(work, on)
         are_next, self.written = self._shown == self.written, self.written + sum(map(len, buffers))
         if is_checked:
-            self._shown = self.written
-            self._next_step.set_result(buffers if are_next else ())
-            self._next_step = asyncio.Future()
+            self._show(buffers if are_next else ())
         del buffers  # Only those who read along keep them through a sync.
         every_bytes = COLD_SYNC_BYTES if self._is_cold else SYNC_EVERY_BYTES
         if self.written - self._synced >= every_bytes and self.written < self.size:
             await self._sync_all([self], lambda: None)
+
+    def _show(self, fresh: Sequence[Buffer]) -> None:
+        """All that is written. Those who read along need the file for any that is not `fresh`."""
+        self._shown = self.written
+        self._next_step.set_result(fresh)
+        self._next_step = asyncio.Future()
 
     async def extend(self, buffers: Sequence[Buffer]) -> None:
         """Write what is already in memory."""
@@ -710,6 +714,7 @@ class Partial:
 
     async def commit(self) -> None:
         """The data is durable before the name, so a file in `blobs/` is always whole."""
+        self._show(())  # A start that was taken up whole has had no write.
         # The thread renames the file even if the caller is cancelled, and a file that is not listed is never deleted.
         await asyncio.shield(spawn(self._commit()))
 
