@@ -182,7 +182,7 @@ def test_a_start_is_judged_anew_once_the_terms_have_changed():
 
 def with_a_checked_byte_that_rots(cluster, at):
     def rot():
-        scene.starts(scene.nodes[0])[0].data[at] ^= 1
+        scene.starts(scene.nodes[0])[0].data[at] ^= 128
 
     scene = Scene(cluster)
     scene.cut_at([0.5], rot)
@@ -190,7 +190,7 @@ def with_a_checked_byte_that_rots(cluster, at):
     return scene.offsets[-1]
 
 
-@pytest.mark.parametrize("at", [20, 20_000])
+@pytest.mark.parametrize("at", [0, 7, 9, 20, 20_000])  # The third makes the header seem longer than the upload.
 def test_a_start_that_was_damaged_after_its_check_is_sent_again(at):
     assert simulate(with_a_checked_byte_that_rots, at, scale=SCALE) == 0
 

@@ -219,7 +219,8 @@ class Arrival:
         if size:
             disk, checker = self.services.store.disk, Checker(self.header, self.services.store.disk.digests)
             stored = Source(disk.read_start(partial.path, 0, size))
-            await stored.header(self.blob.hash)
+            if await stored.read(len(self.header.raw)) != self.header.raw:
+                raise Damaged(f"the stored header of blob {self.blob.hash} has changed")
             for at in range(self.header.offsets[0], size, STEP_BYTES):
                 await disk.run(functools.partial(checker.feed, await stored.read(min(STEP_BYTES, size - at))))
 

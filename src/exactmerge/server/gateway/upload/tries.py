@@ -8,7 +8,7 @@ from typing import TypeVar
 from aiohttp import ClientTimeout
 
 from exactmerge import limits
-from exactmerge.errors import Unavailable
+from exactmerge.errors import Damaged, Unavailable
 from exactmerge.flow.constants import LOOK_S, SUPERSEDED_S
 from exactmerge.flow.silence import Silence
 from exactmerge.formats.resumption import SENT_HEADER, Sent, Unfinished
@@ -91,6 +91,8 @@ class Try:
                     yield chunk
         async for chunk in self._body():
             yield chunk
+        if self._offset:  # Nothing reads past the end but a header, by a length that no hash has vouched for yet.
+            raise Damaged("its stored start claims a header that is longer than all of it")
 
     async def _fetch(self, first: int) -> AsyncGenerator[tuple[int, bytes], None]:
         call, store, end = self._call, self._call.services.store, self._offset
