@@ -22,7 +22,9 @@ def test_two_members_that_wait_for_the_third_do_not_show_that_nothing_was_lost(h
     hosts.kill("a", "b", "mb")
     with programs.paused([hosts.programs["ma"]]):
         programs.run("cp", "-a", "--sparse=always", hosts.home("ma") / "data", hosts.folder / "earlier")
-    hosts.admin.revoke_token(hosts.model, "leaver")
+    with pytest.raises(Unavailable):  # A last node cannot confirm it.
+        hosts.admin.revoke_token(hosts.model, "leaver")
+    assert request(hosts.urls[2], "GET", "/v1/me", leaver, ca=hosts.cluster.ca).status == 401
     hosts.lose("c", "mc", "ma")
     shutil.move(hosts.folder / "earlier", hosts.home("ma") / "data")
     hosts.start("a", "b", "ma", "mb")
