@@ -357,6 +357,7 @@ def test_a_rollback_or_a_discard_does_not_count_toward_the_plateau():
         assert programme.toy.commit(admin.rollback(programme.toy.view(), "m", number, restored, True, 0))
         programme.toy.finish()
         assert not programme.score(number, x=1, y=2, z=11).has_ended
+    assert not programme.go(5).has_ended  # Nor does version 2, which the rollback has undone.
     assert programme.go(5).has_ended
 
 

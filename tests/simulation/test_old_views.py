@@ -2,9 +2,12 @@
 
 import time
 from contextlib import suppress
+from unittest import mock
 
 from exactmerge import Admin
+from exactmerge.client.http.blocking import Client
 from exactmerge.client.http.transport import route
+from exactmerge.client.site.push import sending
 from exactmerge.errors import Unavailable
 from exactmerge.formats.manifest import Manifest, Receipts
 from exactmerge.rounds.state.checksums import with_checksums
@@ -124,3 +127,25 @@ def orphan_after_its_time(cluster):
 
 def test_a_real_orphan_is_still_deleted():
     assert simulate(orphan_after_its_time) == (True, False)
+
+
+def resumed_site(cluster):
+    behind = cluster.add_nodes(5)[0]
+    load = SimulatedWorkload(cluster, Shape(sites=1, layers=0, width=16, policy={"min_sites": 1}))
+    admin, (site,) = Admin(cluster.urls[1], cluster.token), (Trainer(load, *each) for each in load.create().items())
+    site.pull()
+    site.train()
+
+    def send_without_a_witness(_, *arguments, real=sending.send_pack):
+        admin.pause_site("notes", site.site)
+        time.sleep(2)
+        cluster.ledger.lag_s[behind.machine] = 1.0
+        admin.resume_site("notes", site.site)
+        return real(Client(behind.url, site.token), *arguments)
+
+    with mock.patch.object(sending, "send_pack", send_without_a_witness):
+        return site.client.push(site.folder / "trained", 1).round
+
+
+def test_a_node_that_is_behind_judges_a_cover_again_before_it_refuses():
+    assert simulate(resumed_site) == 1

@@ -109,8 +109,8 @@ def test_the_card_has_the_rounds_that_made_the_weights_and_names_no_site(federat
     admin.discard_round(name)
     train_a_round(federation, file)
     card = (admin.export(name, tmp_path / "merged").folder / "README.md").read_text()
-    rows = {int(number): cells.split("|") for number, cells in re.findall(r"(?m)^\| (\d+) \|(.*)\|$", card)}
-    assert list(rows) == [0, 1, 5] and "Rounds in these weights: 2." in card
-    scores = {each.version: each.metrics["loss"] for each in admin.scores(name)}
-    assert list(map(float, rows[1])) == pytest.approx([1, 16, admin.metrics(name)[0].means["loss"], scores[1]], 1e-3)
+    rows = {int(number): cells.strip() for number, cells in re.findall(r"(?m)^\| (\d+) \|(.*)\|$", card)}
+    assert rows == {0: "", 1: "1", 5: "1"} and "Rounds in these weights: 2." in card
+    assert "| Sites | 1 in round 5 |" in card and "undone" not in card
+    assert "has undone" in (admin.export(name, tmp_path / "undone", version=2).folder / "README.md").read_text()
     assert "learning_rate = 0.005" in card and "ward-7" not in card

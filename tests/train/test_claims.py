@@ -34,8 +34,8 @@ def test_a_record_that_is_removed_while_its_steps_await_their_version_is_not_sen
     def await_version(round, real=Round.await_version):
         if round.is_ahead:
             until(lambda: federation.admin.model_status(federation.model).accepted, "the upload")
-            federation.write(range(1, COUNT))
             federation.close()
+            federation.write(range(1, COUNT))
         real(round)
 
     monkeypatch.setattr(Round, "await_version", await_version)
@@ -226,18 +226,20 @@ def lose_every_copy(cluster, site):
     until(lambda: site.latest().resend, "the call to send it again")
 
 
-def test_an_upload_without_a_copy_is_sent_again_only_while_its_records_are_there(start_cluster, tmp_path, command):
+@pytest.mark.parametrize("are_back", [False, True])
+def test_an_upload_without_a_copy_is_sent_again_only_while_its_records_are_there(
+    start_cluster, tmp_path, command, are_back
+):
     federation = Marked(cluster := start_cluster(nodes=1), tmp_path)
     site, onlooker = (Site(federation.url, federation.token("site"), tmp_path / name) for name in ("site", "onlooker"))
     command("--until", 1, of=federation)
     lose_every_copy(cluster, onlooker)
     federation.write(range(1, COUNT))
     site.latest()
+    assert onlooker.latest().resend
+    federation.write(range(COUNT)[::-1] if are_back else range(1, COUNT))
     said = command("--until", 1, of=federation)[2]
-    assert onlooker.latest().resend and "round drop" in said
-    federation.write(range(COUNT)[::-1])
-    command("--until", 1, of=federation)
-    assert not onlooker.latest().resend
+    assert (onlooker.latest().resend, "sent again" in said, "is withdrawn" in said) == (False, are_back, not are_back)
 
 
 def test_an_upload_is_not_judged_by_the_records_of_the_one_that_replaced_it(federation, command, lost):

@@ -53,7 +53,7 @@ def test_each_round_warms_up_and_decays_as_the_admin_has_set(federation, command
 
 def test_each_round_trains_on_the_file_as_it_is_then(federation, command, tmp_path, monkeypatch):
     changes = [lambda path: path.write_text("Triage: arrived by ambulance"), lambda path: path.unlink()]
-    after_each_push(monkeypatch, lambda: (changes.pop(0)(tmp_path / "notes.txt"), federation.close()))
+    after_each_push(monkeypatch, lambda: (federation.close(), changes.pop(0)(tmp_path / "notes.txt")))
     code, lines, said = command("--rounds", 3)
     assert (code, [line["examples"] for line in lines]) == (3, [40, 1])
     assert "cannot read" in said

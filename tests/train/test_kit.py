@@ -63,9 +63,9 @@ def test_a_kit_alone_takes_a_clean_host_through_a_round(start_cluster, tiny_mode
         "MRN,Question,Answer\n" + "".join(f"{n},Triage: arrived,by ambulance\n" for n in range(40))
     )
 
-    def shell(script):
+    def shell(script, flags="-ec"):
         bare = {"PATH": os.defpath, "HOME": str(root / home), "OMP_NUM_THREADS": "1"}
-        return subprocess.run(["bash", "-ec", script], cwd=kit, env=bare, capture_output=True, text=True)
+        return subprocess.run(["bash", flags, script], cwd=kit, env=bare, capture_output=True, text=True)
 
     done = shell("".join(block(kit / "README.md", start) for start in ("install -d", " records ", "set -a")))
     assert (done.returncode, "a first step" in done.stdout) == (0, True), done.stdout + done.stderr
@@ -75,6 +75,14 @@ def test_a_kit_alone_takes_a_clean_host_through_a_round(start_cluster, tiny_mode
     done = shell(f"set -a; . {service['EnvironmentFile']}; cd /; {service['ExecStart']} --rounds 1")
     assert done.returncode == 0, done.stderr
     assert admin.sites("notes")[0].receipt.examples + admin.scores("notes")[0].examples == 40
+    records = root / "srv/exactmerge/records.jsonl"
+    assert not list(kit.glob("*.jsonl"))
+    before = records.stat()
+    with (kit / "export.csv").open("a") as export:
+        export.write("40,Triage: unanswered,\n")
+    assert (shell(block(kit / "README.md", " records "), "-c").returncode, records.stat()) == (3, before)
+    done = shell(block(kit / "README.md", "rm -f"))
+    assert (done.returncode, records.exists(), len(admin.model_status("notes").excluded)) == (0, False, 1), done.stderr
     done = shell(f"{program} cluster init --dir {shlex.quote(str(tmp_path / 'new'))} a.example.org")
     assert (done.returncode, "'.[server]'" in done.stderr) == (3, True)
     if shutil.which("systemd-analyze"):

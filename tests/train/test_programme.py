@@ -19,6 +19,7 @@ from tests.ops.tools import ROOT
 
 ASKING = "exactmerge scores request"
 LOOKING = "until exactmerge status notes | grep 'round approve'; do test $(jobs -r | wc -l) = 3; sleep 1; done\n"
+WRONG = "Triage: Triage: Triage"  # It is added, since to remove records would withdraw the held uploads.
 # From the third round at the latest, the sites learn a wrong answer. So no later version comes near the best.
 SPOILING = "for site in cardio kids rural; do mv $site.wrong $site.jsonl; done\n"
 
@@ -35,7 +36,7 @@ def test_the_walk_ends_on_the_best_version(tiny_model, tmp_path):
     for name in ("sample", "cardio", "kids", "rural"):
         (tmp_path / f"{name}.jsonl").write_text(records(*["arrived by ambulance"] * 12))
         (tmp_path / f"{name}-test.jsonl").write_text(records("arrived by ambulance"))
-        (tmp_path / f"{name}.wrong").write_text(records(*["Triage: Triage: Triage"] * 12))
+        (tmp_path / f"{name}.wrong").write_text(records(*["arrived by ambulance"] * 12, *[WRONG] * 900))
     script = "\n".join(re.findall(r"^    (.*)", rest, re.MULTILINE)).replace(ASKING, LOOKING + SPOILING + ASKING)
     script = script.replace("HuggingFaceTB/SmolLM2-135M-Instruct", str(tiny_model()))
     script += "\nexactmerge scores report notes --json > report.json"

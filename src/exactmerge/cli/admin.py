@@ -293,4 +293,6 @@ def _pin(args: argparse.Namespace) -> None:
     admin = open_admin(args)
     (admin.pin if args.pinned else admin.unpin)(args.model, args.version)
     text = f"Version {args.version} of {args.model} is {'pinned' if args.pinned else 'no longer pinned'}."
+    if not args.pinned and admin.latest(args.model).best == args.version:
+        text += " It stays while it is the best version."
     show(args, {"model": args.model, "version": args.version, "pinned": args.pinned}, text)

@@ -68,6 +68,7 @@ class VersionScores(Struct, frozen=True):
     means: dict[str, float]  # each weighted by examples
     worst: float | None = None  # of any site
     worse: int = 0  # sites for which it is worse than their baseline
+    senders: dict[str, int] = {}  # how many sites are behind each of the `means`
 
 
 class SiteScores(Struct, frozen=True):

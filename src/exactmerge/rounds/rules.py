@@ -426,6 +426,8 @@ def move_on(view: View, model: Model, version: Version) -> Transaction:
     metrics = replace(report.metrics_of(current.number, receipts), restores=current.restores)
     if metrics.means or current.restores is not None:
         writes.append(Put(key_of.means(name, current.number), encode(metrics)))
+    if current.restores not in (None, model.version) and model.ranking.by:  # It may have undone the best version.
+        writes.append(Put(key_of.ranking(name), encode(replace(model.ranking, best=None, stale=(), beaten=()))))
     guards = (*_same_results(view, model), view.unchanged(key_of.asked(name)))
     if model.is_folding:
         guards += (view.unchanged(key_of.version(name, model.version)),)

@@ -89,6 +89,7 @@ def own_settings(args: argparse.Namespace) -> dict[str, Any]:
 def run(args: argparse.Namespace) -> int | None:
     spare_blas_threads()
     from exactmerge.client.site.privacy_markers import FolderMarker
+    from exactmerge.train.command.opt_outs import heeding_opt_outs
     from exactmerge.train.command.options import Options
     from exactmerge.train.command.recoverable_refusals import tell
     from exactmerge.train.command.shifts import work_in_shifts
@@ -112,7 +113,7 @@ def run(args: argparse.Namespace) -> int | None:
     if options.epsilon:  # Before anything slow, since an `evaluate` that starts beside this must send no score.
         FolderMarker(args.dir.expanduser()).note_intent()
     work = functools.partial(_train, args, source, held_out)
-    with telling_progress(), contextlib.suppress(Terminated):
+    with telling_progress(), contextlib.suppress(Terminated), contextlib.ExitStack() as watching:
         # A mistake in a file is told before the slow imports. Several processes would share a pipe out at random.
         try:
             for file in filter(None, (source, held_out)) if int(os.environ.get("WORLD_SIZE", 1)) == 1 else ():
@@ -121,6 +122,9 @@ def run(args: argparse.Namespace) -> int | None:
             with contextlib.suppress(Refused, OSError), open_site(args, args.dir) as site:
                 tell(site, "stopped", options.to_tell(refusal))
             raise
+        if int(os.environ.get("RANK", 0)) == 0:
+            own = Source(args.file, args.field, args.ignore, args.lines)
+            watching.enter_context(heeding_opt_outs(lambda: open_site(args, args.dir), own))
         if options.hours is None:
             return work(options, report, Tally())
         for file in filter(None, (source, held_out)):

@@ -3,6 +3,7 @@
 import json
 
 from exactmerge.checkpoints.quantized.scheme import uneven_block
+from exactmerge.client.admin.history import FEWEST_SITES
 from exactmerge.client.admin.lora import CONFIGS, LoraWriter
 from exactmerge.client.http.versions import Version
 from exactmerge.formats.layout import Layout
@@ -31,7 +32,8 @@ def model_card(
     # The hub refuses a card whose `base_model` is not one of its own.
     front = {"base_model": layout.source} if layout.revision else {}
     front["library_name"] = "peft" if lora else "transformers"
-    sites = f"{merged.sites}, with {merged.examples:,} examples, in round {merged.version}"
+    examples = f", with {merged.examples:,} examples," if merged.sites >= FEWEST_SITES else ""
+    sites = f"{merged.sites}{examples} in round {merged.version}"
     if merged.restores is not None:
         sites = f"those of version {merged.restores}, which is no longer kept"
     rows = {

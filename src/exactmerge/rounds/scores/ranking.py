@@ -1,6 +1,7 @@
 """Which version is the best by the model's policy, and whether the programme has stopped improving.
 
-Scores can come late, so the kept versions are always ranked afresh. See journal/scores.md.
+Scores can come late, so the kept versions are always ranked afresh. One that a rollback has undone takes no part.
+See journal/scores.md.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -15,6 +16,7 @@ from exactmerge.formats.scores import Goal
 from exactmerge.limits import PLATEAU
 from exactmerge.rounds.admin import logged
 from exactmerge.rounds.cluster.retention import SETTLED
+from exactmerge.rounds.participation import undone_versions
 from exactmerge.rounds.scores import filing
 from exactmerge.rounds.scores.sheets import Column, Sheet, mean
 from exactmerge.rounds.state import books, key_of
@@ -142,7 +144,7 @@ class _Evidence:
 
 
 def _ranked(model: Model, beats: Callable[[Column, Column], bool], columns: Mapping[int, Column]) -> Ranking:
-    was, newest = model.ranking, model.version
+    was, newest, undone = model.ranking, model.version, undone_versions(model)
     known = was if was.by == model.policy.best else Ranking()
     first_scored = {number: known.first_scored.get(number, newest) for number in columns}
     evidence = _Evidence(model, columns, first_scored)
@@ -159,7 +161,7 @@ def _ranked(model: Model, beats: Callable[[Column, Column], bool], columns: Mapp
         return other in running and one in running and len(columns[one].keys() & columns[other].keys()) >= enough
 
     awaited = tuple(number for number in sorted(columns) if not evidence.is_whole(number))
-    since = sorted(number for number in model.versions if number > (best or 0))
+    since = sorted(number for number in model.versions.keys() - undone if number > (best or 0))
     counts = known.stale_since | ({known.best: known.stale} if known.best is not None and known.stale else {})
     judged = set() if best is None else set(counts.pop(best, ())).difference(model.versions)
     if best is not None and best not in awaited:
@@ -167,7 +169,8 @@ def _ranked(model: Model, beats: Callable[[Column, Column], bool], columns: Mapp
         judged.update(number for number in compared if model.versions[number].restores is None)
     displaced = (old for old, new in ((known.spared, spared), (was.best, best)) if old and old != new)
     out = [old for old in displaced if known is not was or not are_alike(old, best)]
-    unbeaten = tuple(number for number in dict.fromkeys((*was.unbeaten, *out)) if number != best)[-UNBEATEN:]
+    former = (number for number in dict.fromkeys((*was.unbeaten, *out)) if number != best and number not in undone)
+    unbeaten, counts_after = tuple(former)[-UNBEATEN:], max([was.counts_after, *model.rollbacks])
     settled = expiring.difference(awaited)
     return replace(
         was,
@@ -175,7 +178,7 @@ def _ranked(model: Model, beats: Callable[[Column, Column], bool], columns: Mapp
         newest=newest,
         best=best,
         spared=spared,
-        stale=tuple(sorted(number for number in judged if number > was.counts_after))[-PLATEAU:],
+        stale=tuple(sorted(number for number in judged if number > counts_after))[-PLATEAU:],
         unbeaten=unbeaten,
         first_scored=first_scored,
         awaited=awaited,
@@ -207,14 +210,15 @@ def basis(view: View, model: Model) -> object:
     )
 
 
-def _columns(goal: Goal, sheets: Sequence[Sheet]) -> dict[int, Column]:
+def _columns(model: Model, goal: Goal, sheets: Sequence[Sheet]) -> dict[int, Column]:
+    undone = undone_versions(model)
     published = (sheet for sheet in sheets if sheet.state == "published" and goal.metric in sheet.columns)
-    return {sheet.version: sheet.columns[goal.metric] for sheet in published}
+    return {sheet.version: sheet.columns[goal.metric] for sheet in published if sheet.version not in undone}
 
 
 def ranking_by(model: Model, sheets: Sequence[Sheet], known: Comparisons | None = None) -> Ranking:
     goal = Goal.of(model.policy.best or "")
-    kept = {number: column for number, column in _columns(goal, sheets).items() if number in model.versions}
+    kept = {number: column for number, column in _columns(model, goal, sheets).items() if number in model.versions}
     return _ranked(model, partial(known.beats if known else _beats, goal), kept)
 
 
@@ -230,7 +234,7 @@ def standing_by(model: Model, sheets: Sequence[Sheet], known: Comparisons) -> St
     found, goal = ranking_by(model, sheets, known), Goal.of(model.policy.best or "")
     if (best := found.best) is None:
         return Standing(**asdict(found))
-    columns, doubts = _columns(goal, sheets), []
+    columns, doubts = _columns(model, goal, sheets), []
     kept = {number: column for number, column in columns.items() if number in model.versions}
     enough, own = _enough(found.turnout, kept), columns[best]
     better = (number for number in columns.keys() - kept.keys() if known.beats(goal, columns[number], own))

@@ -61,8 +61,9 @@ def report(
         column, pick = columns[sheet.version], max if goal.lower_is_better else min
         means = {name: mean(each.values()) for name, each in sorted(sheet.columns.items())}
         worst = pick((each.value for each in column.values()), default=None)
+        senders = {name: len(sheet.columns[name]) for name in means}
         return VersionScores(
-            sheet.version, sheet.manifest, sheet.state, len(column), means, worst, worse[sheet.version]
+            sheet.version, sheet.manifest, sheet.state, len(column), means, worst, worse[sheet.version], senders
         )
 
     versions, got_worse = list(map(summary, listed)), sum(row.worse for row in rows)

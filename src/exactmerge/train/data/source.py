@@ -3,6 +3,7 @@
 import hashlib
 import logging
 import os
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -90,8 +91,12 @@ class Source:
         now = self.records if self._is_pipe else self._read(basis.records)[0]
         if _has_all(held := _hashes(now), basis.records):
             return True
-        is_unrelated = _each(held).isdisjoint(_each(basis.records)) and not basis.begins(self.path)
+        is_unrelated = not _each(held) & _each(basis.records) and not basis.begins(self.path)
         return None if is_unrelated and basis.is_in_its_file() else False
+
+    def has_lost_any(self, basis: Basis) -> bool:
+        """Without reading a file that has at most grown. A pipe cannot be read again, and so tells nothing."""
+        return not (self._is_pipe or basis.begins(self.path)) and self.has(basis) is False
 
     def guard(self) -> Callable[[], None]:
         """Raises Withdrawn once the file lacks any of the present `records`."""
@@ -148,8 +153,9 @@ def _has_all(held: bytes, wanted: bytes) -> bool:
     return held.startswith(wanted) or _each(held) >= _each(wanted)
 
 
-def _each(hashes: bytes) -> set[bytes]:
-    return {hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES)}
+def _each(hashes: bytes) -> Counter[bytes]:
+    """Two patients' records can read alike."""
+    return Counter(hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES))
 
 
 def _hashes(records: list[Record]) -> bytes:

@@ -101,6 +101,15 @@ class Outbox:
                 write_whole(self._basis_path(model_id, round, site), [encode(replace(basis, digest=None))], mode=0o600)
             raise Withdrawn("records that it was trained on have been removed")
 
+    def bases(self, site: str) -> dict[tuple[str, int], Basis]:
+        """Of the site's uploads to rounds that the folder has not seen published, by the model's id and the round."""
+        named = (path.stem.rpartition("-") for path in self.folder.glob(f"*{self._basis_path('', 0, site).suffix}"))
+        uploads = ((model_id, int(round)) for model_id, _, round in named)
+        return {upload: basis for upload in uploads if (basis := self._basis(*upload, site))}
+
+    def discard_basis(self, model_id: str, round: int, site: str) -> None:
+        self._basis_path(model_id, round, site).unlink(missing_ok=True)
+
     def _basis(self, model_id: str, round: int, site: str) -> Basis | None:
         """None if the upload is not one of `train`."""
         path = self._basis_path(model_id, round, site)

@@ -1,0 +1,73 @@
+"""A record that leaves the file is in no version that is published afterwards, even if its upload was accepted."""
+
+import pytest
+
+from exactmerge import Site, Unavailable
+from exactmerge.train.command import opt_outs
+from exactmerge.train.data.source import Source
+from tests.ops.tools import until
+from tests.train.common.command import command
+from tests.train.marked import COUNT, Marked
+
+__all__ = ["command"]
+
+
+@pytest.fixture
+def federation(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(opt_outs, "LOOK_S", 0.02)
+    monkeypatch.setattr(opt_outs, "ASK_S", 0.02)
+    return Marked(cluster, tmp_path)
+
+
+def heeding(federation, name="notes.txt"):
+    def open_site():
+        return Site(federation.url, federation.token("site"), federation.folder / "site")
+
+    return opt_outs.heeding_opt_outs(open_site, Source(federation.folder / name))
+
+
+def is_withdrawn(federation):
+    return federation.admin.model_status(federation.model).excluded == ("site",)
+
+
+def test_an_upload_that_waits_is_withdrawn_when_a_record_leaves_though_the_cluster_is_away_at_first(
+    federation, command, monkeypatch
+):
+    def away(_, real=Site.whoami):
+        monkeypatch.setattr(Site, "whoami", real)
+        raise Unavailable("no answer")
+
+    command("--rounds", 1)
+    with heeding(federation):
+        monkeypatch.setattr(Site, "whoami", away)
+        federation.write(range(1, COUNT))
+        until(lambda: is_withdrawn(federation), "the withdrawal")
+    federation.close()
+    assert federation.seen_in(1) == set()
+
+
+@pytest.mark.parametrize("was", [range(COUNT), [*range(COUNT), 3]])
+def test_train_withdraws_at_its_start_what_the_file_has_lost_meanwhile(federation, command, was):
+    federation.write(was)
+    command("--rounds", 1)
+    federation.write(was[:-1])  # The second loses only one of two records that read alike.
+    command("--until", 1)
+    assert [line.action for line in federation.admin.log()].count("withdraw") >= 1
+    federation.close()
+    counted = [row.examples for row in federation.admin.round_report(federation.model, 1).sites if not row.excluded]
+    assert len(was) not in counted
+
+
+@pytest.mark.parametrize("change", ["reordered", "grown", "unreadable", "published", "another file"])
+def test_nothing_else_withdraws(federation, command, change):
+    command("--rounds", 1)
+    if change == "published":
+        federation.close()
+    federation.write({"reordered": range(COUNT)[::-1], "grown": [*range(COUNT), 0], "unreadable": []}.get(change, [1]))
+    if change == "another file":
+        federation.write(range(COUNT))
+        (federation.folder / "batch.txt").write_text("coughs coughs\n")
+    with heeding(federation, "batch.txt" if change == "another file" else "notes.txt"):
+        pass
+    with Site(federation.url, federation.token("site"), federation.folder / "onlooker") as site:
+        assert site.latest().withdrawn is None
