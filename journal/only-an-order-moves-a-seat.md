@@ -80,6 +80,6 @@ The clients' record held in `etcd-moving` with seeds 1 and 2, the first before [
 
 ## Standbys that exist
 
-Their settings and charters are still read. One that holds a seat keeps it, since to hand it back at the upgrade would be a move that nobody ordered. `cluster remove` is the order.
+0.10.1 still read their settings and charters, and [0.11.0 does not](every-order-ends.md#standbys-of-0100). One that held a seat kept it, since to hand it back at the upgrade would be a move that nobody ordered. `cluster remove` was the order.
 That command no longer names a standby as a successor, because `cluster/` cannot tell whether it has a seat already.
 Upgraded members report no silences, so a standby that still runs 0.10.0 does not step in either.

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 import pytest
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
+from msgspec.structs import replace
 
 from exactmerge import Admin
 from exactmerge.cli.main import run
@@ -28,7 +29,7 @@ from exactmerge.rounds.state.ledger import Put, Transaction
 from exactmerge.server.ledger.etcd import EtcdLedger
 from exactmerge.server.node.config import load_config
 from tests.client.federation import make_base
-from tests.deploy.common.bundle import contents, name_standbys
+from tests.deploy.common.bundle import contents
 from tests.ledger.members import eventually
 from tests.ops.tools import request
 
@@ -180,26 +181,33 @@ def test_only_a_change_of_an_only_members_seat_asks_for_a_new_ledger(tmp_path, c
         assert ("No other host must restart" in said) == (reseated and nodes != "b")
 
 
-def test_a_standby_of_an_earlier_release_keeps_its_folder_and_is_never_named_as_a_successor(tmp_path):
-    """It may hold a seat already."""
+def test_a_standby_of_0_10_0_is_told_the_upgrade_step_and_stops_no_member(tmp_path):
+    bundle.init(tmp_path, list("abcd"))
+    record = bundle.read_record(tmp_path)
+    bundle.save_record(tmp_path, replace(record, standbys=[record.nodes[3]]))
+    with pytest.raises(Refused, match="run `exactmerge cluster remove d`"):
+        bundle.renew(tmp_path)
+    text = (path := bundle.member_file(tmp_path)).read_text()
+    path.write_text(text.replace("[members.c]", "[standbys.c]"))
+    assert list(load_member_config(path).members) == ["a", "b"]
+    path.write_text(text.replace("[members.a]", "[standbys.a]"))
+    with pytest.raises(Refused, match="run `exactmerge cluster remove a`"):
+        load_member_config(path)
 
-    def hosts_of(name):
-        config = load_member_config(tmp_path / "hosts" / name / "ledger.toml")
-        return list(config.members), list(config.standbys), len(config.retired)
 
-    bundle.init(tmp_path, list("abcde"))
-    name_standbys(tmp_path, "d", "far.example,name=f")
-    assert hosts_of("d") == hosts_of("a") == (["a", "b", "c"], ["d", "f"], 0)
-    assert [folder.name for folder in bundle.read_record(tmp_path).folders(tmp_path)] == list("abcdef")
-    before = contents(tmp_path)
-    with pytest.raises(Refused, match="f is a standby, and gets no successor"):
-        bundle.add(tmp_path, "g", replaces="f")
-    assert contents(tmp_path) == before
-    assert bundle.remove(tmp_path, "b").successor == "e"
-    assert hosts_of("d") == (["a", "c", "e"], ["d", "f"], 1)
-    assert bundle.remove(tmp_path, "f").successor is None
-    assert bundle.add(tmp_path, "g", replaces="d").successor is None
-    assert hosts_of("a") == (["a", "c", "e"], [], 3)
+def test_only_a_successors_settings_name_its_predecessors_and_it_gets_the_largest_quota(tmp_path):
+    def config(name):
+        return load_member_config(tmp_path / "hosts" / name / "ledger.toml")
+
+    bundle.init(tmp_path, list("abc"))
+    for name, quota in (("a", 3 << 30), ("b", 4 << 30)):
+        path = tmp_path / "hosts" / name / "ledger.toml"
+        path.write_text(f"quota_bytes = {quota}\n{path.read_text()}")
+    for old, new in ("bd", "ce", "df"):
+        bundle.add(tmp_path, new, replaces=old)
+    assert [config(name).replaces for name in "ef"] == [("https://c:7480",), ("https://d:7480", "https://b:7480")]
+    assert "replaces" not in (tmp_path / "hosts/a/ledger.toml").read_text()  # 0.10.1 would refuse it.
+    assert [config(name).quota_bytes >> 30 for name in "aef"] == [3, 4, 4]
 
 
 @pytest.mark.parametrize("option", [["--recover"], ["--without", "b"]])

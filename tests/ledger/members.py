@@ -35,17 +35,6 @@ step = sys.argv.pop(1)
 failpoints.hooks.append(lambda reached: reached == step and os._exit(9))
 main()
 """
-# Runs the command. It takes the seat that its first argument names with no order, as a standby of 0.10.0 did.
-AS_A_STANDBY_DID = """
-import sys
-from msgspec.structs import replace
-from exactmerge.cli.main import main
-from exactmerge.deploy.member import standby
-lost, usual = sys.argv.pop(1), standby.moved
-standby.seat_to_take = lambda *_: (lost, "")
-standby.moved = lambda charter, *rest: replace(usual(charter, *rest), standbys={lost: charter.seats[lost]})
-main()
-"""
 # Runs the command with an etcd that takes no stall of the machine for the loss of a leader.
 PATIENT = """
 from exactmerge.cli.main import main

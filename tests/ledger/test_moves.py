@@ -7,11 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from exactmerge.deploy.member.data import Data
-from exactmerge.deploy.member.log import Log
+from exactmerge.deploy.member.founding import found_first
+from exactmerge.deploy.member.running import GREET_S
 from exactmerge.deploy.member.upkeep import UPKEEP_S
+from exactmerge.errors import Refused
 from tests.drivers.programs import is_stopped
-from tests.ledger.members import AS_A_STANDBY_DID, CRASHING, Scene, eventually, pause
+from tests.ledger.members import CRASHING, Scene, eventually, pause
 
 # Runs the command. It stops itself when it has caught up, and again when it is about to remove the old host.
 IN_STEPS = """
@@ -29,6 +30,21 @@ def stop_once_before(name):
 
 stop_once_before("claim_seat")
 stop_once_before("_remove")
+main()
+"""
+# Runs the command. While the named file is there, its etcd runs on, but its supervisor finds no room on the disk.
+FULL_ONCE_FLAGGED = """
+import errno, os, sys
+from exactmerge.cli.main import main
+from exactmerge.deploy.member import data
+flag, usual = sys.argv.pop(1), data.write_private
+
+def write(*arguments):
+    if os.path.exists(flag):
+        raise OSError(errno.ENOSPC, "No space left on device")
+    usual(*arguments)
+
+data.write_private = write
 main()
 """
 
@@ -57,12 +73,9 @@ def order_two(scene, *old):
     scene.give_settings(seats, *seats.intersection(hosts[-2:]), settings=f"reseated = 2\nretired = {retired}\n")
 
 
-def stand_by(scene, **options):
-    """With settings as 0.10.0 wrote them."""
-    scene.give_settings(range(4), *range(4), settings="replace_after_s = 0\n")
-    for path in map(scene.config_path, range(4)):
-        path.write_text(path.read_text().replace("[members.ledger3]", "[standbys.ledger3]"))
-    scene.start(3, **options)
+def name_predecessor(scene, new, old):
+    path = scene.config_path(new)
+    path.write_text(f'replaces = ["{scene.config(old).seat.peer_url}"]\n{path.read_text()}')
 
 
 @pytest.fixture
@@ -148,42 +161,79 @@ def test_a_silent_member_is_removed_only_once_no_write_to_it_hangs(tmp_path):
         await_seats(scene, *staying, 3)
 
 
-def test_a_standby_takes_no_seat_so_the_silent_member_makes_a_quorum_when_it_returns(scene):
-    stand_by(scene)
-    eventually(lambda: Data(scene.config(0)).charter(Log()).standbys)
-    scene.kill(2)
-    time.sleep(2 * UPKEEP_S)
-    assert scene.said(3, "replace_after_s has no effect") and not scene.said(3, "it catches up")
-    scene.kill(1)
-    scene.start(2)
-    scene.write(0, 2)
-
-
-def test_a_standby_that_has_a_seat_keeps_it_until_the_operator_removes_it(scene):
-    scene.kill(2)
-    stand_by(scene, program=("-c", AS_A_STANDBY_DID, "ledger2"))
-    await_seats(scene, 0, 1, 3)
-    scene.cut_power(0, 1, 3)
-    scene.start(0, 1, 2, 3)
-    await_seats(scene, 0, 1, 3)
-    eventually(lambda: scene.said(2, "the standby ledger3 has its seat"))
-    scene.kill(2)
-    scene.give_settings(range(3), 2, settings=f'reseated = 1\nretired = ["{scene.config(3).seat.peer_url}"]\n')
-    scene.start(2)
-    await_seats(scene, 0, 1, 2)
-
-
-def test_a_successor_finds_the_quorum_though_its_settings_lack_the_standby_that_is_in_it(with_two_spare_hosts):
+def test_each_of_two_successors_takes_the_seat_that_its_order_names(with_two_spare_hosts):
     scene = with_two_spare_hosts
-    scene.kill(2)
-    stand_by(scene, program=("-c", AS_A_STANDBY_DID, "ledger2"))
+    order_two(scene, 1, 2)
+    name_predecessor(scene, 3, 2)
+    scene.start(3)
     await_seats(scene, 0, 1, 3)
-    scene.start(2)
-    eventually(lambda: scene.said(2, "the standby ledger3 has its seat"))
-    scene.kill(0)
-    scene.give_settings([1, 2, 4], 4, settings=f'reseated = 1\nretired = ["{scene.config(0).seat.peer_url}"]\n')
     scene.start(4)
-    await_seats(scene, 1, 3, 4)
+    await_seats(scene, 0, 3, 4)
+
+
+def test_all_members_are_replaced_at_once_and_the_old_hosts_found_nothing(tmp_path):
+    with Scene(tmp_path, count=6) as scene:
+        scene.give_settings(range(3), *range(3))
+        scene.found(3)
+        scene.write(0)
+        retired = [scene.config(i).seat.peer_url for i in range(3)]
+        scene.give_settings(range(3, 6), *range(3, 6), settings=f"reseated = 3\nretired = {retired}\n")
+        scene.start(3, 4, 5)
+        await_seats(scene, 3, 4, 5)
+
+        scene.wipe(0, 1, 2)
+        scene.give_settings(range(3), *range(3), settings="reseated = 1\n")
+        scene.start(0, 1, 2)
+        eventually(lambda: scene.ask(0, "survey").reseated == 3)
+        with pytest.raises(Refused, match="has a ledger on other hosts"):
+            found_first(scene.config_path(0))
+        scene.await_answers(0, 1, 2)
+        scene.ask(0, "found")  # as if no member had reached them yet
+        time.sleep(3 * GREET_S)
+        await_seats(scene, 3, 4, 5)
+
+
+def test_no_vote_is_removed_while_a_member_that_stays_cannot_store_the_seats(scene):
+    scene.kill(0)
+    scene.start(0, program=("-c", FULL_ONCE_FLAGGED, str(flag := scene.folder / "full")))
+    order(scene, 2)
+    scene.start(3, program=("-c", IN_STEPS))
+    eventually(lambda: is_stopped(scene.supervisor(3)))
+    flag.touch()
+    scene.supervisor(3).resume()
+    eventually(lambda: is_stopped(scene.supervisor(3)))
+    scene.supervisor(3).resume()
+    eventually(lambda: scene.said(3, "once ledger0 has stored the order"))
+    assert sorted(scene.voters(1)) == scene.names[:3]
+    flag.unlink()
+    await_seats(scene, 0, 1, 3)
+
+
+def test_a_member_that_cannot_write_its_folder_keeps_its_vote_and_lets_its_successor_in(scene):
+    voters = scene.voters(0)
+    scene.wipe(2)
+    scene.start(2, program=("-c", FULL_ONCE_FLAGGED, str(scene.folder)))
+    eventually(lambda: scene.said(2, "cannot be read or written"))
+    assert scene.voters(0) == voters
+    order(scene, 2)
+    scene.start(3)
+    await_seats(scene, 0, 1, 3)
+
+
+def test_a_leader_that_cannot_reach_a_successor_hands_over(scene):
+    order(scene, old := scene.leader())
+    scene.start(3, program=("-c", CRASHING, "after_member_added"))
+    eventually(lambda: scene.leader() != old)
+
+
+def test_a_successor_whose_quota_is_too_small_says_so_and_stays_out(scene):
+    scene.write(0, count=6, size=500_000)
+    eventually(lambda: all((scene.data(i) / "etcd/member/snap/db").stat().st_size > 1 << 21 for i in range(3)))
+    order(scene, 2)
+    scene.config_path(3).write_text(f"quota_bytes = {1 << 20}\n{scene.config_path(3).read_text()}")
+    scene.start(3)
+    eventually(lambda: scene.said(3, "raise quota_bytes in its ledger.toml") or scene.etcd(3))
+    assert not scene.etcd(3)
 
 
 def test_a_successor_with_outdated_settings_says_so_and_goes_on_with_the_current_ones(with_two_spare_hosts):

@@ -77,3 +77,7 @@ def test_the_pods_settings_and_commands_wait_to_be_founded_and_then_run_a_round(
         federation = Federation(SimpleNamespace(nodes=reached, admin_token=token, ca=written.ca), tmp_path)
         federation.advance()
         assert federation.admin.latest(federation.model).version == 1
+
+        for pod, vouching in ((members[2], "stopped.\n"), (members[1], "merge-ledger-0.merge-pods will vouch")):
+            hook = in_pod(pod, pod.main["lifecycle"]["preStop"]["exec"]["command"])
+            assert hook[0] == "exactmerge" and vouching in run(*EXACTMERGE, *hook[1:]) + "\n"

@@ -2,23 +2,25 @@
 
 import asyncio
 import shutil
-import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
+from unittest import mock
 
 import pytest
 
 from exactmerge.client.admin.audit import audit
 from exactmerge.deploy import bundle
+from exactmerge.deploy.member import founding
 from exactmerge.deploy.member.config import load_member_config
 from exactmerge.deploy.member.founding import Seats
 from exactmerge.deploy.member.memory import note_path
+from exactmerge.errors import Refused
+from exactmerge.recovery.etcd import EtcdHome
+from exactmerge.recovery.survey import Survey
 from exactmerge.server.node.seats import LEARNT
 from tests.client.roles import auditor
-from tests.deploy.common.bundle import name_standbys
 from tests.drivers import programs
-from tests.ledger.members import AS_A_STANDBY_DID
 from tests.ops.tools import request, until
 from tests.recovery.scenes import SeveralHosts, recover, recovering
 
@@ -179,7 +181,8 @@ def test_hosts_are_replaced_while_no_other_host_gets_new_settings(hosts):
 
     # No member that the nodes' settings name has a vote after this.
     learnt = [hosts.home(name) / "data/node" / LEARNT for name in "abc"]
-    until(lambda: all(each.exists() and len(each.read_text().split()) == 2 for each in learnt), "the nodes' notes")
+    seats = {seat.client_url for seat in load_member_config(bundle.member_file(hosts.cluster.dir)).members.values()}
+    until(lambda: all(each.exists() and set(each.read_text().split()) == seats for each in learnt), "the nodes' notes")
     hosts.kill("ma", "mb")
     hosts.programs["a"].kill()
     hosts.programs["a"].start()
@@ -197,39 +200,42 @@ def test_hosts_are_replaced_while_no_other_host_gets_new_settings(hosts):
     until(lambda: seats_of(hosts) == (["ma", "md", "me"], []), "the seats of the settings")
 
 
-def step_in(hosts):
-    """The standby ms takes the seat of mc, as under 0.10.0."""
-    name_standbys(hosts.cluster.dir, *hosts.seats("ms"))
-    hosts.kill("mc")
-    hosts.start("ms", program=(sys.executable, "-c", AS_A_STANDBY_DID, "mc"))
-    until(lambda: seats_of(hosts) == (["ma", "mb", "ms"], ["mc"]), "the standby's vote")
-
-
-def test_a_recovery_is_refused_while_a_silent_standby_may_have_a_quorum_with_a_silent_member(hosts):
-    """Of the hosts that answer, one has missed the move and the other has lost its disk."""
-    step_in(hosts)
+def test_a_member_at_the_old_address_gives_the_seat_its_name_and_needs_no_recovery(hosts):
     before = busy(hosts)
-    hosts.lose("ma")
-    hosts.kill("mb", "ms")
-    hosts.start("ma", "mc")
-    hosts.wait_until_reachable(but=2)
-    message = hosts.recover("--from", choice := hosts.furthest(), code=3)["message"]
-    assert sorted(message.partition("--lost ")[2].split()) == ["mb", "ms"]
-    hosts.recover("--from", choice, "--lost", "mb", "ms")
-    hosts.unlock()
-    hosts.start("mb", "ms")
-    assert_whole(hosts, before)
-
-
-def test_a_standby_that_has_stepped_in_gives_way_to_the_lost_hosts_successor_once_it_is_removed(hosts):
-    step_in(hosts)
-    before = busy(hosts)
+    hosts.lose("mc")
+    port = bundle.read_record(hosts.cluster.dir).members[2].port
+    bundle.add(hosts.cluster.dir, f"localhost:{port},name=md,listen=127.0.0.1", replaces="mc")
+    hosts.start("md")
+    until(lambda: seats_of(hosts) == (["ma", "mb", "md"], []), "the new name")
     assert hosts.recover()["founded_from"] is None
-    bundle.remove(hosts.cluster.dir, "ms")
-    bundle.add(hosts.cluster.dir, *hosts.seats("mt"), replaces="mc")
-    hosts.start("mt")
-    until(lambda: seats_of(hosts) == (["ma", "mb", "mt"], []), "the successor's vote")
     assert_whole(hosts, before)
+
+
+def test_paused_members_are_not_lost_though_their_successors_have_their_names(hosts):
+    with programs.paused([hosts.programs[name] for name in ("mb", "mc")]):
+        for name in ("mb", "mc"):
+            bundle.add(hosts.cluster.dir, *hosts.seats(name), replaces=name)
+
+        async def check():
+            async with aclosing(EtcdHome(load_member_config(bundle.member_file(hosts.cluster.dir)))) as home:
+                await home.survey(survey := Survey())
+                home.check(survey, lost=[name for name in survey.unreachable_members if ":" in name])
+
+        with mock.patch.object(founding, "ANSWER_S", 3), pytest.raises(Refused, match="still accepts connections"):
+            asyncio.run(check())
+
+
+def test_nodes_keep_the_members_whose_successors_have_yet_to_run(hosts):
+    before = busy(hosts)
+    until(lambda: all((hosts.home(name) / "data/node" / LEARNT).exists() for name in "abc"), "the nodes' notes")
+    for old, new in (("mb", "md"), ("mc", "me")):
+        bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
+    hosts.kill("ma", *"abc")
+    hosts.install(*"abc")
+    hosts.start(*"abc")
+    hosts.wait_for('"ready"')
+    assert hosts.state() == before
+    hosts.push("b")
 
 
 def reboot(hosts, *names):
@@ -278,13 +284,24 @@ def test_a_second_dead_host_is_replaced_though_the_first_ledger_is_kept_and_most
     assert_whole(hosts, before)
 
 
+def test_nodes_that_get_no_new_settings_follow_the_moves_of_all_seats_at_once(hosts):
+    before = busy(hosts)
+    for old, new in zip(MEMBERS, ("md", "me", "mf"), strict=True):
+        bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
+    hosts.start("md", "me", "mf")
+    until(lambda: seats_of(hosts) == (["md", "me", "mf"], []), "the successors' votes")
+    assert_whole(hosts, before)
+
+
 def test_nodes_that_get_no_new_settings_follow_a_ledger_that_keeps_none_of_its_seats(hosts):
     before = busy(hosts)
     shutil.copytree(hosts.cluster.dir, outdated := hosts.folder / "outdated")
     for old, new in zip(MEMBERS, ("md", "me", "mf"), strict=True):
         bundle.add(hosts.cluster.dir, *hosts.seats(new), replaces=old)
+    bundle.grow_ledger(hosts.cluster.dir, hosts.seats("mg", "mh"))  # Or the seats would move by themselves.
     hosts.kill("c")
-    hosts.start("md", "me", "mf", "c")  # Only this node gets new settings, and must not be sent to the old seats.
+    hosts.start("md", "me", "mf", "mg", "mh")
+    hosts.start("c")  # Only this node gets new settings, and must not be sent to the old seats.
     hosts.wait_until_reachable()
     done = hosts.recover()
     assert done["is_lossless"] and not done["nodes_behind"] and "has moved" not in (hosts.folder / "c.log").read_text()

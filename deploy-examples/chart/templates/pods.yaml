@@ -95,6 +95,10 @@ spec:
             - {name: client, containerPort: 7479}
             - {name: peer, containerPort: 7480}
             - {name: supervisor, containerPort: 7481}
+          lifecycle:
+            preStop:  # The others then vouch for its disk, so that its next pod does not wait for a dead member.
+              exec:
+                command: [exactmerge, cluster, shut-down, --config, /etc/exactmerge/ledger.toml]
           livenessProbe:  # A member that waits for the others is alive, and a restart would not end its wait.
             tcpSocket: {port: supervisor}
             failureThreshold: 12

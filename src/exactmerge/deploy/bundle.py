@@ -14,7 +14,7 @@ from exactmerge.deploy import hosts
 from exactmerge.deploy.certificates import Authority
 from exactmerge.deploy.files import TLS_FILES, admin_hash_in, read_settings, update_settings
 from exactmerge.deploy.hosts import Host
-from exactmerge.deploy.member.config import Seat, url_of
+from exactmerge.deploy.member.config import Seat, standby_advice, url_of
 from exactmerge.deploy.member.standby import FEWEST_SEATS
 from exactmerge.durable import exists, write_private
 from exactmerge.errors import Refused, quote
@@ -54,7 +54,8 @@ class Record(Struct, frozen=True, kw_only=True):
     nodes: list[Host]
     members: list[Host]
     retired: list[Host]  # members whose machines were replaced
-    standbys: list[Host] = []  # Only 0.10.0 named any. Each may hold a seat, which this record does not show.
+    replaces: dict[str, list[str]] = {}  # as in ledger.toml, by each successor's peer URL
+    standbys: list[Host] = []  # Only 0.10.0 named any, and such a record is refused.
     reseated: int = 0  # as in ledger.toml
     removed: list[str] = []  # the names of hosts that were removed or replaced
     site_tls: dict[str, str] | None = None  # as in node.toml
@@ -62,23 +63,14 @@ class Record(Struct, frozen=True, kw_only=True):
 
     @property
     def addresses(self) -> dict[str, str]:
-        return {host.name: host.address for host in (*self.nodes, *self.ledger_hosts)}
-
-    @property
-    def ledger_hosts(self) -> list[Host]:
-        return [*self.members, *self.standbys]
-
-    @property
-    def spare_nodes(self) -> list[Host]:
-        """Those beside which a new member may go, if they have none."""
-        return [node for node in self.nodes if all(node.name != each.name for each in self.standbys)]
+        return {host.name: host.address for host in (*self.nodes, *self.members)}
 
     def certified(self, name: str) -> list[str]:
         """The names and addresses in a host's certificate."""
         return [self.addresses[name], *self.public_names, "localhost", "127.0.0.1"]
 
     def folders(self, dir: Path) -> Iterator["Folder"]:
-        kinds = {"node.toml": self.nodes, "ledger.toml": self.ledger_hosts}
+        kinds = {"node.toml": self.nodes, "ledger.toml": self.members}
         for name, address in self.addresses.items():
             files = [file for file, listed in kinds.items() if any(host.name == name for host in listed)]
             yield Folder(name, address, str(dir / "hosts" / name), files)
@@ -147,23 +139,24 @@ def add(dir: Path, host: str, replaces: str | None = None) -> Written:
     was_node, was_member = len(nodes) < len(before.nodes), len(members) < len(before.members)
     if replaces is not None and replaces not in before.addresses:
         raise Refused(f"no host is named {quote(replaces)}; the names are those of the folders in {dir / 'hosts'}")
-    if replaces is not None and not was_node and not was_member:
-        raise Refused(f"{replaces} is a standby, and gets no successor; run `exactmerge cluster remove {replaces}`")
     if was_node or not was_member:
         nodes.append(new)
-        members += [hosts.member_beside(new, [*members, *before.standbys])] * was_member
+        members += [hosts.member_beside(new, members)] * was_member
     else:
         members.append(hosts.parse_host(host, hosts.MEMBER_PORT, before.data))
-    return _write(dir, authority, before, _reseated(before, nodes, members, replaces), replaced=replaces)
+    return _write(dir, authority, before, _reseated(before, nodes, members), replaced=replaces)
 
 
-def _reseated(before: Record, nodes: list[Host], members: list[Host], replaced: str | None) -> Record:
-    record = replace(
-        before, nodes=nodes, members=members, standbys=[each for each in before.standbys if each.name != replaced]
-    )
-    hosts.check_apart(nodes, record.ledger_hosts)
-    left = [old for old in before.ledger_hosts if _seat(old) not in map(_seat, record.ledger_hosts)]
-    return replace(record, retired=before.retired + left, reseated=before.reseated + len(left))
+def _reseated(before: Record, nodes: list[Host], members: list[Host]) -> Record:
+    hosts.check_apart(nodes, members)
+    left = [old for old in before.members if _seat(old) not in map(_seat, members)]
+    newcomers = [new for new in members if _seat(new) not in map(_seat, before.members)]
+    replaces = dict(before.replaces)
+    for old, new in zip(left, newcomers, strict=True) if len(members) >= FEWEST_SEATS else ():
+        # The one that leaves may never have taken over from the one before it.
+        replaces[_seat(new).peer_url] = [_seat(old).peer_url, *replaces.pop(_seat(old).peer_url, ())]
+    retired, reseated = before.retired + left, before.reseated + len(left)
+    return replace(before, nodes=nodes, members=members, retired=retired, replaces=replaces, reseated=reseated)
 
 
 def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
@@ -173,7 +166,7 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
         raise Refused("the ledger has 5 members, which is the most")
     if len(members) not in (0, 2):
         raise Refused(f"a ledger grows by two members at a time, so name two hosts or none, not {len(members)}")
-    grown = list(before.members) if members else hosts.more_members(before.members, before.spare_nodes, 2)
+    grown = list(before.members) if members else hosts.more_members(before.members, before.nodes, 2)
     for text in members:
         beside = next((node for node in before.nodes if node.name == text), None)
         grown.append(
@@ -181,7 +174,7 @@ def grow_ledger(dir: Path, members: Sequence[str] = ()) -> Written:
         )
     if len(grown) < len(before.members) + 2:
         raise Refused("fewer than two nodes are without a ledger member; add nodes first, or name two other hosts")
-    hosts.check_apart(before.nodes, [*grown, *before.standbys])
+    hosts.check_apart(before.nodes, grown)
     return _write(dir, authority, before, replace(before, members=grown, reseated=before.reseated + 1))
 
 
@@ -192,15 +185,14 @@ def remove(dir: Path, name: str) -> Written:
         raise Refused(f"no host is named {quote(name)}; the names are those of the folders in {dir / 'hosts'}")
     nodes = [node for node in before.nodes if node.name != name]
     members = [member for member in before.members if member.name != name]
-    spare = [node for node in before.spare_nodes if node.name != name]
-    members = hosts.more_members(members, spare, len(before.members) - len(members))
+    members = hosts.more_members(members, nodes, len(before.members) - len(members))
     if len(nodes) < before.copies or len(members) < len(before.members):
         raise Refused(
             f"the cluster needs at least {before.copies} of its nodes and {len(before.members)} of its ledger's hosts, "
             f"so {name} needs a successor: run `exactmerge cluster add HOST --replaces {name}`",
             "conflict",
         )
-    return _write(dir, authority, before, _reseated(before, nodes, members, name), replaced=name)
+    return _write(dir, authority, before, _reseated(before, nodes, members), replaced=name)
 
 
 def set_site_certificate(dir: Path, certificate: str, key: str) -> Written:
@@ -229,7 +221,10 @@ def read_record(dir: Path) -> Record:
     if exists(dir / OLD_AUTHORITY):
         raise Refused(f"an earlier release's rotation was cut short in {dir}; repeat it with that release", "conflict")
     with _reading(dir):
-        return _record(dir)
+        record = _record(dir)
+    for standby in record.standbys:
+        raise Refused(f"{standby.name} is a standby. {standby_advice(standby.name)}", "conflict")
+    return record
 
 
 def save_record(dir: Path, record: Record) -> None:
@@ -290,6 +285,10 @@ def _write(
 ) -> Written:
     admin_hash = _admin_hash(dir, before or record)
     old, new = _settings(before, admin_hash) if before else {}, _settings(record, admin_hash)
+    for name in (each.name for each in record.members):
+        is_new = name == replaced or "ledger.toml" not in old.get(name, {})
+        if is_new or not exists(dir / "hosts" / name / "ledger.toml"):
+            new[name]["ledger.toml"]["quota_bytes"] = _largest_quota(dir)
     folders = []
     if before and replaced:
         rotation = record.rotation and replace(record.rotation, left=(*record.rotation.left, replaced))
@@ -325,6 +324,12 @@ def _write(
     )
 
 
+def _largest_quota(dir: Path) -> int | None:
+    """That an operator has set. One member that has less raises an alarm which stops all."""
+    quotas = (read_settings(path).get("quota_bytes") for path in dir.glob("hosts/*/ledger.toml"))
+    return max((quota for quota in quotas if isinstance(quota, int)), default=None)
+
+
 def _follow_ledger(dir: Path, old: Host, new: Host) -> None:
     """A replaced node may have the only copies, and hands them on only while it reaches the ledger."""
     if exists(path := dir / "hosts" / old.name / "node.toml"):
@@ -345,8 +350,6 @@ def _clear(folder: Path, is_reused: bool, has_the_ledger: bool) -> None:
 def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, object]]]:
     """By folder and by file."""
     seats = {member.name: _seat(member) for member in record.members}
-    standbys = {standby.name: _seat(standby) for standby in record.standbys}
-    in_use = [*seats.values(), *standbys.values()]
     folders: dict[str, dict[str, dict[str, object]]] = {}
     for node in record.nodes:
         folders.setdefault(node.name, {})["node.toml"] = {
@@ -364,19 +367,19 @@ def _settings(record: Record, admin_hash: str) -> dict[str, dict[str, dict[str, 
             "tls": TLS_FILES,
             "site_tls": record.site_tls,
         }
-    for member in record.ledger_hosts:
+    for member in record.members:
         folders.setdefault(member.name, {})["ledger.toml"] = {
             "name": member.name,
             "cluster": record.id,
             "host": member.listen,
             "dir": f"{member.data or 'data'}/ledger",
             "pid_file": f"{member.data or 'data'}/etcd.pid",
-            "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in in_use] or None,
+            "retired": [_seat(old).peer_url for old in record.retired if _seat(old) not in seats.values()] or None,
+            "replaces": record.replaces.get(_seat(member).peer_url),
             "reseated": record.reseated or None,
-            "zones": {each.name: each.zone for each in record.ledger_hosts if each.zone},
+            "zones": {each.name: each.zone for each in record.members if each.zone},
             "tls": TLS_FILES,
             "members": msgspec.to_builtins(seats),
-            "standbys": msgspec.to_builtins(standbys) or None,
         }
     return folders
 

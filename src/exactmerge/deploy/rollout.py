@@ -64,7 +64,7 @@ def _of_node(answer: Running | str, fingerprint: str) -> tuple[State, str]:
 
 def _of_member(seen: Sequence[LedgerMember], fingerprint: str) -> tuple[State, str]:
     reached = [member for member in seen if member.state != "unreachable"]
-    voting = [member for member in reached if member.state == "voting" or (member.is_standby and not member.problem)]
+    voting = [member for member in reached if member.state == "voting"]
     if not reached:
         return "unreachable", "no node reaches its ledger member"
     if not voting:

@@ -65,9 +65,8 @@ class EtcdHome:
                     survey.in_use = candidate
 
     def _is_seated(self, copy: Copy) -> bool:
-        """Whether its ledger has the seats in the settings, or standbys in their place."""
-        config = self._config
-        return len(copy.seats) == len(config.members) and copy.seats.items() <= config.hosts.items()
+        """Whether its ledger is at the addresses in the settings."""
+        return set(copy.seats.values()) == set(self._config.members.values())
 
     async def _commits(self, copies: list[Copy]) -> bool:
         """Through any member, since one may be slow or cut off."""
@@ -86,7 +85,6 @@ class EtcdHome:
     def check(self, survey: Survey, lost: Collection[str]) -> None:
         """Before anything is changed: whether the old ledger can be stopped, and the new one started."""
         found, seats = self._found, self._config.members
-        known = {name: seat for copy in found.copies for name, seat in copy.hosts.items()} | self._config.hosts
         if found.reseated > self._config.reseated:
             raise Refused(
                 f"{OUTDATED_SETTINGS}, and would move it back. "
@@ -96,7 +94,7 @@ class EtcdHome:
         for name in lost:
             if name not in found.silent:
                 raise Refused(f"--lost names {quote(name)}, which is not a member that is unreachable")
-            if name in known and any(map(accepts_connections, (known[name].peer_url, known[name].supervisor_url))):
+            if any(map(accepts_connections, (found.seats[name].peer_url, found.seats[name].supervisor_url))):
                 raise Refused(f"member {name} still accepts connections, so it is not lost; stop it or wake it")
         if len(absent := [name for name in seats if name in found.silent]) * 2 >= len(seats):
             raise Refused(
@@ -106,7 +104,7 @@ class EtcdHome:
             )
         if survey.may_run_elsewhere and found.silent and (doubt := self._doubt(lost)):
             raise Refused(doubt, "no_quorum")
-        reached = {copy.seat for copy in found.copies} | {known[name] for name in found.answered if name in known}
+        reached = {copy.seat for copy in found.copies} | {found.seats[name] for name in found.answered}
         for old in (copy for copy in found.copies if copy.seats):
             is_stopped = found.is_stopped_by(reached, old.ledger_id, old.seats) and not self._may_have_moved(old)
             if not is_stopped and (doubt := self._doubt(lost)):
@@ -114,7 +112,7 @@ class EtcdHome:
 
     def _may_have_moved(self, old: Copy) -> bool:
         """Whether the silent hosts could have most of its seats, through moves that no host which answers recalls."""
-        if old.ledger_id in self._worked or not (self._config.standbys or old.hosts != old.seats):
+        if old.ledger_id in self._worked or old.hosts == old.seats:
             return False
         newcomers = {name for name, seat in self._config.members.items() if seat not in old.hosts.values()}
         return len(set(self._found.silent) - newcomers) > len(old.seats) // 2

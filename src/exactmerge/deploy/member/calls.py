@@ -114,7 +114,8 @@ class Calls:
         with suppress(CallFailed):
             await self.write_nothing(url)
             members, status = await self.roll(url), await self.status(url)
-            return Quorum(url, members, (status.term, status.index), status.header.revision, status.header.cluster_id)
+            position, header = (status.term, status.index), status.header
+            return Quorum(url, members, position, header.revision, header.cluster_id, status.db_bytes)
         return None
 
 

@@ -35,7 +35,7 @@ class Charter(Struct, frozen=True):
     is_recovered: bool = False  # A recovery gives it its facts, so no node may take it for a new cluster's.
     edition: int = 0  # how often the fields below, or the seats, have changed since the founding
     moves: tuple[int, ...] = ()  # for each move of a seat, an index in the log at which its last voter had left
-    standbys: dict[str, Seat] = {}  # hosts that have no seat yet
+    standbys: dict[str, Seat] = {}  # successors that have no seat yet
     zones: dict[str, str] = {}  # by name
     retired: frozenset[Seat] = frozenset()  # hosts that the operator has replaced or removed
     ordered: int = 0  # `reseated` of the settings that said so
@@ -44,9 +44,15 @@ class Charter(Struct, frozen=True):
     def hosts(self) -> dict[str, Seat]:
         return self.standbys | self.seats
 
+    @property
+    def last_order(self) -> int:
+        """`reseated` of the latest settings that it has followed."""
+        return max(self.reseated, self.ordered)
+
     def succeeds(self, other: "Charter") -> bool:
-        """Its founders may never have learned the other's id, if all who had it were unreachable or emptied."""
-        return other.id in self.replaces or (self.reseated > other.reseated and self.id not in other.replaces)
+        """A recovery may never have learned the other's id, if all who had it were unreachable or emptied."""
+        has_later_seats = self.is_recovered and other.reseated < self.reseated >= other.ordered
+        return other.id in self.replaces or (has_later_seats and self.id not in other.replaces)
 
     def precedes(self, other: "Charter") -> bool:
         return self.id == other.id and self.edition < other.edition
@@ -65,9 +71,9 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     name: str
     cluster: str  # tells this cluster's members from those of any other
     members: dict[str, Seat]  # the seats of the next ledger to be founded, and usually of the present one
-    standbys: dict[str, Seat] = {}  # Only 0.10.0 named any. One that has taken a seat keeps it until it is removed.
     zones: dict[str, str] = {}  # by name
     retired: tuple[str, ...] = ()  # the peer URLs of members whose machines were replaced
+    replaces: tuple[str, ...] = ()  # those of this host's predecessors, the last one first
     reseated: int = 0  # how often 0.7.0 or later has changed the seats in `members`
     edition: int = 0  # By this 0.6.0 counted replacements, once an address had been used twice.
     host: str = "127.0.0.1"  # to listen on
@@ -77,15 +83,12 @@ class MemberConfig(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     quota_bytes: Annotated[int, Meta(ge=MIB)] = 2048 * MIB
     remove_after_s: float | None = None  # Files of 0.7.0 may have it.
     replace_after_s: float | None = None  # Files of 0.10.0 may have it.
+    standbys: dict[str, Seat] | None = None  # So may they this.
     tls: Tls | None = None
 
     @property
     def seat(self) -> Seat:
-        return self.hosts[self.name]
-
-    @property
-    def hosts(self) -> dict[str, Seat]:
-        return self.standbys | self.members
+        return self.members[self.name]
 
     @property
     def retired_seats(self) -> dict[str, Seat]:
@@ -102,19 +105,25 @@ def load_member_config(path: Path) -> MemberConfig:
     try:
         settings = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         config = msgspec.convert(settings, MemberConfig, dec_hook=lambda _, value: path.resolve().parent / value)
-        for name in config.hosts:
+        for name in config.members:
             check_name(name, "ledger member")
     except (OSError, ValueError, msgspec.ValidationError, Refused) as error:
         raise Refused(f"cannot use {path}: {error}") from error
-    if config.name not in config.hosts:
+    if config.name in (config.standbys or ()):
+        raise Refused(f"{path} is a standby's. {standby_advice(config.name)}")
+    if config.name not in config.members:
         raise Refused(f"{path} has no [members] entry for its own name, {config.name}")
-    urls = [url for seat in config.hosts.values() for url in msgspec.structs.astuple(seat)]
+    urls = [url for seat in config.members.values() for url in msgspec.structs.astuple(seat)]
     if not is_loopback(config.host) and (config.tls is None or not all(url.startswith("https://") for url in urls)):
         raise Refused(
             f"{path} listens beyond loopback, so it needs a [tls] section and https URLs; "
             "`exactmerge cluster init` writes such files"
         )
     return config
+
+
+def standby_advice(name: str) -> str:
+    return f"This release has none: with 0.10.1, run `exactmerge cluster remove {name}` and do what it says"
 
 
 def url_of(host: str, port: int | None, tls: bool) -> str:

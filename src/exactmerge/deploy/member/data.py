@@ -111,6 +111,12 @@ class Data:
             return "its disk is full or cannot be written"
         return None
 
+    def require_writable(self) -> None:
+        """Raises OSError if `begin` could not write its label."""
+        self._config.dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_private(trial := self._config.dir / "trial", b"trial")
+        trial.unlink()
+
     def _files(self) -> list[Path]:
         return [*files_in(self.live / "member/wal"), *files_in(self.live / "member/snap")]
 

@@ -78,6 +78,7 @@ class Holdings(Struct, frozen=True):
     copies: list[Copy]
     reseated: int = 0
     replaced: frozenset[str] = frozenset()
+    seats: dict[str, Seat] = {}  # of each name among the answered and the silent
 
     @property
     def ledger_ids(self) -> list[str]:
@@ -103,7 +104,7 @@ class Seats:
     def __init__(self, config: MemberConfig) -> None:
         self._config = config
         self._calls = Calls(config)
-        self._names = {seat: name for name, seat in config.hosts.items()}  # of all that should answer
+        self._names = {seat: name for name, seat in config.members.items()}  # of all that should answer
         self.client_urls = [seat.client_url for seat in config.members.values()]
         self.tls = config.tls.client_context() if config.tls else None
 
@@ -125,7 +126,8 @@ class Seats:
         answered = [name for seat, name in self._names.items() if seat in holdings]
         reseated = max((each.reseated for each in holdings.values()), default=0)
         succeeded = frozenset(ledger_id for each in holdings.values() for ledger_id in each.replaced)
-        return Holdings(answered, silent, copies, reseated, succeeded)
+        seats = self._config.retired_seats | {name: seat for seat, name in self._names.items()}
+        return Holdings(answered, silent, copies, reseated, succeeded, seats)
 
     async def _holdings(self) -> dict[Seat, Holding]:
         holdings: dict[Seat, Holding] = {}
@@ -137,7 +139,8 @@ class Seats:
             holdings = _with_latest_charters(holdings)
             for copy in (copy for holding in holdings.values() for copy in holding.copies):
                 for name, seat in copy.hosts.items():  # A replaced machine's name may be its successor's now.
-                    self._names.setdefault(seat, urlsplit(seat.peer_url).netloc if name in self._config.hosts else name)
+                    is_taken = name in self._names.values()
+                    self._names.setdefault(seat, urlsplit(seat.peer_url).netloc if is_taken else name)
         return holdings
 
     async def read(self, copy: Copy) -> Snapshot:
@@ -210,7 +213,7 @@ class Seats:
         return await self.survey() if _after_election(found) and not _is_founded(found) else found
 
     async def found_first(self) -> bool:
-        if is_new := _is_new(found := await self.first_survey()):
+        if is_new := _is_new(found := await self.first_survey(), self._config):
             for cut_short in found.ledger_ids:
                 await self.retire(cut_short)
             await self.found(is_recovered=False)
@@ -254,7 +257,7 @@ async def _found_first(config: MemberConfig, deadline_s: float) -> bool:
             await asyncio.sleep(0.05)
         # One supervisor does it for all, or a second command would take the first one's work for a cut, and retire it.
         first = min(config.members.values(), key=lambda seat: seat.peer_url)
-        return _is_new(found) and await calls.ask(first, "begin", bool, 2 * SLOW_CALL_S)
+        return _is_new(found, config) and await calls.ask(first, "begin", bool, 2 * SLOW_CALL_S)
 
 
 def confirm_empty(config_path: Path) -> list[str]:
@@ -285,10 +288,12 @@ def _after_election(found: Holdings) -> list[Copy]:
     return [copy for copy in found.copies if copy.position[0] > 1]
 
 
-def _is_new(found: Holdings) -> bool:
+def _is_new(found: Holdings, config: MemberConfig) -> bool:
     """Whether the cluster has yet to get its first ledger. Raises if it may have had one."""
     if _is_founded(found):
         return False
+    if found.reseated > config.reseated:
+        raise Refused(f"the cluster has a ledger on other hosts; {OUTDATED_SETTINGS}", "conflict")
     if found.silent:
         advice = "start `ledger-member` there first, or if the cluster has had a ledger, run `exactmerge recover`"
         raise Unavailable(f"no word from {', '.join(found.silent)}; {advice}")

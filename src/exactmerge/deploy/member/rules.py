@@ -81,6 +81,7 @@ class Quorum(Struct, frozen=True):
     position: tuple[int, int]  # their term and index, just after that write
     revision: int = 0
     cluster_id: int = 0
+    db_bytes: int = 0
 
     @property
     def voters(self) -> list[Enrolled]:

@@ -26,7 +26,6 @@ from exactmerge.deploy.member.voters import Voters, lacks_a_move, stored_charter
 from exactmerge.deploy.ports import accepts_connections, require_free
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.server.ledger.etcd_gateway import CallFailed
-from exactmerge.server.ledger.supervisors import STANDS_BY
 
 POLL_S = 0.05
 SLOWEST_POLL_S = 1.0
@@ -55,6 +54,7 @@ class Member:
         self._listens_until_s = time.monotonic() + LISTEN_S
         self._founding: Charter | None = None  # Never on disk, where it could be rolled back to.
         self._etcd: asyncio.subprocess.Process | None = None
+        self._upkeep: Upkeep | None = None
         self._changing = asyncio.Lock()  # to start etcd, or to replace its data
         self._claims = False
         self._failures = self._stops = 0  # Stops are the failures that only its data can explain.
@@ -62,7 +62,8 @@ class Member:
 
     @property
     def trouble(self) -> str:
-        return "; ".join(filter(None, (self._wait, self._hindrance)))
+        wait = self._wait or (self._upkeep.trouble if self._upkeep and self._etcd else "")
+        return "; ".join(filter(None, (wait, self._hindrance)))
 
     @property
     def others(self) -> set[Seat]:
@@ -199,6 +200,8 @@ class Member:
                 if decision.start is Start.RESUME and not own.vouched and not own.claims:
                     self._claims = True
                     continue
+                if decision.start is Start.REJOIN:  # One that cannot come back changes nothing in the ledger.
+                    await asyncio.to_thread(self._data.require_writable)
                 self._say(decision)
                 if charter and quorum and decision.start is Start.REJOIN:
                     return charter, await self._enrol(own, charter, quorum)
@@ -263,11 +266,13 @@ class Member:
         voters = Voters(self._calls, charters[quorum.cluster_id], quorum.url)
         charter = await voters.read_charter()
         if seat not in charter.seats.values() and seat in heard:
-            charter = await voters.amend(self._config)
+            charter, heard = await voters.amend(self._config), await voters.announce(heard)
         self.hear_of(charter)
         decision = rules.beside_quorum(own, quorum, charter)
         if seat not in charter.seats.values():
             decision = _as_standby(charter, self._config, heard)
+            if decision.start is Start.REJOIN and quorum.db_bytes > self._config.quota_bytes:  # Its alarm stops all.
+                decision = _wait(f"the ledger has {quorum.db_bytes} bytes; raise quota_bytes in its ledger.toml")
         elif decision.start is Start.REJOIN and not charter.moves and not rules.is_expected(seat, heard, quorum):
             advice = "unless this machine was replaced, give the others this release and the current ledger.toml"
             decision = _wait(f"no voter that answers has a seat for it; {advice}")
@@ -303,7 +308,8 @@ class Member:
         async with self._changing:
             tied = processes.ending_with_caller()  # Nobody would note what it wrote on its own.
             etcd = self._etcd = await asyncio.create_subprocess_exec(config.program, env=environment, preexec_fn=tied)
-        self.charter, upkeep = charter, Upkeep(config, self._calls, charter, self._data, self.follow)
+        self.charter = charter
+        upkeep = self._upkeep = Upkeep(config, self._calls, charter, self._data, self.follow)
         watches = (etcd.wait(), upkeep.until_damaged(), self._until_useless(), self._keep_note(charter))
         _, damaged, useless, noting = tasks = [asyncio.ensure_future(watch) for watch in watches]
         try:
@@ -410,6 +416,8 @@ class Member:
             advice = f"bring back what is down or cut off, or if most members are lost, {rules.RECOVER}"
             is_outnumbered = len(silent) > len(charter.seats) // 2
             self._wait = f"there is no quorum without {', '.join(silent)}; {advice}" if is_outnumbered else ""
+            if silent and is_joining and not is_outnumbered:
+                self._wait = f"it has yet to hear from a leader, and cannot reach {', '.join(silent)}"
             for name in silent if is_joining else ():  # A new etcd asks each peer for its version, with no timeout.
                 if await asyncio.to_thread(accepts_connections, charter.seats[name].peer_url):
                     self._say(_wait(f"it cannot catch up while {name} hangs; wake that host or switch it off"))
@@ -426,7 +434,7 @@ def _as_standby(charter: Charter, config: MemberConfig, heard: Mapping[Seat, Sta
     if config.seat not in charter.standbys.values():
         return _wait(rules.NO_SEAT)
     name, hindrance = standby.seat_to_take(charter, config, heard)
-    return Decision(Start.REJOIN, f"it catches up to replace {name}") if name else _wait(hindrance or STANDS_BY)
+    return Decision(Start.REJOIN, f"it catches up to replace {name}") if name else _wait(hindrance)
 
 
 def _wait(reason: str) -> Decision:

@@ -4,7 +4,7 @@ Only the operator's order moves a seat, since every move has a moment at which t
 quorum. See journal/only-an-order-moves-a-seat.md.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -12,46 +12,71 @@ from exactmerge.deploy.member.config import Charter, MemberConfig, Seat
 from exactmerge.deploy.member.rules import Standing
 
 FEWEST_SEATS = 3  # An only member's seat cannot be without a vote.
+NO_ORDER = "the seats have been changed since its ledger.toml was written; give it the current one"
 
 
 def amended(charter: Charter, config: MemberConfig) -> Charter:
     """The charter with what these settings add to it: the hosts that have been retired, and this one as a standby."""
-    if len(charter.seats) < FEWEST_SEATS:
-        return charter
     new = charter
-    is_successor = len(config.members) == len(charter.seats) and config.reseated > charter.reseated
-    if is_successor and config.reseated > charter.ordered:
-        new = replace(new, retired=frozenset(config.retired_seats.values()), ordered=config.reseated)
-    standbys = {name: seat for name, seat in new.standbys.items() if seat not in new.retired}
-    is_wanted = config.name in config.standbys or is_successor
-    if is_wanted and config.seat not in {*new.seats.values(), *new.retired} and config.name not in standbys:
-        standbys[config.name] = config.seat
-    new = replace(new, standbys=standbys)
-    return charter if new == charter else replace(new, edition=new.edition + 1, zones=new.zones | config.zones)
+    if len(config.members) == len(charter.seats) >= FEWEST_SEATS and config.reseated > charter.reseated:
+        if config.reseated > charter.ordered:
+            new = replace(new, retired=frozenset(config.retired_seats.values()), ordered=config.reseated)
+        standbys = {name: seat for name, seat in new.standbys.items() if seat not in new.retired}
+        if config.seat not in {*new.seats.values(), *new.retired}:
+            standbys.setdefault(config.name, config.seat)
+        new = replace(new, standbys=standbys)
+    return charter if new == charter else _next_edition(new, config)
+
+
+def renamed(charter: Charter, config: MemberConfig) -> Charter:
+    """A successor at the old address has its seat already, and only brings its name."""
+    if config.name in charter.hosts or config.seat not in charter.seats.values():
+        return charter
+    seats = {config.name if seat == config.seat else name: seat for name, seat in charter.seats.items()}
+    return _next_edition(replace(charter, seats=seats), config)
+
+
+def _next_edition(charter: Charter, config: MemberConfig) -> Charter:
+    return replace(charter, edition=charter.edition + 1, zones=charter.zones | config.zones)
 
 
 def seat_to_take(charter: Charter, config: MemberConfig, heard: Mapping[Seat, Standing]) -> tuple[str, str]:
     """The name of the member whose seat this standby should take now, if any; and otherwise what holds it back."""
-    seats, own = charter.seats, config.name
-    if own not in config.members:
-        return "", ""
-    if config.reseated < charter.ordered:
-        return "", "the seats have been changed since its ledger.toml was written; give it the current one"
-    answers = {name: heard[seat] for name, seat in seats.items() if seat in heard}
-    running = {name for name, each in answers.items() if each.running and each.log.votes}
-    # A successor that has kept its predecessor's name can have no other seat.
-    due = [name for name, seat in seats.items() if seat in charter.retired and (own == name or own not in seats)]
-    holder = min(seats.keys() & config.standbys.keys(), default="")
-    hindrance = holder and f"the standby {holder} has its seat; to give it back, run `exactmerge cluster remove`"
-    for name in sorted(due, key=lambda name: (name in running, _has_a_vote(seats[name], answers))):
-        if earlier := [other for other, each in answers.items() if other != name and each.silent_s is None]:
-            hindrance = f"it takes the seat of {name} once {', '.join(earlier)} runs this release"
-        elif len(running - {name}) <= len(seats) // 2:
-            away = ", ".join(sorted(seats.keys() - running - {name}))
-            hindrance = f"it cannot take the seat of {name}, since the others have no quorum without {away}"
-        else:
+    answers = {name: heard[seat] for name, seat in charter.seats.items() if seat in heard}
+    voteless, hindrance = _without_a_vote(charter, answers), NO_ORDER
+    for name in sorted(_due(charter, config), key=lambda name: (_runs(answers.get(name)), name not in voteless)):
+        if not (hindrance := _hindrance(charter, name, answers)):
             return name, ""
     return "", hindrance
+
+
+def _due(charter: Charter, config: MemberConfig) -> list[str]:
+    """Its predecessor. Any retired member will do if the settings name none that has a seat, as those of 0.10.1."""
+    retired = {seat.peer_url: name for name, seat in charter.seats.items() if seat in charter.retired}
+    named = [retired[url] for url in config.replaces if url in retired][:1]
+    if not named and config.reseated < charter.ordered:
+        return []
+    if config.name in charter.seats:  # No two seats have one name.
+        return [name for name in retired.values() if name == config.name]
+    return named or list(retired.values())
+
+
+def _hindrance(charter: Charter, name: str, answers: Mapping[str, Standing]) -> str:
+    """Why a later step of that move would fail. Its first step costs a vote."""
+    others, minority = charter.seats.keys() - {name}, len(charter.seats) // 2
+    if earlier := [other for other in others & answers.keys() if answers[other].silent_s is None]:
+        return f"it takes the seat of {name} once {_listed(earlier)} runs this release"
+    if len(running := {other for other in others if _runs(answers.get(other))}) <= minority:
+        cause = f"the others have no quorum without {_listed(others - running)}"
+        return f"it cannot take the seat of {name}, since {cause}; bring that member back, within reach of this host"
+    if (voteless := _without_a_vote(charter, answers)) and name not in voteless:
+        return f"it takes the seat of {name} once {_listed(voteless)} has a vote; start or replace that member"
+    told = {other: answers[other].charter for other in others & answers.keys()}
+    aware = {other for other, held in told.items() if held and held.id == charter.id and not held.precedes(charter)}
+    if len(aware) <= minority:
+        cause = f"{_listed(running - aware)} has stored the order"
+        return f"it takes the seat of {name} once {cause}; mend that host's disk, or replace it first"
+    return ""
 
 
 def moved(charter: Charter, old: str, new: str, index: int) -> Charter:
@@ -61,7 +86,18 @@ def moved(charter: Charter, old: str, new: str, index: int) -> Charter:
     return replace(charter, seats=seats, standbys=standbys, moves=(*charter.moves, index), edition=charter.edition + 1)
 
 
-def _has_a_vote(seat: Seat, answers: Mapping[str, Standing]) -> bool:
-    """A seat without one comes first, since no other may give up its vote meanwhile."""
+def _runs(member: Standing | None) -> bool:
+    return bool(member and member.running and member.log.votes)
+
+
+def _without_a_vote(charter: Charter, answers: Mapping[str, Standing]) -> set[str]:
+    """While a seat has none, no other may give up its own."""
     newest = max((each.log for each in answers.values()), key=lambda log: log.position, default=None)
-    return bool(newest and any((voter, seat.peer_url) in newest.places for voter in newest.next_voters))
+    if not newest or len(newest.next_voters) >= len(charter.seats):
+        return set()
+    voting = {url for voter, url in newest.places if voter in newest.next_voters}
+    return {name for name, seat in charter.seats.items() if voting.isdisjoint([seat.peer_url, seat.supervisor_url])}
+
+
+def _listed(names: Iterable[str]) -> str:
+    return ", ".join(sorted(names))

@@ -31,7 +31,7 @@ def run(config_path: Path) -> None:
     config = load_member_config(config_path)
     require_etcd(config.program)
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {config.name}: %(message)s")
-    for key in ("remove_after_s", "replace_after_s"):
+    for key in ("remove_after_s", "replace_after_s", "standbys"):
         if getattr(config, key) is not None:
             log.warning("%s has no effect, since a silent member keeps its vote; delete it from %s", key, config_path)
     with suppress(asyncio.CancelledError):
@@ -103,7 +103,7 @@ class _Supervisor:
         known = own or self._member.invited
         later = latest.seats if latest and not own and latest.reseated > self._config.reseated else {}
         return Health(
-            {seat.client_url: name for name, seat in (known or self._config).hosts.items()},
+            {seat.client_url: name for name, seat in (known.hosts if known else self._config.members).items()},
             (known.zones if known else {}) | self._config.zones,
             self._member.trouble,
             is_recovered=bool(own and own.is_recovered),
@@ -122,12 +122,12 @@ class _Supervisor:
             for charter in (charter for charters in answers.values() for charter in charters):
                 with suppress(OSError):
                     await self._give_way_to(charter)
-                    self._member.follow(charter)
+                    self._member.hear_of(charter)
             await asyncio.sleep(GREET_S)
 
     async def _give_way_to(self, charter: Charter) -> None:
         own = self._member.charter
-        self._latest = max(charter, self._latest or charter, key=lambda each: each.reseated)
+        self._latest = max(charter, self._latest or charter, key=lambda each: (each.reseated, each.ordered))
         ended = charter.replaces | self._unmarked | ({own.id} if own and charter.succeeds(own) else set())
         if self._unmarked or ended - self._member.retired:
             await self._retire(ended)
@@ -170,7 +170,7 @@ class _Supervisor:
                 Copy(config.name, own.seat, f"kept/{path.name}", path.stem, None, found, path.stem in retired)
             )
         charters = [each for each in (own.charter, self._latest) if each]
-        reseated = max(config.reseated, 0, *(max(each.reseated, each.ordered) for each in charters))
+        reseated = max(config.reseated, 0, *(each.last_order for each in charters))
         return Holding(own.seat, copies, retired, reseated, self._data.replaced())
 
     async def read(self, question: Question) -> Snapshot:

@@ -17,7 +17,6 @@ HEALTH = "health"  # the call
 CHARTER = "charter"  # the key that has the seats, from their first change on
 PORTS_ON = 2  # from a member's client port to its supervisor's
 ASK_S = 1.0
-STANDS_BY = "it has no seat, and takes none by itself"  # which is no trouble
 
 T = TypeVar("T")
 
@@ -55,27 +54,33 @@ async def moved_to(gateway: Gateway, client_urls: Sequence[str]) -> list[str]:
     return next((urls for urls in told if urls and set(urls).isdisjoint(client_urls)), [])
 
 
-async def members(gateway: Gateway, client_urls: Sequence[str]) -> list[LedgerMember]:
-    """Those at these URLs, less the retired hosts and with the new ones that a voting member tells of."""
+async def members(gateway: Gateway, client_urls: Sequence[str], earlier: Sequence[str] = ()) -> list[LedgerMember]:
+    """Those at these URLs, less the retired hosts and with the others that they tell of.
+
+    The `earlier` ones are asked too, and left out if a voting member does not know them.
+    """
 
     async def ask(urls: Sequence[str]) -> dict[str, tuple[Status | None, Health | None]]:
         statuses = asyncio.gather(*(_ask(gateway, url, "maintenance/status", Status) for url in urls))
         return dict(zip(urls, zip(*await asyncio.gather(statuses, _healths(gateway, urls)), strict=True), strict=True))
 
-    answers = await ask(client_urls)
-    voting = [health for status, health in answers.values() if health and _state(status, health) == "voting"]
-    told = max(voting, key=lambda health: health.edition, default=Health({}, {}, ""))
-    telling = [told] if voting else [health for _, health in answers.values() if health]
-    answers |= await ask([*{url for health in telling if health.edition for url in health.names} - answers.keys()])
+    def latest() -> Health | None:
+        voting = (health for status, health in answers.values() if health and _state(status, health) == "voting")
+        return max(voting, key=lambda health: health.edition, default=None)
+
+    answers = await ask([*dict.fromkeys([*client_urls, *earlier])])
+    telling = filter(None, [latest()] if latest() else (health for _, health in answers.values()))
+    answers |= await ask([*{url for health in telling for url in health.names} - answers.keys()])
+    told = latest() or Health({}, {}, "")
     healths = [*(health for _, health in answers.values()), told]
     names = {url: name for health in healths if health for url, name in health.names.items()}
     zones = {name: zone for health in healths if health for name, zone in health.zones.items()}
-    found = []
+    found, gone = [], {*told.retired, *(set(earlier) - {*client_urls, *told.names} if told.names else ())}
     for url, (status, health) in answers.items():
         name, state = names.get(url, urlsplit(url).netloc), _state(status, health)
-        problem = health.trouble if health and health.trouble not in ("", STANDS_BY) and state != "voting" else None
+        problem = health.trouble if health and health.trouble and state != "voting" else None
         details = (problem, health.fingerprint if health else "", url in told.standbys)
-        found += [LedgerMember(name, url, zones.get(name, ""), state, *details)] * (url not in told.retired)
+        found += [LedgerMember(name, url, zones.get(name, ""), state, *details)] * (url not in gone)
     return sorted(found, key=lambda member: member.name)
 
 

@@ -18,7 +18,7 @@ from exactmerge.server.ledger.etcd_gateway import Gateway
 from exactmerge.server.replica.mirror import NEW_LEDGER, Mirror
 
 MOVED_TO = "_EXACTMERGE_LEDGER_MOVED_TO"  # the variable in which a node that starts afresh keeps the new URLs
-LEARNT = "ledger-hosts.txt"  # in its data folder, for a start with settings from before the seats moved
+LEARNT = "ledger-hosts.txt"  # in its data folder, for a start with settings that are behind the seats, or ahead
 LOOK_S = 2.0
 LOOKS_WHILE_WELL = 5  # between two questions, once the charter has changed. A supervisor may hear of that later.
 
@@ -48,7 +48,7 @@ class Seats:
 
     async def follow(self, mirror: Mirror) -> None:
         """A replaced host gets no new settings. It may have the only copies, and needs the ledger to hand them on."""
-        seen, looks = None, count()
+        seen, looks, has_learnt = None, count(), False
         while True:
             await asyncio.sleep(LOOK_S)
             if mirror.problem and (urls := await supervisors.moved_to(self._gateway, self.urls)):
@@ -56,13 +56,15 @@ class Seats:
                 raise Refused(f"the ledger has moved to {', '.join(urls)}", NEW_LEDGER)
             charter = mirror.view.raw.get(supervisors.CHARTER)
             is_due = charter != seen or (charter and not next(looks) % LOOKS_WHILE_WELL)
-            if self._given and (is_due or mirror.problem):
+            if self._given and (is_due or mirror.problem or not has_learnt):
                 seen, looks = charter, looks if charter == seen else count()
-                await self._follow_moves()
+                has_learnt = await self._follow_moves()
 
-    async def _follow_moves(self) -> None:
-        found = await supervisors.members(self._gateway, self.urls)
-        if (learnt := sorted(each.url for each in found if each.url not in self._given)) != self._learnt:
+    async def _follow_moves(self) -> bool:
+        """Returns whether a voting member has answered."""
+        found = await supervisors.members(self._gateway, self._given, self._learnt)
+        can_move = len(found) > 1  # Only a recovery moves an only member's seat.
+        if (learnt := sorted(each.url for each in found if can_move or each.url not in self._given)) != self._learnt:
             self._learnt = learnt
             try:
                 await asyncio.to_thread(write_private, self._file, "\n".join(learnt))
@@ -70,6 +72,7 @@ class Seats:
                 log.warning("it cannot note the ledger's new hosts, so give it its current node.toml: %s", error)
         for ledger in list(self._ledgers):
             ledger.use([each.url for each in found if not each.is_standby], [each.url for each in found])
+        return any(each.state == "voting" for each in found)
 
     async def close(self) -> None:
         await self._gateway.close()
