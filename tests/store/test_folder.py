@@ -78,10 +78,10 @@ def test_nodes_on_one_file_system_know_it(tmp_path, files):
     assert disk_in(tmp_path / "a", files).volume == disk_in(tmp_path / "b", files).volume
 
 
-def test_a_disk_that_has_gone_has_no_room_and_raises_nothing(tmp_path, files):
+async def test_a_disk_that_has_gone_has_no_room_and_raises_nothing(tmp_path, files):
     disk = disk_in(tmp_path / "data", files)
     shutil.rmtree(tmp_path / "data")
-    assert disk.free_bytes == 0
+    assert not await disk.seems_whole() and disk.free_bytes == 0
 
 
 def fail(*_):

@@ -182,6 +182,7 @@ class Disk:
         self._cut_of: dict[BlobId, tuple[Path, Notes]] = {}
         self._litter: dict[Path, int] = {}  # unwanted files in `partial/` whose removal failed. Threads add to it.
         self.calls: set[object] = set()  # one for each that a thread is in just now; see `_watched`
+        self._volume_free_bytes = 0  # as a thread last found it. To ask would stop the loop if the mount hangs.
         self.make_folders()
         with suppress(OSError):
             for name in files.names(folder / FORMS):
@@ -221,6 +222,14 @@ class Disk:
         self.files.sync_folder(self.folder.parent)
         self.volume = self.files.volume(self.folder)
         self._keep_free_bytes = min(KEEP_FREE_BYTES, int(KEEP_FREE_SHARE * self.files.total_bytes(self.folder)))
+        self._measure_room()
+
+    def _measure_room(self) -> None:
+        """It blocks. A disk that cannot even say has none."""
+        try:
+            self._volume_free_bytes = self.files.free_bytes(self.folder)
+        except OSError:
+            self._volume_free_bytes = 0
 
     def sync_names(self) -> None:
         """Before a file that was found counts: its own sync may have failed, or its process died first. It blocks."""
@@ -378,7 +387,15 @@ class Disk:
         return (self.needed.delays.median_s(host.now()) or 0.0) > TICK_S
 
     async def wait_for(self, work: Callable[[], T]) -> T:
-        return await self.run(functools.partial(self._watched, work), self.waiters.run)
+        """For work that mostly waits. It may take or free room, which is measured afterwards."""
+
+        def measured() -> T:
+            try:
+                return work()
+            finally:
+                self._measure_room()
+
+        return await self.run(functools.partial(self._watched, measured), self.waiters.run)
 
     @property
     def used_bytes(self) -> int:
@@ -395,29 +412,26 @@ class Disk:
         return self.room_beside(Reserve())
 
     def room_beside(self, reserve: Reserve) -> int:
-        """None on a disk that cannot even say."""
-        try:
-            return max(0, -self.lack(Request(0, reserve)))
-        except OSError:
-            return 0
+        return max(0, -self.lack(Request(0, reserve)))
 
     def lack(self, request: Request) -> int:
         """The bytes that would have to be freed for it."""
         size, reserve = request
-        free = self.files.free_bytes(self.folder) - self.awaited_bytes - self._keep_free_bytes - reserve.volume_bytes
+        free = self._volume_free_bytes - self.awaited_bytes - self._keep_free_bytes - reserve.volume_bytes
         return size - (free if self._limit is None else min(free, self._limit - self.used_bytes - reserve.own_bytes))
 
     async def check_room(self, size: int, reserve: Reserve, is_extra: bool = False, name: str = "") -> None:
         """Raises unless so many more bytes leave the reserve free. `name` is the hash of their blob."""
+        if self.room_beside(reserve) < size:
+            await self.wait_for(lambda: None)  # Others may have freed some.
         if self.room_beside(reserve) >= size:
             return
         cause = f"a node's disk is too full for {size} more bytes"
         if is_extra:
             self._tight_until = host.now() + FULL_FOR_S
             raise Unavailable(cause, "disk_full")
-        with suppress(OSError):
-            if self.lack(Request(size, reserve)) > sum(stored for _, stored in self.cut.values()):
-                raise self._full(cause)
+        if self.lack(Request(size, reserve)) > sum(stored for _, stored in self.cut.values()):
+            raise self._full(cause)
         # Cut starts only save a site some time, and the shortest save least.
         for blob, _ in sorted(self.cut.values(), key=lambda start: (start[0].hash == name, start[1])):
             if self.room_beside(reserve) >= size:
@@ -437,7 +451,8 @@ class Disk:
         self._check_volume(reserve.volume_bytes)
 
     def _check_volume(self, size: int) -> None:
-        if self.files.free_bytes(self.folder) < self._keep_free_bytes + size:
+        self._volume_free_bytes = free_bytes = self.files.free_bytes(self.folder)
+        if free_bytes < self._keep_free_bytes + size:
             raise Unavailable("a node's disk is too full, since others have taken the room meanwhile", "disk_full")
 
     def begin(
@@ -570,6 +585,7 @@ class Disk:
             self._litter.pop(path, None)
         except OSError:
             self._litter[path] = size
+        self._measure_room()
 
     def longest_start(self, blob: BlobId) -> tuple[int, Path | None]:
         """The most that this disk has of a blob, checked or not."""

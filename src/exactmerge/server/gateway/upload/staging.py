@@ -114,10 +114,7 @@ class Staging:
         if disk.room_beside(request.reserve) >= request.size:
             return
         await self._deletions()
-        try:
-            lack = disk.lack(request)
-        except OSError:  # The write is turned away by a disk that cannot say what it lacks.
-            return
+        lack = disk.lack(request)
         room_bytes = request.size - lack + disk.staged_bytes
         own = {key: pieces.size for key, pieces in self._bodies.items() if key.endswith(f".{name}")}
         if (needed_bytes := request.size + sum(own.values())) > room_bytes:
@@ -155,7 +152,7 @@ class Staging:
             self._count()
 
     def _delete(self, pieces: _Pieces) -> None:
-        self._deleting.add(task := spawn(self._store.disk.run(pieces.delete)))
+        self._deleting.add(task := spawn(self._store.disk.wait_for(pieces.delete)))
         task.add_done_callback(self._deleting.discard)
 
     def _has_left(self, pieces: _Pieces) -> bool:
