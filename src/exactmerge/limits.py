@@ -19,6 +19,8 @@ CARRIED_VERSIONS = 4  # Work is dropped once it began more versions ago. See jou
 
 MODEL_BYTES = 1 << 39
 UPLOAD_BYTES = 8192 * MIB
+WITHDRAWALS = 10_000  # of one site. Their ids are one value of the ledger, of up to 350 KB.
+BUDGETS = 1_000  # of privacy, that one site can pay from
 SITE_JSON_BYTES = 16 * 1024  # of a score or a charge, which every site may send at once
 JSON_BYTES = 8 * MIB
 LAYOUT_BYTES = 64 * MIB

@@ -25,7 +25,7 @@ TABLE = [
     (ROLES, "GET /v1/pending/{node}/{ticket}"),
     ({"another site", "another model", "approver", "owner"}, "GET /v1/staged/{name}, PUT /v1/staged/{name}"),
     ({"another site"}, "PUT R/uploads/{name}, GET R/uploads/{name}, POST M/adapters, PUT M/trial"),
-    ({"another site"}, "PUT M/withdrawal, GET M/charge, PUT M/charge, GET M/receipts"),
+    ({"another site"}, "GET M/withdrawal, PUT M/withdrawal, GET M/charge, PUT M/charge, GET M/receipts"),
     ({"another site", *ADMINS}, "GET M/latest, GET M/refusals, GET M/origin, GET M/undone"),
     ({"another site", *ADMINS} - {"viewer"}, "GET M/versions/{version}/{file}, GET M/versions/{version}/pull.tar"),
     (ADMINS, "GET /v1/status, GET /v1/nodes"),
@@ -119,7 +119,7 @@ class World:
         }
         values |= {"file": "page.js" if "static" in path else "head", "node": "node0", "number": 0, "blob": self.blob}
         values |= {"key": "none", "ticket": "00", "which": "current", "ledgers": "none", "admin": "rotated"}
-        values |= {"manifest": "none"}
+        values |= {"manifest": "none", "stretch": "none", "revision": 0}
         path += f"?id={self.model_id}" if name == f"DELETE {MODEL}" else ""
         body = None if method == "GET" else b"{}"
         return request(self.cluster.url, method, path.format(**values | changes), self.tokens[caller], body)

@@ -17,7 +17,7 @@ from exactmerge.rounds.archive.saved_view import as_view
 from exactmerge.rounds.identity import erasure, expiry, takeover
 from exactmerge.rounds.state import lineage
 from exactmerge.rounds.state.checksums import with_checksums
-from exactmerge.rounds.state.facts import Cluster, Enrolment, Round, Version
+from exactmerge.rounds.state.facts import Cluster, Enrolment, Member, Placed, Presence, Round, Version
 from exactmerge.rounds.state.lasting import Lasting
 from exactmerge.rounds.state.ledger import Change, Is, NotWritten, Put, Snapshot, Transaction
 from exactmerge.rounds.state.view import View
@@ -49,6 +49,13 @@ class Fleet:
 
     def put(self, facts):
         self.commit(Transaction((), tuple(Put(key, encode(value)) for key, value in facts.items())))
+
+    def running_nodes(self):
+        """They are started once a blob needs holders, also after a recovery."""
+        for node in {"a", "b"} - self.view.live:
+            self.commit(admin.start_node(self.view, node, Member(f"http://{node}", node)))
+            self.put({f"alive/{node}": Presence(self.view.revision)})
+        return {node: self.view.incarnation(node) for node in "ab"}
 
     def create(self, name, model_id, lifetime_s=None):
         self.put(
@@ -102,6 +109,10 @@ class Fleet:
         known = [backup.lasting_of(each) for each in (self.back_up(now), *others)]
         (saved,) = backup.with_all_that_lasts([saved], backup.lasting_of(taken), known)
         self.commit(backup.begin(self.view, saved))
+        for blob in saved.blobs:
+            placed = Placed(saved.id_of(blob), blob.size, self.running_nodes())
+            begun = backup.restoring(self.view, name, saved.id)
+            self.commit(backup.add_blob(self.view, name, begun, placed, blob.kind))
         finishing = backup.Finishing(self.view, saved, now)
         for step in finishing.steps:
             self.commit(step(self.view))

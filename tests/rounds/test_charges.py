@@ -5,6 +5,7 @@ import pytest
 from exactmerge.errors import Refused
 from exactmerge.formats.charges import Charge
 from exactmerge.rounds import charges, refusals
+from exactmerge.rounds.archive import backup
 from tests.rounds.toy import Toy
 
 
@@ -37,11 +38,25 @@ def test_a_budget_for_new_records_does_not_erase_what_another_has_paid():
         noting(toy, "e", 1, "another")
 
 
-def test_the_budget_that_paid_longest_ago_is_forgotten_first():
+def test_no_budget_is_forgotten_and_one_too_many_is_refused(monkeypatch):
+    monkeypatch.setattr(charges, "BUDGETS", 100)
     toy = Toy()
-    for rounds, budget in enumerate(["first", "second", "first", *map(str, range(charges.EARLIER_KEPT))], 1):
-        assert toy.commit(noting(toy, "a", rounds, budget))
-    assert len(charges.standing(toy.model(), "x").earlier) == charges.EARLIER_KEPT
+    for budget in range(100):
+        assert toy.commit(noting(toy, "a", 1, str(budget)))
     with pytest.raises(Refused, match="another copy"):
-        noting(toy, "b", 1, "first")
-    assert noting(toy, "b", 1, "second")
+        noting(toy, "b", 1, "0")
+    with pytest.raises(Refused, match="100 privacy budgets"):
+        noting(toy, "b", 1, "new")
+    assert toy.commit(noting(toy, "b", 2, "0"))
+
+
+def test_a_restore_forgets_no_payment():
+    toy = Toy()
+    assert toy.commit(noting(toy, "a", 1))
+    (saved,) = backup.snapshot(toy.view(), 0).models
+    assert toy.commit(noting(toy, "b", 2))
+    toy.delete(), toy.restore(saved)
+    standing = charges.standing(toy.view(), toy.model(), "x")
+    assert (standing.paid_before, standing.paid_by(b"budget".hex().zfill(32))) == (2, 2)
+    with pytest.raises(Refused, match="paid for 2 rounds"):
+        noting(toy, "c", 2)

@@ -126,9 +126,12 @@ def test_after_a_real_jump_the_status_counts_the_refused_sites_and_one_change_le
     assert "3 sites" in said and "round clear-precedent m" in said
     with pytest.raises(Refused, match="not open"):
         precedents.clear(toy.view(), "m", 1)
-    assert charges.standing(toy.model(), "a").has_precedent
+    assert charges.standing(toy.view(), toy.model(), "a").has_precedent
     assert toy.commit(precedents.clear(toy.view(), "m", 2))
-    assert precedents.clear(toy.view(), "m", 2) is None and not charges.standing(toy.model(), "a").has_precedent
+    assert (
+        precedents.clear(toy.view(), "m", 2) is None
+        and not charges.standing(toy.view(), toy.model(), "a").has_precedent
+    )
     send(toy, "ab", 3000)
     assert precedents.refused_sites(toy.model()) == ["c"]
 

@@ -95,7 +95,17 @@ class Toy:
         return Placed(self.model().blob(name), 1, self.holders(nodes))
 
     def accepting(
-        self, site, name, nodes="ab", factors=None, stamped=True, examples=1, again=0, training="", **measures
+        self,
+        site,
+        name,
+        nodes="ab",
+        factors=None,
+        stamped=True,
+        examples=1,
+        again=0,
+        training="",
+        heeded=None,
+        **measures,
     ):
         model = self.model()
         cover = Cover(
@@ -105,6 +115,7 @@ class Toy:
             examples,
             stamped,
             training=training,
+            heeded=heeded,
             format=Cover.NEWEST,
         )
         offer = rules.Offer(

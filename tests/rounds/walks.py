@@ -9,12 +9,14 @@ about a site is ever rolled back, says exactly where each token works, until whe
 
 import copy
 import math
+import os
 import random
 import sys
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import reduce
+from functools import partial, reduce
 from operator import or_
 
 import pytest
@@ -43,16 +45,20 @@ class Site:
     cap: int | None = None  # and its epsilon
     been_at: list = field(default_factory=list)
     barred: set = field(default_factory=set)
+    erased: set = field(default_factory=set)
+    let_in_at: dict = field(default_factory=dict)  # by model
 
 
 class Walk:
+    ODDS, STEPS = ODDS, STEPS
+
     def __init__(self, seed):
         self.random, self.now, self.told = random.Random(seed), 1e9, []
         self.fleet, self.renewals, self.snapshots = Fleet(), {}, []
         self.first_lifetimes = self.random.choice([LIFETIMES, LIFETIMES[:1], LIFETIMES[1:]])
 
     def run(self):
-        drawn = self.random.choices(list(ODDS), list(ODDS.values()), k=STEPS)
+        drawn = self.random.choices(list(self.ODDS), list(self.ODDS.values()), k=self.STEPS)
         steps = [(act, self.random.choice(MODELS), self.random.choice(NAMES)) for act in drawn]
         for act, name, site in (*OPENING, *steps):
             self.now += self.random.choice([1, 1, 1, 4]) * DAY
@@ -60,7 +66,7 @@ class Walk:
             try:
                 self.step(act, name, site)
                 self.check()
-            except AssertionError as error:
+            except (AssertionError, pytest.fail.Exception) as error:
                 raise AssertionError("\n".join([str(error), *self.told])) from error
 
     def new_token(self, name, site):
@@ -116,6 +122,7 @@ class Alone(Walk):
             site.token = None
         site.home = model_id
         site.been_at.append(model_id)
+        site.let_in_at[model_id] = self.now
 
     def shut_out(self, name, is_meant):
         for site in (each for each in self.sites if each.name == name):
@@ -128,21 +135,35 @@ class Alone(Walk):
         here = [each for each in self.sites if (each.name, each.home) == (site, model_id)]
         if own is None or (own.token and model_id in own.barred):
             left = [each for each in here if model_id not in each.barred]
-            self.sites += [] if left else [Site(site, None, model_id, 0)]
-            cap, own = own and self.fleet.view.models[name].sites[site].max_examples, (left or self.sites[-1:])[0]
+            cap = own and self.fleet.view.models[name].sites[site].max_examples
+            newest = max(left, key=lambda each: each.let_in_at[model_id], default=None)
+            own = newest or self.successor(site, model_id, own)
             own.cap = cap or own.cap
         for each in here:
             each.token = None
         own.token, own.home, own.end = token, model_id, self.full_life(model_id)
-        own.been_at.append(model_id), own.barred.discard(model_id)
+        own.been_at.append(model_id), own.barred.discard(model_id), own.erased.discard(model_id)
+        own.let_in_at[model_id] = self.now
         self.rosters[name][site] = next(index for index, each in enumerate(self.sites) if each is own)
         return token
+
+    def successor(self, name, model_id, last):
+        """A new site, which has the limits of the last of its name unless that was erased."""
+        namesakes = [each for each in self.sites if each.name == name and model_id in each.been_at]
+        newest = max(namesakes, key=lambda each: each.let_in_at[model_id], default=None)
+        last = last or (newest if newest and model_id not in newest.erased else None)
+        self.sites.append(new := Site(name, None, model_id, 0, last and last.cap))
+        self.inherit(new, last, namesakes)
+        return new
+
+    def inherit(self, new, last, namesakes):
+        pass
 
     def refuses_a_moved_site(self, name, site, command):
         own = self.sites[self.rosters[name][site]]
         if self.ids[name] in own.barred or not self.is_elsewhere(own, self.ids[name]):
             return False
-        with pytest.raises(Refused, match=f"{self.place(own)} has taken over"):
+        with pytest.raises(Refused, match=f"{self.place(own)} has taken (over|'{site}' over)"):
             command()
         return True
 
@@ -169,12 +190,16 @@ class Alone(Walk):
         is_listed = site in self.rosters.get(name, ())
         if not (is_listed and self.refuses_a_moved_site(name, site, lambda: self.fleet.erase(name, site, self.now))):
             self.shut_out(site, lambda model_id: self.name_of(model_id) == name)
+            for each in (each for each in self.sites if each.name == site):
+                each.erased |= {model_id for model_id in each.been_at if self.name_of(model_id) == name}
             self.rosters.get(name, {}).pop(site, None)
             self.fleet.erase(name, site, self.now)
 
     def cap(self, name, site):
         own, cap = self.sites[self.rosters[name][site]], self.pick([None, 10, 1000])
-        if not (self.is_elsewhere(own, self.ids[name]) or (own.token and self.ids[name] in own.barred)):
+        if self.refuses_a_moved_site(name, site, lambda: self.fleet.set_epsilon(name, site, cap, self.now)):
+            return
+        if not (own.token and self.ids[name] in own.barred):
             own.cap = cap
         self.fleet.cap(name, site, cap, self.now)
         self.fleet.set_epsilon(name, site, cap, self.now)
@@ -232,7 +257,7 @@ class Alone(Walk):
         for index in rosters[name].values():
             own, was = self.sites[index], sites[index]
             had_left = was.home != model_id and model_id not in was.barred
-            if not (had_left or own.home == model_id or model_id in own.barred or self.is_elsewhere(own, model_id)):
+            if not (had_left or own.home == model_id or model_id in own.barred or self.place(own)):
                 self.locked |= {model_id} if own.home in self.locked else set()
                 self.move(own, model_id)
         self.ids[name], self.rosters[name] = model_id, dict(rosters[name])
@@ -377,7 +402,7 @@ def walk(seed):
     (Rivals if seed % 3 == 2 else Alone)(seed).run()
 
 
-def failure_of(seed):
+def failure_of(walk, seed):
     try:
         walk(seed)
     except AssertionError as error:
@@ -385,8 +410,14 @@ def failure_of(seed):
     return None
 
 
-if __name__ == "__main__":
-    with ProcessPoolExecutor() as pool:
-        failures = list(filter(None, pool.map(failure_of, range(count := int(sys.argv[1])), chunksize=20)))
-    print(*failures[:1], f"{len(failures):,} of {count:,} walks failed", sep="\n")
+def main(walk, count):
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        failures = list(filter(None, pool.map(partial(failure_of, walk), range(count), chunksize=20)))
+    causes = Counter(each.splitlines()[0].partition(": ")[2][:60] for each in failures)
+    print(*failures[:1], *(f"{times:,}: {cause}" for cause, times in causes.most_common()), sep="\n")
+    print(f"{len(failures):,} of {count:,} walks failed")
     sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main(walk, int(sys.argv[1]))

@@ -12,7 +12,7 @@ import torch
 from opacus import GradSampleModule
 from transformers import AutoModelForCausalLM, Trainer, TrainerCallback, TrainingArguments
 
-from exactmerge import Refused, Unavailable
+from exactmerge import Refused, Site, Unavailable
 from exactmerge.arithmetic.carry import SHARE
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.train import carrier
@@ -143,6 +143,28 @@ def test_late_work_is_not_sent_by_a_stopped_loop_whose_data_has_shrunk(federatio
     step(third, 2)
     third.push(len(data))
     assert (third.receipt.round, third.receipt.examples) == (3, 1)
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+@pytest.mark.parametrize("has_pushed", [False, True])
+def test_a_learner_begins_the_same_round_afresh_once_another_folder_has_withdrawn(
+    federation, tmp_path, has_pushed, overlap
+):
+    step(first := next(turns := federation.learner("site", rank=4).rounds(overlap=overlap)))
+    if has_pushed:
+        first.push(100)
+        assert first.receipt
+    Site(federation.url, federation.token("site"), tmp_path / "office").withdraw()
+    if not has_pushed:
+        first.push(100)
+        assert first.receipt is None
+    while (again := next(turns)).is_ahead:
+        step(again)
+        assert again.push(99) is None and again.is_put_off
+    assert again.number == 1 and gap(again.model, federation.learner("plain", rank=4).model) == 0
+    step(again, 2)
+    again.push(99)
+    assert (again.receipt.round, again.receipt.examples, again.receipt.unverified) == (1, 99, False)
 
 
 def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_left(federation):

@@ -18,6 +18,7 @@ from tests.client.federation import Federation, contents, distance, make_base, w
 from tests.client.roles import auditor
 from tests.upgrade.earlier import EXAMPLES, EXCLUDED, LEDGERS, RANKS, TOLERANCE, sent_by, train
 from tests.upgrade.releases import (
+    COUNTING,
     FOLDED,
     LAST,
     ROOT,
@@ -30,7 +31,7 @@ from tests.upgrade.releases import (
     run_as,
 )
 
-SINCE_ROUNDING = (ROUNDING, "2ad6f79", UNSHARDED, SHARDED, LAST, UNFOLDED, FOLDED)
+SINCE_ROUNDING = (ROUNDING, "2ad6f79", UNSHARDED, SHARDED, LAST, UNFOLDED, FOLDED, COUNTING)
 # The first has all formats at 1, and the second is 0.3.0, with ledger and backup 2.
 STORED = [(commit, ledger) for commit in ("9e8d54a", "b617721", *SINCE_ROUNDING) for ledger in LEDGERS]
 
@@ -128,7 +129,7 @@ def test_a_cluster_a_backup_and_workspaces_go_on_from_mid_round(start_cluster, t
         assert added.versions == dict.fromkeys(models, 7) and added.moved_bytes < added.bytes
         assert restore(admin, out, accept_exposure=True).snapshot == added.snapshot
         assert verify(out, first).versions == dict.fromkeys(models, 3)
-        has_recorded_descent = cluster is restored or commit in (SHARDED, LAST, UNFOLDED, FOLDED)
+        has_recorded_descent = cluster is restored or commit in (SHARDED, LAST, UNFOLDED, FOLDED, COUNTING)
         assert (first in prune(out, keep=1).kept) != has_recorded_descent
 
     if commit in SINCE_ROUNDING:

@@ -34,7 +34,7 @@ def _text(audit: "Audit") -> str:
         lines.append(table([("site", "examples", "weight", "rounded by", "upload"), *rows], "  "))
     if audit.rounding_error:
         lines.append(f"The sites' rounding comes to {audit.rounding_error:.2%} of the mean update.")
-    lines += [f"Set aside by an admin: {receipt.site}" for receipt in audit.dropped]
+    lines += [f"Set aside by an admin or a withdrawal: {receipt.site}" for receipt in audit.dropped]
     states = Counter(copy.state for copy in audit.copies)
     lines.append(f"Copies: {', '.join(f'{count:,} {state}' for state, count in states.items())}.")
     if audit.matrices:

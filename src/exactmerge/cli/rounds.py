@@ -37,6 +37,7 @@ def register(commands: Commands) -> None:
     approve.add_argument(
         "--accept-exposure", action="store_true", help="even though sites may have another version of this round"
     )
+    approve.add_argument("--keep-withdrawn", action="store_true", help="even though a site has withdrawn its upload")
     approve.add_argument("--round", type=_round_or_all, help="by default the current one; `all` ends a restore's hold")
     discard = add_model_command(rounds, "discard", "set all of a round's uploads aside, and open the next", _discard)
     rollback = add_model_command(rounds, "rollback", "publish an earlier version's weights as the next", _rollback)
@@ -90,7 +91,7 @@ def report_text(report: "RoundReport", most: int | None) -> str:
     lines += ["Only differential privacy at a site (`train --epsilon`) guards against that."] * bool(report.exposed)
     rows: list[tuple[object, ...]] = [("site", "examples", "share", "rank", "update norm", *report.means, "")]
     for row in report.sites[:most]:
-        notes = ["excluded"] * row.excluded + ["quantized"] * row.quantized
+        notes = ["withdrawn" if row.withdrawn else "excluded"] * row.excluded + ["quantized"] * row.quantized
         notes += ["unverified"] * bool(row.unverified) + ["own code"] * bool(row.own_code) + row.flags
         figures = map(_number, (row.update_norm, *map(row.metrics.get, report.means)))
         rows.append((row.site, f"{row.examples:,}", f"{row.share:.2%}", row.rank or "-", *figures, "; ".join(notes)))
@@ -126,7 +127,8 @@ def _round_or_all(text: str) -> int | str:
 
 
 def _approve(args: argparse.Namespace) -> None:
-    closed = open_admin(args).approve(args.model, args.round, args.manifest, accept_exposure=args.accept_exposure)
+    words = {"accept_exposure": args.accept_exposure, "keep_withdrawn": args.keep_withdrawn}
+    closed = open_admin(args).approve(args.model, args.round, args.manifest, **words)
     state = f"Version {closed.round} is published" if closed.published else f"Round {closed.round} goes on as usual"
     show(args, closed, f"Approved. {'The rounds go on as usual' if args.round == 'all' else state}.")
 

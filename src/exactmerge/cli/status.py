@@ -187,7 +187,8 @@ def site_text(model: str, latest: "Latest") -> str:
     ours = "is accepted" if latest.receipt and latest.receipt.round == round else "has not been made"
     ours = "was lost by the cluster; `exactmerge wait` sends it again" if latest.resend else ours
     if latest.set_aside and latest.receipt:
-        ours = f"for round {latest.receipt.round} was set aside by an admin, and does not count"
+        cause = "its own withdrawal" if latest.took_back else "an admin"
+        ours = f"for round {latest.receipt.round} was set aside by {cause}, and does not count"
     waiting = f"Round {round} {state}, and waits for {latest.waiting_for}."
     turn = "" if latest.drawn else f" {not_drawn(round)}"
     return f"Model {model} is at version {latest.version}. {waiting} This site's upload {ours}.{turn}{asked}"

@@ -183,7 +183,7 @@ class Latest(Struct, frozen=True):
     resend: bool = False  # no copy of that upload can be reached, so the site should send the same bytes again
     model_id: str = ""
     down: tuple[str, ...] = ()  # the URLs of nodes that are not worth asking just now
-    set_aside: bool = False  # an admin has set that upload aside, so it does not count
+    set_aside: bool = False  # an admin or a withdrawal has set that upload aside, so it does not count
     waiting_for: str = ""  # in words, why the next version is not published yet
     stalled: bool = False  # the round is past its time or held, and waits for more sites or for the admin
     settings: Settings = {}
@@ -215,9 +215,17 @@ class Latest(Struct, frozen=True):
     receipts_from: int = 0
     sealed: bool = False  # nobody may read the uploads to this round
     replaced_ledgers: tuple[str, ...] = ()  # Hosts that are rolled back can serve one of these again.
-    withdrawn: int | None = None  # The calling site has withdrawn records, so only work on later versions counts.
+    withdrawn: int | None = None  # the newest version at the calling site's last withdrawal of records
+    heeded: str = ""  # names all its withdrawals. Work counts only if its pull had the same.
+    took_back: bool = False  # it was its own withdrawal that set its upload aside. An open round takes another.
     fold: str | None = None  # the digest of this version's exact manifest; None while its fold is under way
     fold_lacks: str = ""  # in words, what that fold cannot reach
+
+    @property
+    def last_pushed(self) -> int:
+        """The last round that has an upload of the calling site, and so takes no other."""
+        number = self.receipt.round if self.receipt else 0
+        return self.version if self.took_back and self.open and number > self.version else number
 
 
 class UploadState(Struct, frozen=True):
@@ -271,9 +279,10 @@ class Drop(Request, frozen=True, omit_defaults=True):
 MANIFEST_START = r"^[0-9a-f]{12,64}\Z"
 
 
-class Approval(Request, frozen=True):
+class Approval(Request, frozen=True, omit_defaults=True):
     manifest: Annotated[str, Meta(pattern=MANIFEST_START)] | None = None  # or its start, as the dashboard shows it
     accept_exposure: bool = False  # of an update, to sites that have another version of a round that has come back
+    keep_withdrawn: bool = False  # The version has an upload that its site has withdrawn since.
 
 
 class Rollback(Request, frozen=True, omit_defaults=True):

@@ -186,5 +186,6 @@ class Receipt(Struct, frozen=True):
 
 class Receipts(Document, frozen=True):
     counted: tuple[Receipt, ...]  # in ledger order
-    dropped: tuple[Receipt, ...] = ()  # accepted, then set aside by an admin
+    dropped: tuple[Receipt, ...] = ()  # accepted, then set aside by an admin or by a withdrawal
     measures: dict[str, Measures] = {}  # noqa: RUF012 - by site; msgspec copies the default
+    withdrawn: tuple[str, ...] = ()  # the uploads, of either kind, that their sites had withdrawn; from 0.11.0

@@ -90,11 +90,12 @@ class SiteReport(Struct, frozen=True):
     quantized: bool  # whether it trained on a quantized base
     flagged: bool
     flags: list[str]  # why, in words
-    excluded: bool  # set aside by an admin
+    excluded: bool  # set aside by an admin, or by a withdrawal
     upload: str
     suspect: bool = False  # flagged for more than being exposed, which is no fault of the upload
     unverified: bool | None = None  # as in its receipt
     own_code: tuple[str, ...] = ()  # the hooks and patches that the site trained with, and allowed
+    withdrawn: bool = False  # by its site. Unless it is also excluded, a site had fetched the held version by then.
 
 
 class RoundReport(Struct, frozen=True):

@@ -86,6 +86,7 @@ class Cover(Document, frozen=True):
     unreached: Mask = b""  # as in that proof
     cut_short: bool = False  # A pause, a signal or a late start left the site under half of a round's work.
     since: Annotated[int, Meta(ge=0)] | None = None  # as in that proof
+    heeded: Annotated[str, Meta(max_length=16)] | None = None  # as in its pull's stamp; None before 0.11.0
 
     @property
     def oldest_start(self) -> int:

@@ -12,6 +12,7 @@ from exactmerge.formats.documents import encode
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.manifest import Receipts
 from exactmerge.formats.review import SettingChanges
+from exactmerge.formats.withdrawal import WITHDRAWN
 from exactmerge.limits import ALL_ROUNDS
 from exactmerge.rounds import folding, rules, sampling, settings
 from exactmerge.rounds.archive import safeguards
@@ -252,12 +253,19 @@ def join(view: View, name: str, site: str, open_for_s: float = 0.0) -> Transacti
     return joining
 
 
-def _set_limits(view: View, name: str, site: str, changed: Enrolment, now: float) -> Transaction | None:
-    """A model whose site has a token for another sets only its own copy of them."""
+def _set_limits(
+    view: View, name: str, site: str, changed: Enrolment, now: float, vouches: bool = False
+) -> Transaction | None:
+    """A model that the site has left sets only its own copy of them.
+
+    That serves a cap which `vouches` for an upload that is still there, and a revoked site that may be let in again.
+    """
     model = view.model(name)
     site_id, record = identities.of(view, model, site)
-    is_of_another = identities.elsewhere(view, site, site_id, record, model.id) or model.id in record.barred
-    if changed.erased or (is_of_another and record.token_hash):
+    is_barred, other = model.id in record.barred, identities.elsewhere(view, site, site_id, record, model.id)
+    if other and not (is_barred or vouches):
+        raise Refused(f"model {other} has taken {quote(site)} over; name that model", "conflict")
+    if changed.erased or ((other or is_barred) and record.token_hash):
         return _set(view, key_of.site(name, site), encode(changed), key_of.policy(name))
     records = {site_id: identities.limited(record, model.id, changed, now)}
     change = identities.recorded(view, site, records, {name: replace(changed, id=site_id)})
@@ -266,7 +274,8 @@ def _set_limits(view: View, name: str, site: str, changed: Enrolment, now: float
 
 def set_cap(view: View, name: str, site: str, cap: int | None, now: float) -> Transaction | None:
     changed = replace(enrolment_of(view, name, site), max_examples=cap)
-    return logged(_set_limits(view, name, site, changed, now), now, "cap_site", f"{name}: {quote(site)} at {cap}")
+    change = _set_limits(view, name, site, changed, now, vouches=view.model(name).has_upload_of(site))
+    return logged(change, now, "cap_site", f"{name}: {quote(site)} at {cap}")
 
 
 def set_site_settings(view: View, name: str, site: str, changes: SettingChanges, now: float) -> Transaction | None:
@@ -302,10 +311,12 @@ def redirect(view: View, model: Model, changed: Round, *relied_on: Guard) -> Tra
 
 
 def _without(model: Model, sites: Sequence[str]) -> Round:
-    dropped = frozenset(map(tag, (*sites, *(each.site for each in model.excluded))))
-    if len(dropped) + len(model.round.dropped_earlier) > MOST_TAGS:
+    excluded = (each.site for each in model.excluded if not model.took_back(each.site))
+    dropped = frozenset(map(tag, (*sites, *excluded)))
+    withdrawn = model.round.withdrawn - dropped
+    if len(dropped) + len(withdrawn) + len(model.round.dropped_earlier) > MOST_TAGS:
         raise Refused(f"at most {MOST_TAGS:,} sites' uploads can be set aside by name; discard the round", "too_large")
-    return replace(model.round, dropped=dropped)
+    return replace(model.round, dropped=dropped, withdrawn=withdrawn)
 
 
 def _merge_without(view: View, model: Model, sites: Sequence[str], accepts: bool, *relied_on: Guard) -> Transaction:
@@ -373,11 +384,21 @@ def exclude(
         return None
     if absent := [site for site in sites if not model.has_upload_of(site)]:
         raise Refused(f"round {number} has no upload from {_names(absent)}, so nothing was excluded", "conflict")
-    fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site)]
+    fresh = [site for site in dict.fromkeys(sites) if not model.is_set_aside(site) or model.may_replace(site)]
     if not fresh:
         return None
     transaction = _merge_without(view, model, fresh, accepts_exposure)
     return logged(transaction, now, "exclude", _goes_on_without(model, fresh))
+
+
+def withdrawn_decision(model: Model) -> str:
+    """The danger and the ways out, for a round that has kept a withdrawn upload."""
+    return (
+        f"version {model.round.number} has uploads that {obstacles.listed(model.withdrawn_but_counted)} withdrew after "
+        "a site had fetched it, so a merge without them would show that site their updates. Discard the round. Or run "
+        f"`exactmerge round exclude {model.name} SITE --accept-exposure`, or publish the withdrawn work with "
+        f"`exactmerge round approve {model.name} --keep-withdrawn`"
+    )
 
 
 def approve(
@@ -388,6 +409,7 @@ def approve(
     now: float,
     answering: Collection[str] | None = None,
     accepts_exposure: bool = False,
+    keeps_withdrawn: bool = False,
 ) -> Transaction | None:
     """Publish the held version, whose manifest must begin like this one, if one is given.
 
@@ -414,6 +436,10 @@ def approve(
             raise Refused(f"no version is held: round {number} is still open", "conflict")
         if despite and not accepts_exposure:
             raise Refused(returning.decision(model), "exposed_update")
+        if withdrawn := model.withdrawn_but_counted:
+            if not keeps_withdrawn:
+                raise Refused(withdrawn_decision(model), WITHDRAWN)
+            despite += f"; it keeps the withdrawn uploads of {_names(withdrawn)}"
         obstacles.check(model)
         durable = model.held and rules.is_durable(view, model.blob(model.held.blob))
         if not durable or rules.complete_results(view, model, len(model.results)) is None:
@@ -424,7 +450,8 @@ def approve(
     if published:
         return None
     quorum = rules.with_quorum(view, view.live if answering is None else answering)
-    moving = rules.move_on(view, model, replace(version, published_at=now))
+    kept = tuple(model.entries[site].upload for site in model.withdrawn_but_counted)
+    moving = rules.move_on(view, model, replace(version, published_at=now, kept_withdrawn=kept))
     transaction = Transaction((*moving.guards, *quorum), moving.writes)
     return logged(transaction, now, "approve", f"{name}: version {number}, manifest {version.manifest}{despite}")
 
@@ -502,6 +529,7 @@ def rollback(
     changed = replace(
         model.round, open=False, closed_at=now, dropped=frozenset(), restores=version, gives_up_fold=gives_up
     )
+    changed = replace(changed, withdrawn=frozenset())
     detail = f"{name}: version {number} restores {version}" + (f", without {_names(sites)}" if sites else "")
     detail += f", and gives up version {model.version}, unless its fold ends first" if gives_up else ""
     relied_on = (view.unchanged(key_of.version(name, version)), NotWritten(key_of.entry(name, ""), view.revision))

@@ -16,9 +16,8 @@ from exactmerge.formats.manifest import Against, Manifest, Receipt
 from exactmerge.formats.own_code import UNSEEN, check_allowed_by_policy
 from exactmerge.formats.review import EPSILON, METRICS_HEADER, Measures, Metrics, asked_epsilon
 from exactmerge.formats.upload import Cover, adapter_name, lack_of_proof
-from exactmerge.formats.withdrawal import check_later
-from exactmerge.limits import CARRIED_VERSIONS
-from exactmerge.rounds import participation, refusals, repeats, sampling, settings
+from exactmerge.formats.withdrawal import check_not_withdrawn
+from exactmerge.rounds import charges, participation, refusals, repeats, sampling, settings
 from exactmerge.rounds.cluster import disk_room, placement, retention
 from exactmerge.rounds.review import exposure, obstacles, outliers, precedents, report, returning
 from exactmerge.rounds.scores import filing
@@ -103,7 +102,7 @@ def set_aside(site: str, number: int) -> Refused:
 def earlier_receipt(model: Model, site: str, number: int, name: str) -> Receipt | None:
     """The receipt if this very upload is the site's latest, or None if the round can take it. Otherwise refuses."""
     receipt = model.receipt(site)
-    if receipt and receipt.round == number:
+    if receipt and receipt.round == number and (receipt.upload == name or not model.may_replace(site)):
         if model.is_set_aside(site):
             raise set_aside(site, number)
         if receipt.upload != name:
@@ -148,8 +147,7 @@ def check_offer(model: Model, offer: Offer) -> None:
         raise Refused(
             f"the upload did not start from this cluster's version {cover.version}; pull again", "wrong_start"
         )
-    # A cover of an earlier format does not say how far its work was carried.
-    check_later(cover.version - CARRIED_VERSIONS if cover.format < 4 else cover.oldest_start, enrolment.withdrawn)
+    check_not_withdrawn(cover, enrolment.heeded, enrolment.withdrawn)
     if cover.rounding_error > model.policy.upload_tolerance:
         raise Refused(
             f"the update was rounded by {cover.rounding_error:.3g} of its norm, and the model's upload_tolerance is "
@@ -213,6 +211,7 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
     measures = replace(offer.measures, cut_short=True) if is_short else offer.measures
     cover = offer.cover
     entry = Entry(model.round.number, offer.name, cover.examples, now, recent, measures, cover.training, earlier)
+    entry = replace(entry, heeded=model.sites[site].heeded, paid=charges.last_word(view, model, site))
     entry_key = key_of.entry(model.name, site)
     relied_on = (key_of.model(model.name), key_of.policy(model.name), key_of.site(model.name, site), entry_key)
     guards = (view.unchanged(refusals.key(model, site)), *guards)
@@ -221,8 +220,12 @@ def accept(view: View, offer: Offer, placed: Placed, now: float) -> Transaction 
         turn = key_of.training(model.name, entry.round, entry.training)
         guards += (view.unchanged(turn),)
         writes += (Put(turn, b"1"),)
+    if previous and model.may_replace(site):  # No receipt will name it, so no erasure could find it.
+        current = model.round
+        current = replace(current, withdrawn=current.withdrawn - {tag(site)}, replacements=current.replacements + 1)
+        writes += (Put(key_of.model(model.name), encode(current)), Delete(model.blob(previous.upload).key("upload")))
     # The round tells only whether a site's latest upload is set aside, so the blob takes over that mark.
-    if previous and model.is_set_aside(site) and (blob := model.blob(previous.upload, previous.round)) in view.blobs:
+    elif previous and model.is_set_aside(site) and (blob := model.blob(previous.upload, previous.round)) in view.blobs:
         guards += (view.unchanged(blob.key("upload")),)
         writes += (Put(blob.key("upload"), encode(replace(view.blobs[blob], set_aside=True))),)
     return Transaction((*map(view.unchanged, relied_on), *guards), writes)
@@ -375,7 +378,7 @@ def short_for_a_fold(view: View, model: Model) -> list[BlobId]:
 def _is_to_hold(model: Model) -> bool:
     """A rollback needs no approval: its weights were published before, and the admin has just asked for them."""
     is_by_policy = model.policy.hold and model.round.number > 0 and model.round.restores is None
-    return is_by_policy or model.round.has_returned
+    return is_by_policy or model.round.has_returned or bool(model.withdrawn_but_counted)
 
 
 def results_to_publish(view: View, model: Model, count: int) -> list[Recorded] | None:

@@ -43,7 +43,7 @@ def takes_turns(model: Model) -> bool:
 
 
 def is_drawn(model: Model, site: str) -> bool:
-    return (model.drawn is None or name_hash(site) in model.drawn) and not model.sits_out(site)
+    return (model.drawn is None or name_hash(site) in model.drawn) and site not in model.roll.paused
 
 
 def awaited(model: Model) -> set[str]:

@@ -111,7 +111,7 @@ class Carrier:
         """Whether it holds work of a round that has no upload of this site, and which is young enough to carry."""
         if not (left := self._held()) or latest.version - left.work.since > CARRIED_VERSIONS:
             return False
-        if latest.withdrawn is not None and left.work.since <= latest.withdrawn:
+        if left.work.is_withdrawn(latest):
             return False
         return latest.receipt is None or latest.receipt.round <= left.work.stamp.version
 

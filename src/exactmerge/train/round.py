@@ -37,7 +37,7 @@ from exactmerge.train.member import Arrival, Member
 from exactmerge.train.model import frozen, moments, unreached
 from exactmerge.train.scorer import Measured
 from exactmerge.train.unsent import Claim
-from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader, last_pushed
+from exactmerge.train.upload import Answer, Fallback, Timing, Upload, Uploader
 from exactmerge.verify.trainer.comparing import read_all
 
 log = logging.getLogger(__name__)
@@ -102,7 +102,7 @@ class Round:
         self.is_interrupted = False  # whether a signal has stopped its steps
         self.keeps_reference = False  # whether a trainer is under way whose reference could not follow a switch
         self.had_reference = False  # whether there was one at all. The next round's would work it out twice if ahead.
-        self.is_lost = False  # A restore or the site's pause took its upload, so the site may take part in it again.
+        self.is_lost = False  # A restore, a pause or a withdrawal took its upload, so the site may take part again.
         # For the first process, on the thread that sends: before any byte leaves, before each try, and once the
         # cluster has answered.
         self.before_upload: Callable[[], object] = lambda: None
@@ -387,9 +387,9 @@ class Round:
 
     def heed(self, latest: Latest) -> None:
         """An admin may set an upload aside after it was accepted, and a restore may lose it."""
-        lost = max(latest.version, last_pushed(latest)) < self.number
+        lost = max(latest.version, latest.last_pushed) < self.number
         self.is_lost |= lost and self._answer.counted
-        if lost or (latest.set_aside and last_pushed(latest) == self.number):
+        if lost or (latest.set_aside and latest.last_pushed == self.number):
             self._answer = self._answer._replace(counted=False)
 
     def leave_loop(self) -> None:
@@ -585,7 +585,7 @@ class Round:
             return answer
 
         self._answer = through.lead("push", deliver)
-        self.is_lost |= self._answer.code == "paused"
+        self.is_lost |= self._answer.code in ("paused", "withdrawn")
         self.after_answer(self._answer.counted)
 
     def _follow(self) -> None:

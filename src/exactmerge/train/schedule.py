@@ -26,7 +26,6 @@ from exactmerge.train.model import incoming
 from exactmerge.train.patience import patiently
 from exactmerge.train.round import Round
 from exactmerge.train.scorer import ASKED
-from exactmerge.train.upload import last_pushed
 
 log = logging.getLogger(__name__)
 
@@ -146,7 +145,7 @@ class Schedule:
             with self._pace.timing_pull():
                 stamp = learner.load()
             latest, push_s = learner.timing()
-            if not latest.open or latest.version > stamp.version or last_pushed(latest) > stamp.version:
+            if not latest.open or latest.version > stamp.version or latest.last_pushed > stamp.version:
                 continue  # A round ended during the download.
             if latest.paused:
                 continue
@@ -228,7 +227,7 @@ class Schedule:
             if not latest.open or latest.version + 1 != left_out:
                 left_out = 0  # If that round is ever open again, a restore has made it so.
             # The cluster knows what this site has pushed, so a restart needs no record of its own.
-            last_round = max(left_out, last_pushed(latest), latest.version if latest.open else latest.version + 1)
+            last_round = max(left_out, latest.last_pushed, latest.version if latest.open else latest.version + 1)
             if self._until is not None and last_round >= self._until:
                 return None
             if latest.paused and not in_turn:  # The site must not train ahead all through the pause.

@@ -14,7 +14,6 @@ from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.push.judging import check_records
 from exactmerge.client.site.site import Site
 from exactmerge.errors import ExactMergeError, Refused
-from exactmerge.formats.api import Latest
 from exactmerge.formats.manifest import Receipt
 from exactmerge.formats.proof import Verdict
 from exactmerge.formats.upload import name_of
@@ -41,10 +40,6 @@ MISSED = {
 CUT_SHORT = 1.5  # A push that the close cut off would have taken longer than it did.
 
 Records = list[Factors | None]
-
-
-def last_pushed(latest: Latest) -> int:
-    return latest.receipt.round if latest.receipt else 0
 
 
 class Answer(NamedTuple):
@@ -110,7 +105,7 @@ class Uploader:
             if isinstance(error, Refused) and error.code != "round_closed":
                 self.carrier.forget()
             # The site's own folder also refuses a duplicate, of what it has sent under another site's name.
-            unfounded = error.code == "duplicate" and last_pushed(patiently(self.site.latest)) < number
+            unfounded = error.code == "duplicate" and patiently(self.site.latest).last_pushed < number
             if error.code not in MISSED or upload.is_second or unfounded:
                 raise
             log.warning("this work is not part of round %d: %s", number, MISSED[error.code])

@@ -179,6 +179,12 @@ def _for_pull(proof: Proof, verdict: Verdict, stamp: Stamp) -> Verdict:
         return verdict
     if not (own := Stamp.parse(proof.stamp)):
         return Verdict("unverified", "the adapter's proof names no pull")
+    if own.manifest == stamp.manifest and own.heeded != stamp.heeded:
+        return Verdict(
+            "wrong",
+            "the adapter was trained before this site last withdrew records. Train again from the newest pull, and "
+            "resume no checkpoint from before that",
+        )
     if own.manifest == stamp.manifest:
         return Verdict("unverified", f"the adapter was trained from another pull of this version, at rank {own.rank}")
     source = f"version {own.version}" if own.version != stamp.version else "another model or history"

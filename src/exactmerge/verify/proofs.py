@@ -62,7 +62,7 @@ def note_loaded(adapter: Path) -> None:
 def is_of(proof: Proof, stamp: Stamp) -> bool:
     """At rank 0 the targets make no difference to what is pulled."""
     own = Stamp.parse(proof.stamp)
-    return own == stamp or bool(own and own.manifest == stamp.manifest and own.rank == stamp.rank == 0)
+    return own == stamp or bool(own and own.rank == 0 and replace(own, matrices=stamp.matrices) == stamp)
 
 
 def keep_carried(extras: Mapping[int, Array], stamp: Stamp, work: Path) -> str:

@@ -1,9 +1,10 @@
 """The stamp: where an adapter began, kept in its config's `revision`, which PEFT carries through load and save.
 
-    exactmerge.MODELID.v7.r16.t223-7-44.MANIFEST.s2
+    exactmerge.MODELID.v7.r16.t223-7-44.MANIFEST.s2.wHEEDED
 
 `t` gives the matrices as a row of bits: its length, its period, and one period in hex. Every layer of a model has the
 same targets, so the period is short. `s`, which may be absent, is the scale that the pulled factors were made for.
+`w` names the withdrawals of records that the site had made before the pull, if it had made any.
 A stamp is also a valid name for a git branch, as a `revision` must be.
 """
 
@@ -14,11 +15,12 @@ from functools import cached_property
 from exactmerge import limits
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout
+from exactmerge.formats.withdrawal import check_heeded
 
 PREFIX = "exactmerge."
 PATTERN = re.compile(
     r"exactmerge\.([\w-]{1,64})\.v(\d{1,18})\.r(\d{1,3})\.t(\d{1,5})-([1-9]\d{0,4})-([0-9a-f]{1,16384})\.(\w{1,64})"
-    r"(?:\.s(\d{1,9}(?:\.\d{1,12})?(?:e[+-]\d\d)?))?",
+    r"(?:\.s(\d{1,9}(?:\.\d{1,12})?(?:e[+-]\d\d)?))?(?:\.w([0-9a-f]{16}))?",
     re.ASCII,
 )
 
@@ -31,6 +33,7 @@ class Stamp:
     rank: int
     matrices: tuple[int, ...]  # those that the site trains; the others are frozen whole
     scale: float | None = field(default=None, compare=False)
+    heeded: str = ""  # see formats/withdrawal.py
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "matrices", tuple(sorted(set(self.matrices))))
@@ -52,7 +55,8 @@ class Stamp:
         period = next(size for size in range(1, len(bits) + 1) if bits.startswith(bits[size:]))
         targets = f"{len(bits)}-{period}-{int(bits[:period], 2):x}"
         scale = f".s{self.scale:.6g}" if self.scale else ""
-        return f"{PREFIX}{self.model_id}.v{self.version}.r{self.rank}.t{targets}.{self.manifest}{scale}"
+        heeded = f".w{self.heeded}" if self.heeded else ""
+        return f"{PREFIX}{self.model_id}.v{self.version}.r{self.rank}.t{targets}.{self.manifest}{scale}{heeded}"
 
     @classmethod
     def parse(cls, revision: str | None) -> "Stamp | None":
@@ -62,10 +66,10 @@ class Stamp:
         match = PATTERN.fullmatch(revision)
         if not match or int(match[3]) > limits.RANK or int(match[4]) > limits.MATRICES:
             raise Refused(f"the stamp in the adapter's `revision` is damaged: {quote(revision)}", "wrong_start")
-        model_id, version, rank, length, period, mask, manifest, scale = match.groups()
+        model_id, version, rank, length, period, mask, manifest, scale, heeded = match.groups()
         bits = f"{int(mask, 16):0{period}b}"
         matrices = tuple(matrix for matrix in range(int(length)) if bits[matrix % len(bits)] == "1")
-        return cls(model_id, int(version), manifest, int(rank), matrices, float(scale) if scale else None)
+        return cls(model_id, int(version), manifest, int(rank), matrices, float(scale) if scale else None, heeded or "")
 
 
 def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:
@@ -89,6 +93,7 @@ def check_start(found: Stamp | None, start: Stamp, assume_start: bool) -> None:
             "train again from the newest pull",
             "wrong_start",
         )
+    check_heeded(found.heeded, start.heeded)
     if found.rank != start.rank or (start.rank and found.matrices != start.matrices):
         difference = f"rank {found.rank}, not {start.rank}" if found.rank != start.rank else "other targets"
         raise Refused(

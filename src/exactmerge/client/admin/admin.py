@@ -437,12 +437,19 @@ class Admin(Erasing, Scores):
             self._warn_of(model, "exposed_update", "dominant_site")
 
     def approve(
-        self, model: str, round: int | str | None = None, manifest: str | None = None, *, accept_exposure: bool = False
+        self,
+        model: str,
+        round: int | str | None = None,
+        manifest: str | None = None,
+        *,
+        accept_exposure: bool = False,
+        keep_withdrawn: bool = False,
     ) -> api.Closed:
         """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again.
 
         A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
         With the round "all", no later round is held for that reason either.
+        A version with an upload that its site has withdrawn takes `keep_withdrawn`.
         """
         if round == "all" and (manifest is not None or not accept_exposure):
             raise Refused("--round all ends the hold after a restore: it takes --accept-exposure, and no --manifest")
@@ -450,7 +457,8 @@ class Admin(Erasing, Scores):
             round = limits.ALL_ROUNDS if round == "all" else whole_number(round, "the round", 1)
         if manifest is not None and not re.match(api.MANIFEST_START, str(manifest)):
             raise Refused(f"{manifest!r} is no manifest: give at least the first 12 characters that `export` printed")
-        request = _request(api.Approval, {"manifest": manifest, "accept_exposure": accept_exposure})
+        words = {"accept_exposure": accept_exposure, "keep_withdrawn": keep_withdrawn}
+        request = _request(api.Approval, {"manifest": manifest, **words})
         if manifest and round is None and (latest := self.latest(model)).open and latest.manifest.startswith(manifest):
             round = latest.version or None  # A repeat
         with self._round(request, model, round) as number:

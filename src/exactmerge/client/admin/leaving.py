@@ -55,7 +55,7 @@ def in_the_model(history: SiteHistory) -> Iterator[str]:
 
 def elsewhere(snapshots: list[str], were_read: bool, cluster: ClusterStatus) -> Iterator[str]:
     yield "Digests of its tokens and its name, against which a guess can be tested."
-    yield "Its address in the log, if it has called an admin's route."
+    yield "Its address in the log, if it has called an admin's route, or withdrew or scored held work before 0.11.0."
     if snapshots:
         which = "snapshot" if were_read else "any snapshot whose id begins with"
         yield (

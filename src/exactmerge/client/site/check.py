@@ -191,7 +191,7 @@ def _adapter(
         {factors.rank for factors, spec in zip(records, layout.matrices, strict=True) if factors and not spec.whole}
     )
     text = f"{folder} trains {sum(map(bool, records))} of {len(records)} matrices at rank {', '.join(map(str, ranks))}"
-    if not now.open or (now.receipt and now.receipt.round > now.version):
+    if not now.open or now.last_pushed > now.version:
         why = "already has this site's upload" if now.open else "is closed"
         return Finding("adapter", "warning", f"{text}, but round {now.version + 1} {why}")
     if not (verified or now.allow_unverified):

@@ -29,6 +29,11 @@ class Work(Struct, frozen=True):
     goes_on: bool = True  # False if there are no steps after those
     was_offered: bool = False  # The steps after those may have been pushed to their own round too.
 
+    def is_withdrawn(self, latest: Latest) -> bool:
+        if latest.heeded or self.stamp.heeded:
+            return self.stamp.heeded != latest.heeded
+        return latest.withdrawn is not None and self.since <= latest.withdrawn  # by a release before 0.11.0
+
 
 @dataclass(frozen=True)
 class Fate:
@@ -57,7 +62,7 @@ def decide(
 
     if not work.stamp.model_id == onto.model_id == latest.model_id:
         return dropped("it was trained for another model")
-    if latest.withdrawn is not None and work.since <= latest.withdrawn:
+    if work.is_withdrawn(latest):
         return dropped("this site has withdrawn records since it began")
     if onto.manifest == work.stamp.manifest or latest.version < onto.version:
         return Fate("unknown", f"round {round} is not published yet", work.since)

@@ -18,6 +18,7 @@ class Pulled(Struct, frozen=True):
     at_ns: int  # when it was first pulled so, by the file system's clock
     rank: int | None = 0  # None if it was only fetched, which leaves `base` as it was
     restored_at: float | None = None  # of the last restore before it
+    heeded: str = ""  # as in its stamp
 
 
 class Accepted(Struct, frozen=True):
@@ -44,7 +45,7 @@ class History(Document, frozen=True):
     accepted: dict[str, Accepted] = {}  # noqa: RUF012 - the newest of each site; msgspec copies the default
     replaced_ledgers: frozenset[str] = frozenset()
     witness: str = ""  # that came with the last news, such as a version or a receipt
-    withdrawn: dict[str, int] = {}  # noqa: RUF012 - by site, as in Latest. A restore can make the cluster forget it.
+    withdrawn: dict[str, int] = {}  # noqa: RUF012 - by site, as in Latest. Only releases before 0.11.0 wrote it.
 
     @property
     def last_pulled(self) -> int | None:
@@ -76,12 +77,8 @@ class History(Document, frozen=True):
             return self
         return replace(self, accepted=self.accepted | {site: new})
 
-    def withdrew(self, site: str, version: int) -> "History":
-        accepted = {
-            name: each for name, each in self.accepted.items() if each.receipt.round > version + 1 or name != site
-        }
-        newest = max(version, self.withdrawn.get(site, 0))
-        return replace(self, accepted=accepted, withdrawn=self.withdrawn | {site: newest})
+    def without_receipt_of(self, site: str) -> "History":
+        return replace(self, accepted={name: each for name, each in self.accepted.items() if name != site})
 
     def without_receipt(self, old: Accepted) -> "History":
         return replace(self, accepted={site: each for site, each in self.accepted.items() if each != old})
@@ -91,11 +88,24 @@ class History(Document, frozen=True):
         """What `base` has held, in turn."""
         return [pull for pull in self.pulls if pull.rank is not None]
 
-    def pulled(self, version: int, at_ns: int, rank: int | None = 0, restored_at: float | None = None) -> "History":
-        held = [(pull.version, pull.rank) for pull in self._starts[-1:]]
-        if version == self.last_pulled and (rank is None or held == [(version, rank)]):
+    def last_taken(self, latest: Latest, for_turn: bool) -> int:
+        """The newest version that the folder has pulled or its site has pushed from, and need not pull again.
+
+        A withdrawal makes a pull void. And a round that had not drawn the site may yet give it a turn.
+        """
+        pulled = -1 if self.last_pulled is None else self.last_pulled
+        is_void = pulled == latest.version and self.pulls[-1].heeded != latest.heeded
+        again = latest.open and (is_void or (for_turn and self.out_of_turn))
+        return max(pulled - again, latest.last_pushed - 1)
+
+    def pulled(
+        self, version: int, at_ns: int, rank: int | None = 0, restored_at: float | None = None, heeded: str = ""
+    ) -> "History":
+        held = [(pull.version, pull.rank, pull.heeded) for pull in self._starts[-1:]]
+        is_same = version == self.last_pulled and heeded == self.pulls[-1].heeded
+        if is_same and (rank is None or held == [(version, rank, heeded)]):
             return self
-        pulls = (*self.pulls, Pulled(version, at_ns, rank, restored_at))
+        pulls = (*self.pulls, Pulled(version, at_ns, rank, restored_at, heeded))
         return replace(self.saw(version), pulls=pulls[-PULLS_KEPT:])
 
     def pulled_only_since_restore(self, version: int, latest: Latest) -> bool:

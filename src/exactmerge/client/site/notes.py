@@ -67,10 +67,9 @@ def warn_of_new_code(layout: Layout, base: Path) -> None:
 
 def news_in(latest: Latest) -> set[str]:
     news = set()
-    withdrawn = -1 if latest.withdrawn is None else latest.withdrawn
-    if withdrawn >= latest.version:
-        news.add(f"this site has withdrawn records, so it trains again from version {withdrawn + 1}")
-    if latest.set_aside and latest.receipt and latest.receipt.round > withdrawn + 1:
+    if latest.withdrawn == latest.version:
+        news.add("this site has withdrawn records in this round, so only work on a pull from after that counts")
+    if latest.set_aside and latest.receipt and not latest.took_back:
         news.add(f"an admin has set aside this site's upload for round {latest.receipt.round}, so it does not count")
     if latest.exposed:
         news.add(latest.exposed)

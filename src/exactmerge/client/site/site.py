@@ -224,7 +224,7 @@ class Site(Client):
             return Start(version.version, base, adapter, stamp, downloaded_bytes, latest.settings, fate, latest.drawn)
 
         def is_wanted(latest: Latest) -> bool:
-            pulled, pushed = self.workspace.history().last_pulled, latest.receipt.round if latest.receipt else 0
+            pulled, pushed = self.workspace.history().last_pulled, latest.last_pushed
             return has_turn(latest) or (saved is not None and pulled is not None and pushed <= pulled < latest.version)
 
         return self._take(fold, rank, self._wait(None, timeout, is_wanted) if wait else self.latest())
@@ -352,7 +352,7 @@ class Site(Client):
     def withdraw(self) -> Withdrawal:
         """Declare that records were withdrawn, once no trainer reads them any more. No earlier work counts after that.
 
-        The site's upload to the round under way is set aside, and the site trains again from the next version.
+        The site's upload to the round under way is set aside. Work on a later pull can take its place.
         """
         return withdrawing.withdraw(self, self.workspace, self.model, self.name)
 
@@ -456,6 +456,7 @@ class Site(Client):
             while True:
                 try:
                     version = self._load(latest.version, latest.manifest)
+                    version.heeded = latest.heeded
                     self._check_code(version)
                     result = use(version, latest)
                 except Refused as refusal:

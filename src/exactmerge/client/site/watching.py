@@ -17,18 +17,22 @@ from exactmerge.client.http.versions import get_latest, get_version, wait_for_ve
 from exactmerge.client.site.history import SEAL_LOST, Accepted, History
 from exactmerge.client.site.notes import Teller
 from exactmerge.client.site.pull.unfolded import Unfolded
+from exactmerge.client.site.push import withdrawing
 from exactmerge.client.site.push.basis import Unjudged, Withdrawn
 from exactmerge.client.site.push.sending import send_again
-from exactmerge.client.site.push.withdrawing import declare
 from exactmerge.client.site.workspace import Workspace
 from exactmerge.client.units import seconds
 from exactmerge.errors import Damaged, ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest, UploadState
 from exactmerge.formats.manifest import Manifest, Receipt
+from exactmerge.formats.withdrawal import Withdrawing
 
 log = logging.getLogger(__name__)
 
 LOST = "the cluster no longer has the upload that it accepted from this site for round {}"
+# An admin can lift any other refusal of a confirmed upload, such as a pause or a cap, for as long as its round is open.
+FINAL = ("withdrawn", "set_aside", "round_closed", "duplicate", "wrong_start", "upgrade")
+OFFER_AGAIN_S = 60.0
 PAUSE_S = 1.0
 LATE_S = 2.0  # by which the answer to the last poll may miss a timeout
 
@@ -40,6 +44,7 @@ class Heard:
     teller: Teller = field(default_factory=Teller)
     unsendable: tuple[str, type] | None = None  # an upload that the cluster asks for, and why it could not be sent
     of_lost_seal: bool = False
+    refused: tuple[object, float] = (None, 0.0)  # a lost upload and the pause that it met, and when to offer it again
 
 
 def has_turn(latest: Latest) -> bool:
@@ -48,7 +53,7 @@ def has_turn(latest: Latest) -> bool:
 
 
 def _state(latest: Latest) -> object:
-    return latest.manifest, latest.drawn, latest.paused, latest.receipt, latest.sealed
+    return latest.manifest, latest.drawn, latest.paused, latest.receipt, latest.sealed, latest.heeded, latest.open
 
 
 def _sit_out(error: Unavailable, deadline: float) -> None:
@@ -73,6 +78,8 @@ class Watcher:
             self._workspace.create()
             held = None  # the receipt that the folder is known to have had before `latest` was asked for
             while True:
+                # First, since a folder that is `behind` may have the only note of a withdrawal.
+                latest = withdrawing.settled(self._client, self._workspace, self._model, self._site, latest)
                 try:
                     version = self._published(latest.version, latest.manifest)
                 except Refused as refusal:
@@ -83,6 +90,12 @@ class Watcher:
                 manifest, model_id = version.published.manifest, version.origin.model_id
                 self._workspace.turn_to(manifest.origin, model_id)
                 history = self._workspace.history(manifest.origin)
+                withdrawn = history.withdrawn.get(self._site)
+                if withdrawn is not None and (latest.withdrawn is None or latest.withdrawn < withdrawn):
+                    withdrawing.declare(self._client, self._model, Withdrawing(version=withdrawn))
+                    log.warning(withdrawing.TOLD)
+                    latest = self._ask()
+                    continue
                 accepted = history.accepted.get(self._site)
                 may_be_older = accepted and accepted != held and accepted.is_forgotten_in(latest)
                 if latest.version >= (history.seen or 0) and not may_be_older:
@@ -96,11 +109,6 @@ class Watcher:
                     latest.version,
                     history.seen,
                 )
-            withdrawn = history.withdrawn.get(self._site)
-            if withdrawn is not None and (latest.withdrawn is None or latest.withdrawn < withdrawn):
-                declare(self._client, self._model, withdrawn)
-                log.warning("the cluster did not know that this site has withdrawn records, and has been told")
-                return self.latest()
             self._remember(latest, manifest.origin)
             self._workspace.outbox.discard_published(model_id, latest.version)
             self._heard.teller.tell(latest)
@@ -143,6 +151,9 @@ class Watcher:
             )
             self._give_up(accepted, origin)
             return False
+        under, until = self._heard.refused
+        if under == (name, latest.paused) and time.monotonic() < until and latest.version < round:
+            return False
         try:
             if round < latest.receipts_from:
                 raise Refused("a site of this name was erased", "set_aside")
@@ -153,6 +164,10 @@ class Watcher:
             self._tell_unsendable(f"{lost}, and it is kept back: {error}", name, error)
             return False
         except (Refused, Damaged) as error:
+            if not (isinstance(error, Withdrawn | Damaged) or error.code in FINAL):
+                self._heard.refused = (name, latest.paused), time.monotonic() + OFFER_AGAIN_S
+                self._tell_unsendable(f"{lost}, and it is kept until the cluster takes it: {error}", name, error)
+                return False
             log.warning("%s, and it will not count: %s", lost, error)
             self._give_up(accepted, origin)
             return False
@@ -185,8 +200,6 @@ class Watcher:
             history = replace(
                 history.saw_seal(latest).saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced
             )
-            if latest.withdrawn is not None:
-                history = history.withdrew(self._site, latest.withdrawn)
             return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
 
         self._workspace.remember(seeing, origin)
@@ -214,12 +227,8 @@ class Watcher:
     ) -> Latest:
         deadline = time.monotonic() + (math.inf if timeout is None else seconds(timeout))
         latest = self._first_answer(deadline)
-        if after is None:
-            history = self._workspace.history()
-            pulled = -1 if history.last_pulled is None else history.last_pulled
-            if is_wanted and history.out_of_turn and latest.open:  # That round may yet draw the site.
-                pulled -= 1
-            after = max(pulled, latest.receipt.round - 1 if latest.receipt else -1)
+        given, history = after, self._workspace.history()
+        after = history.last_taken(latest, bool(is_wanted)) if given is None else given
 
         def is_news(answer: Latest) -> bool:
             return _state(answer) != _state(latest) or self._heard.teller.has_news(answer)
@@ -245,6 +254,8 @@ class Watcher:
             try:
                 answer = self._client.run(asyncio.wait_for(poll, None if timeout is None else left_s + LATE_S))
                 latest = self._take_in(answer)
+                if given is None:  # A withdrawal may have made the site's work on this version void.
+                    after = min(after, history.last_taken(latest, bool(is_wanted)))
             except TimeoutError:
                 continue
             except Unavailable as error:  # The cluster has answered once, so this is an outage and not a wrong URL.

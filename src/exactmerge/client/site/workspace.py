@@ -2,7 +2,7 @@
 
     base -> .exactmerge/current/base          adapter -> .exactmerge/current/adapter
     .exactmerge/current -> starts/NAME        the one link whose replacement switches both
-    .exactmerge/pieces, uploads, proofs, pushes.json, history.json
+    .exactmerge/pieces, uploads, proofs, pushes.json, withdrawals.json, history.json
     .exactmerge/history.ORIGIN.json           of each other model that the folder was used for
     scoring/                                  a workspace of its own, for the versions that are only scored
     set-aside/NAME/                           files that the user put under base or adapter
@@ -30,6 +30,7 @@ from exactmerge.client.site.pull.folding import ADAPTER, BASE
 from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.client.site.push.outbox import Outbox
 from exactmerge.client.site.push.pushes import Pushes
+from exactmerge.client.site.withdrawal_notes import WithdrawalNotes
 from exactmerge.errors import Refused, Unavailable
 from exactmerge.formats.api import Latest
 from exactmerge.formats.documents import Document, encode
@@ -46,6 +47,7 @@ PRIVATE = ".exactmerge"
 UNSENT = ".unsent"  # the folder in which a Learner keeps its work over a restart
 BUDGET_FILE = "privacy.json"
 RECORD = "start.json"
+WITHDRAWALS = "withdrawals.json"
 UNUSED = ".unused"  # ends the name of a start that no user can have reached
 LOOK_EVERY_S, GIVING_WAY_S = 0.1, 3.0  # between a pull and the fetch ahead of another process
 
@@ -83,6 +85,14 @@ class Workspace:
             before = self.history(origin)
             if (after := change(before)) != before:
                 files.write_checked(self._history_file(origin), after)
+
+    def withdrawals(self) -> WithdrawalNotes:
+        return files.read_document(self._private / WITHDRAWALS, WithdrawalNotes) or WithdrawalNotes()
+
+    def note_withdrawals(self, change: Callable[[WithdrawalNotes], WithdrawalNotes]) -> None:
+        with files.locked(self._private / "history.lock"):
+            if (after := change(before := self.withdrawals())) != before:
+                files.write_checked(self._private / WITHDRAWALS, after)
 
     def turn_to(self, origin: str, model_id: str) -> None:
         """Make this the folder's model. What another one has shown and been sent is kept for its return."""
@@ -131,7 +141,7 @@ class Workspace:
         now_ns = (self._private / "pull.lock").stat().st_mtime_ns
 
         def noted(history: History) -> History:
-            history = history.pulled(latest.version, now_ns, rank, latest.restored_at)
+            history = history.pulled(latest.version, now_ns, rank, latest.restored_at, latest.heeded)
             return replace(history, out_of_turn=not latest.drawn)
 
         self.remember(noted, origin)

@@ -184,7 +184,8 @@ class _Merging:
             )
             record = identities.after(arrived, "moved", home.id, self.now, models=record.models | {home.id: home.name})
             further += [tokens.still_locked(view, home.id)] if is_in_doubt else []
-        for name in [name for name, each in enrolments.items() if each.withdrawals < record.withdrawals]:
+        heard_of = record.withdrawals, record.heeded
+        for name in [name for name, each in enrolments.items() if (each.withdrawals, each.heeded) != heard_of]:
             model = self.restored if self.restored and self.restored.name == name else view.models[name]
             record = withdrawal.covering(record, model.id, model.version)  # The model is from before a withdrawal.
             enrolments[name] = replace(enrolments[name], withdrawals=record.withdrawals)

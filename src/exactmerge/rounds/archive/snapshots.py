@@ -129,6 +129,15 @@ def tips(snapshots: Sequence[Snapshot]) -> list[Snapshot]:
     return [each for each in snapshots if not any(_is_after(other, each) for other in reversed(snapshots))]
 
 
+def last_of_each_ledger(snapshots: Sequence[Snapshot]) -> list[Snapshot]:
+    """These have all that any knows of sites. A tip need not: it can follow a ledger that it never heard from."""
+
+    def is_included(one: Backup, other: Backup) -> bool:
+        return includes(other, one) and not includes(one, other)
+
+    return [each for each in snapshots if not any(is_included(each.backup, it.backup) for it in reversed(snapshots))]
+
+
 def versions_text(backup: Backup) -> str:
     return ", ".join(f"{model.name} at version {model.version}" for model in backup.models) or "no models"
 

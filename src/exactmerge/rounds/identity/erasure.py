@@ -6,6 +6,7 @@ A revoked site with a made-up name stays in its place. So the default `min_sites
 import ast
 from collections.abc import Collection, Iterable
 from functools import reduce
+from itertools import product
 
 import msgspec
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     alias, current = participation.alias(model, old), model.round
     if site == alias:
         raise Refused(f"{quote(site)} is all that is left of an erased site", "conflict")
-    if model.asked.shown == current.number and model.has_upload_of(site) and not model.is_set_aside(site):
+    if model.is_fetched and model.has_upload_of(site) and not model.is_set_aside(site):
         raise Refused(
             f"a site has fetched the held version {current.number}, and a merge without {quote(site)} would show it "
             "that update. First approve or discard the round, or use `round exclude --accept-exposure`",
@@ -52,7 +53,7 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
     writes.append(tokens.ended(current.model_id, tombstone))
     if not old.erased:
         writes.append(
-            Put(key_of.site(name, alias), encode(replace(left, unused=old.unused and site not in model.entries)))
+            Put(key_of.site(name, alias), encode(replace(left, unused=not obstacles.has_pulled(model, site))))
         )
     current = replace(
         current,
@@ -65,7 +66,8 @@ def begin(view: View, name: str, site: str, now: float) -> Transaction | None:
         stub = Entry(entry.round, entry.upload, entry.examples, entry.accepted_at, ("",))
         doomed = (entry.upload, model.held.blob) if model.held else (entry.upload,)
         dropped = current.dropped - {site, tag(site)} | {tag(alias)}
-        current = replace(current, dropped=dropped, erased=(*current.erased, *doomed))
+        withdrawn = current.withdrawn - {tag(site)}
+        current = replace(current, dropped=dropped, withdrawn=withdrawn, erased=(*current.erased, *doomed))
         writes += [Put(key_of.entry(name, alias), encode(stub)), Delete(model.blob(entry.upload).key("upload"))]
         writes += admin.redirect(view, model, current).writes
         detail += f"; its upload to round {entry.round} is set aside"
@@ -95,7 +97,12 @@ def leave_earlier_models(view: View, name: str, site: str, logged: Iterable[str]
         for each in model_ids
         if each and each != living
     )
-    change = identities.recorded(view, site, identities.shut_out(view, site, records, model_ids, now))
+    changed = identities.shut_out(view, site, records, model_ids, now)
+    for site_id, model_id in product(records, model_ids):
+        record = changed.get(site_id, records[site_id])
+        if model_id in record.models and not identities.is_erased(record, model_id):
+            changed[site_id] = identities.after(record, "erased", model_id, now)
+    change = identities.recorded(view, site, changed)
     return joined([change, Transaction(tuple(map(view.not_deleted, model_ids)), tuple(tombstones))])
 
 
@@ -183,7 +190,8 @@ def set_aside_again(view: View, model: Model, current: Round, seen: Collection[s
     kinds = (("erased", sites), ("withdrawn uploads of", withdrawn))
     without = " and ".join(f"the {kind} {obstacles.listed(some, 100)}" for kind, some in kinds if some)
     words = without and f"round {current.number} goes on without {without}"
-    return replace(current, dropped=current.dropped.union(map(tag, (*sites, *withdrawn)))), words
+    current = replace(current, dropped=current.dropped.union(map(tag, sites)))
+    return withdrawal.without(model, current, withdrawn), words
 
 
 def receipt_in(receipts: Receipts, site: str) -> Receipt | None:

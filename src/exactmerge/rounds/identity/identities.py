@@ -67,7 +67,7 @@ def elsewhere(view: View, site: str, site_id: str, record: Identity, model_id: s
 
 def as_at(record: Identity, model_id: str, enrolment: Enrolment) -> Enrolment:
     """The enrolment at this model, with its copy of the record."""
-    enrolment = replace(enrolment, withdrawn=record.withdrawn.get(model_id))
+    enrolment = replace(enrolment, withdrawn=record.withdrawn.get(model_id), heeded=record.heeded)
     if model_id in record.barred:
         enrolment = replace(enrolment, moved_to=None)
     elif record.home != model_id:
@@ -113,16 +113,18 @@ def recorded(view: View, site: str, records: Records, enrolments: Mapping[str, E
 def issued(view: View, model: Model, site: str, enrolment: Enrolment, now: float) -> Transaction:
     """Gives the site the token of this enrolment, and ends any other that the name has at this model.
 
-    A site that a restore has left out is the same site when it is added again, and keeps the limits that it is not
-    given anew. One that was shut out here, and has a token for another model, keeps that one: it is two sites then.
+    A site that a restore has left out is the same site when it is added again. One that was shut out here, and has a
+    token for another model, keeps that one: it is two sites then. Either keeps the limits that it is not given anew.
     """
     here = {site_id: each for site_id, each in named(view, site).items() if each.home == model.id}
     site_id, record = of(view, model, site) if site in model.sites else ("", None)
     if record is None or (record.token_hash and model.id in record.barred):
         left_out = (each for each in here if model.id not in here[each].barred)
-        site_id, first = next(left_out, new_id(model.id, site, view.identities)), first_record(model.id, "", enrolment)
-        record = here.get(site_id, first)
-        cap, epsilon = first.max_examples or record.max_examples, first.epsilon or record.epsilon
+        site_id = max(left_out, key=lambda each: _let_in_at(here[each], model.id), default="")
+        site_id, first = site_id or new_id(model.id, site, view.identities), first_record(model.id, "", enrolment)
+        last = here.get(site_id) or record or _predecessor(view, model, site) or first
+        cap, epsilon = first.max_examples or last.max_examples, first.epsilon or last.epsilon
+        record = here.get(site_id) or _inheriting(view, model, site, first, last, now)
         record = limited(record, model.id, Enrolment(None, cap, settings=with_epsilon({}, epsilon)), now)
     token = {"token_hash": enrolment.token_hash, "expires_at": enrolment.expires_at, "moved": None}
     places = {"home": model.id, "models": record.models | {model.id: model.name}, "barred": record.barred - {model.id}}
@@ -131,6 +133,53 @@ def issued(view: View, model: Model, site: str, enrolment: Enrolment, now: float
     }
     records[site_id] = after(record, "issued", model.id, now, **token, **places)
     return recorded(view, site, records, {model.name: replace(enrolment, id=site_id, withdrawals=record.withdrawals)})
+
+
+def _namesakes_at(view: View, model: Model, site: str) -> list[Identity]:
+    return [each for each in named(view, site).values() if model.id in each.models]
+
+
+def _let_in_at(record: Identity, model_id: str) -> float:
+    own = (each for each in record.events if each.model_id == model_id and each.kind in ("issued", "moved"))
+    return max((each.at for each in own), default=0.0)
+
+
+def _predecessor(view: View, model: Model, site: str) -> Identity | None:
+    """The last site of this name that the model has had, unless it was erased."""
+    earlier = _namesakes_at(view, model, site)
+    if not any(each.kind == "erased" for record in earlier for each in record.events):
+        # Releases before 0.11.0 did not note which record they erased.
+        earlier = [] if tokens.has_erased(view, model.id, site) else earlier
+    last = max(earlier, key=lambda each: _let_in_at(each, model.id), default=None)
+    return None if last is None or is_erased(last, model.id) else last
+
+
+def is_erased(record: Identity, model_id: str) -> bool:
+    """A restore brings an erased site back, and an admin can then let it in again."""
+    kinds = [each.kind for each in record.events if each.model_id == model_id and each.kind in ("issued", "erased")]
+    return kinds[-1:] == ["erased"]
+
+
+def _inheriting(view: View, model: Model, site: str, new: Identity, last: Identity, now: float) -> Identity:
+    """With all that protects the site whose place it takes. Withdrawals also pass on from one that was erased."""
+    for each in _namesakes_at(view, model, site):
+        new = _with_withdrawals(new, each)
+    new = _with_payments(new, last)
+    return after(new, "pause", model.id, now, paused=True) if last.paused else new
+
+
+def _with_withdrawals(own: Identity, other: Identity) -> Identity:
+    return replace(
+        own,
+        withdrawals=max(own.withdrawals, other.withdrawals),
+        withdrawal_ids=tuple(dict.fromkeys((*own.withdrawal_ids, *other.withdrawal_ids))),
+        withdrawn=dict(sorted([*own.withdrawn.items(), *other.withdrawn.items()])),
+    )
+
+
+def _with_payments(own: Identity, other: Identity) -> Identity:
+    last = max(filter(None, (own.last_paid, other.last_paid)), default=None)
+    return replace(own, last_paid=last, budgets=dict(sorted([*own.budgets.items(), *other.budgets.items()])))
 
 
 def shut_out(view: View, site: str, records: Records, model_ids: Iterable[str], now: float) -> Records:
@@ -192,14 +241,18 @@ def merged(own: Identity, other: Identity, ended: Container[str]) -> Identity:
         if model_id in rival.barred or last(side, "barred", model_id) or not last(rival, "issued", model_id)
     )
     newer = max(own, other, key=lambda side: (last(side, "issued"), has_token(side), last(side, "moved")))
+    both = _with_payments(_with_withdrawals(own, other), other)
+    holder = newer if has_token(newer) else replace(newer, **_NO_TOKEN)
     return replace(
-        newer if has_token(newer) else replace(newer, **_NO_TOKEN),
+        both,
+        token_hash=holder.token_hash,
+        home=holder.home,
+        expires_at=holder.expires_at,
+        moved=holder.moved,
         models=other.models | own.models,
         barred=barred,
         events=tuple(sorted({*own.events, *other.events})) if unseen[id(other)] else own.events,
         max_examples=max(own, other, key=lambda side: last(side, "cap")).max_examples,
         epsilon=max(own, other, key=lambda side: last(side, "epsilon")).epsilon,
         paused=max(own, other, key=lambda side: last(side, "pause")).paused,
-        withdrawals=max(own.withdrawals, other.withdrawals),
-        withdrawn=dict(sorted([*own.withdrawn.items(), *other.withdrawn.items()])),
     )

@@ -4,7 +4,7 @@ A token still names the model that it was made for. The site's record keeps that
 after that model is deleted, and in a restored backup.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -20,6 +20,8 @@ from exactmerge.rounds.state.ledger import Put, Transaction, joined
 from exactmerge.rounds.state.view import Model, View
 
 AT_ONCE = 16  # sites in one transaction, to stay within etcd's limit
+# The fields of an enrolment that follow its site as they are. The others are the model's, or copy the site's record.
+MOVING = ("settings", "paid_before", "withdrawals")
 
 
 def holder(view: View, claimed: SiteName, token: str) -> SiteName:
@@ -80,19 +82,19 @@ def move(
     if not (moving := [site for site in sites if can_move(view, old, new, site)]):
         return None
     if not accepts_differences:
-        differences.check_none(source, old.policy, name, new.policy, of_layouts)
+        others = (*of_layouts, *_lower_minimum(view, old, new))
+        differences.check_none(source, old.policy, name, new.policy, others)
     writes, changes = expiry.first_terms(view, new), list[Transaction]()
     # Its line in the log fails the write if another has given out a number meanwhile.
     for number, site in enumerate(moving, new.next_number):
         site_id, record = identities.of(view, old, site)
+        record = charges.leaving(view, old, site, record)
         record, dates = expiry.moved(view, record, new.id, new.policy.token_lifetime_s, now)
         record = identities.after(record, "moved", new.id, now, models=record.models | {new.id: name})
         enrolments = {source: replace(old.sites[site], id=site_id), name: _arrived(old, new, site, site_id, number)}
         changes += [identities.recorded(view, site, {site_id: record}, enrolments), Transaction((), tuple(dates))]
-        known = charges.taken_over(old, new, site)
         if site in new.sites:
-            known = refusals.of_all_so_far(new, known)
-        if known != refusals.of(new, site):
+            known = refusals.of_all_so_far(new, replace(refusals.of(new, site), charge=None))
             writes.append(Put(refusals.key(new, site), encode(known)))
     policies = (key_of.policy(name), key_of.policy(source))
     left = (key for site in moving for key in (refusals.key(old, site), key_of.entry(source, site)))
@@ -101,17 +103,22 @@ def move(
     return admin.logged(transaction, now, "take_over_sites", f"{name}: {obstacles.listed(moving, 100)}, from {source}")
 
 
+def _lower_minimum(view: View, old: Model, new: Model) -> Iterator[str]:
+    """The default minimum counts the sites that have left, and those are not taken over."""
+    arriving = (site for site in old.sites if can_move(view, old, new, site))
+    before, after = obstacles.min_sites_with(old, ()), obstacles.min_sites_with(new, arriving)
+    if after < before and not (old.policy.min_sites or new.policy.min_sites):
+        yield f"the default min_sites from {before} to {after}"
+
+
 def _arrived(old: Model, new: Model, site: str, site_id: str, number: int) -> Enrolment:
     there = new.sites.get(site) or Enrolment(
         None, unused=True, first_round=new.round.number + (not new.round.open), number=number
     )
     return replace(
-        old.sites[site],
+        there,
+        **{name: getattr(old.sites[site], name) for name in MOVING},
         id=site_id,
-        unused=there.unused,
-        number=there.number,
-        numbered_in=there.numbered_in,
-        first_round=there.first_round,
-        paid_before=charges.paid_on_last_records(old, site),
+        came_used=there.came_used or obstacles.has_pulled(old, site),
         brought=repeats.to_bring(old, site),
     )

@@ -9,6 +9,7 @@ from exactmerge.formats.layout import Layout
 from exactmerge.formats.review import Refusal
 from exactmerge.formats.upload import UNVERIFIED
 from exactmerge.rounds import folding, rules, sampling
+from exactmerge.rounds.admin import withdrawn_decision
 from exactmerge.rounds.cluster import placement, retention, shard_assignment
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.reports import history
@@ -121,7 +122,7 @@ def lack_of_mergers(view: View, layout: Layout) -> str | None:
 
 def _short_by_withdrawals(model: Model) -> str | None:
     """Whether the round cannot reach its minimum without the sites that have withdrawn records, and the ways out."""
-    if not model.roll.withdrawn or model.round.restores is not None:
+    if not (model.roll.withdrawn and model.round.open):
         return None
     least = obstacles.min_sites(model)
     if len(model.counted) >= least or len(model.counted) + model.awaited >= least:
@@ -131,11 +132,10 @@ def _short_by_withdrawals(model: Model) -> str | None:
         return None
     last = min(model.roll.withdrawn[site] for site in absent) + 1
     each = f" for each round up to {last}" if last > model.round.number else ""
-    enrol = ", or enrol more sites" if model.round.open else ""
     return (
         f"It cannot get {counted(least, 'upload')} (min_sites) without {obstacles.listed(absent)}, who withdrew "
-        f"records: run `exactmerge round discard {model.name}`{each}{enrol}. A lower --min-sites keeps the others' "
-        "uploads, but with fewer than three a site can work out another's update"
+        "records and must pull and train again. That takes exactmerge 0.11.0 or later, and a stamp or a proof. "
+        f"Otherwise enrol more sites, or run `exactmerge round discard {model.name}`{each}"
     )
 
 
@@ -201,6 +201,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         exposed = [layout.matrices[matrix].module for one in found for matrix in one.matrices] if layout else []
         causes = ". Also, ".join(obstacle.message for obstacle in found)
         return f"a decision: {causes}" + (f". The matrices are {obstacles.listed(exposed, 3)}" if exposed else "")
+    if model.held and model.withdrawn_but_counted:
+        return f"a decision: {withdrawn_decision(model)}"
     if model.held:
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
@@ -297,8 +299,6 @@ def told_to_sites(model: Model, now: float) -> tuple[str, bool]:
         return "the admin to confirm its sites, which are locked", True
     if model.policy.paused and model.round.open:
         return "the admin to resume the model, which is paused", True
-    if _short_by_withdrawals(model):
-        return "the admin to discard it, since too few sites can take part", True
     if model.round.open and not rules.is_time(model, now - model.round.opened_at):
         least = obstacles.min_sites(model)
         by_hand = (

@@ -4,9 +4,9 @@ A close checks this, and so does the publish, since an upload, a cap or an exclu
 obstacle has a way out that its message names, and a round can always be discarded.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from itertools import islice
+from itertools import chain, filterfalse, islice
 
 import numpy as np
 
@@ -35,13 +35,22 @@ def min_sites(model: Model) -> int:
 
     A revoked site that has pulled still counts, or its leaving would publish a round that rightly waits.
     """
-    enrolled = (
-        site
-        for site, enrolment in model.sites.items()
-        if enrolment.token_hash is not None or site in model.joined or site in model.entries
-    )
-    least = model.policy.min_sites or max(1, len(list(islice(enrolled, MIN_SITES))))
+    least = min_sites_with(model, ())
     return least if model.round.open else min(least, model.round.min_sites or least)
+
+
+def min_sites_with(model: Model, arriving: Iterable[str]) -> int:
+    """Of its open rounds, if it had these sites too."""
+
+    def counts(site: str) -> bool:
+        return site in model.sites and (model.sites[site].token_hash is not None or has_pulled(model, site))
+
+    enrolled = chain(filter(counts, model.sites), filterfalse(counts, arriving))
+    return model.policy.min_sites or max(1, len(list(islice(enrolled, MIN_SITES))))
+
+
+def has_pulled(model: Model, site: str) -> bool:
+    return site in model.joined or site in model.entries or model.sites[site].came_used
 
 
 def is_to_join(model: Model, site: str) -> bool:

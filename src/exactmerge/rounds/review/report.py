@@ -4,6 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from exactmerge.formats.manifest import Receipt, Receipts, Result
 from exactmerge.formats.review import BASE_BITS, Measures, RoundMetrics, RoundReport, SiteReport
 from exactmerge.rounds.review import exposure, obstacles, outliers, returning
@@ -52,11 +54,15 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
     total = sum(receipt.examples for receipt in receipts.counted)
     norms, losses = outliers.usual_norms(receipts.measures.values()), outliers.usual_losses(receipts.measures.values())
 
+    withdrawn = frozenset(receipts.withdrawn)
+
     def row(receipt: Receipt, excluded: bool) -> SiteReport:
         measures = receipts.measures.get(receipt.site, UNMEASURED)
         flags = outliers.flags(measures, norms, losses)
         if others := [site for site in senders.get(measures.factors, [])[: COPIES_NAMED + 1] if site != receipt.site]:
             flags.append(f"its adapter is identical to that of {obstacles.listed(others[:COPIES_NAMED])}")
+        if receipt.upload in withdrawn and not excluded:
+            flags.append("its site has withdrawn it, but only after a site had fetched the version")
         suspect = bool(flags)
         if receipt.site in exposed:
             flags.append(f"the version gives much of its update away, since {exposed[receipt.site]}")
@@ -75,6 +81,7 @@ def _rows(receipts: Receipts, exposed: Mapping[str, str]) -> list[SiteReport]:
             suspect=suspect,
             unverified=receipt.unverified,
             own_code=measures.own_code,
+            withdrawn=receipt.upload in withdrawn,
         )
 
     rows = [*(row(receipt, False) for receipt in receipts.counted), *(row(item, True) for item in receipts.dropped)]
@@ -90,7 +97,7 @@ def published(model: Model, number: int, receipts: Receipts) -> RoundReport:
         manifest=version.manifest,
         means=metrics.means,
         obstacles=[],
-        sites=_rows(receipts, exposed),
+        sites=_rows(replace(receipts, withdrawn=(*receipts.withdrawn, *version.kept_withdrawn)), exposed),
         exposed=exposed,
         senders=metrics.senders,
         restores=version.restores,

@@ -6,7 +6,7 @@ from exactmerge.errors import Refused, quote
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.pack import digest
 from exactmerge.formats.review import EPSILON, asked_epsilon
-from exactmerge.rounds import charges, participation, refusals, settings
+from exactmerge.rounds import charges, participation, settings
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.scores.sheets import Batch, Line, Subject
 from exactmerge.rounds.state import books, key_of
@@ -36,15 +36,15 @@ def turn(view: View, model: Model) -> int:
     return 1 + TURNS_A_LIFE * len(model.round.forks) + view.book_rows.get((model.name, BOOK), 0)
 
 
-def why_private(model: Model, site: str) -> str:
+def why_private(view: View, model: Model, site: str) -> str:
     """In words, if the site's figures must not reach the cluster without noise."""
-    entry, charge = model.entries.get(site), refusals.of(model, site).charge
+    entry, is_enrolled = model.entries.get(site), site in model.sites
     if (asked := asked_epsilon(settings.of(model, site))) is not None:
         return f"the admin's settings ask for an epsilon of {quote(asked)}"
-    if (entry and EPSILON in entry.measures.metrics) or (charge and charge.round > (entry.round if entry else 0)):
+    if (entry and EPSILON in entry.measures.metrics) or (is_enrolled and charges.unspent_charge(view, model, site)):
         return "this site trains privately"
-    if site in model.sites and charges.paid_before(model, site):
-        return "this site trains privately, as it did for the model that it came from"
+    if is_enrolled and charges.paid_before(view, model, site):
+        return "this site trains privately, as it did before a take-over or a restore"
     return ""
 
 

@@ -27,8 +27,9 @@ class Actor(NamedTuple):
     forwarded_for: str = ""
 
     def sign(self, line: Action) -> Action:
-        """Unless it is signed."""
-        return line if line.actor else Action(line.time, line.action, line.detail, *self)
+        """Unless it is signed. A site's address is left out, since no erasure could take it out of the chain."""
+        signer = Actor(SITE) if self.name == SITE else self
+        return line if line.actor else Action(line.time, line.action, line.detail, *signer)
 
 
 NODE, RECOVERY, SITE, UNKNOWN = "(node)", "(recovery)", "(site)", "(unknown)"

@@ -159,6 +159,13 @@ class Round(Struct, frozen=True):
     released: int = 0  # the last round whose hold an admin has ended ahead of its merge
     open_ended: bool = False  # A lost history may have gone past `returned`, so every later round is held.
     gives_up_fold: bool = False  # It is a rollback that does not wait for the fold, by the word of an admin.
+    withdrawn: frozenset[str] = frozenset()  # as `dropped`, by the sites' own withdrawals. New work may replace these.
+    replacements: int = 0  # how often it has
+
+    @property
+    def selection(self) -> object:
+        """While this stays the same, the uploads that count are only added to."""
+        return self.number, self.dropped, self.withdrawn, self.replacements, self.restores
 
     @property
     def has_returned(self) -> bool:
@@ -177,7 +184,8 @@ class Round(Struct, frozen=True):
     def sets_aside(self, site: str, number: int) -> bool:
         """Of the site's latest upload, which was to round `number`. Up to format 3, long names stood for themselves."""
         if number == self.number:
-            return self.restores is not None or site in self.dropped or tag(site) in self.dropped
+            own = tag(site)
+            return self.restores is not None or site in self.dropped or own in self.dropped or own in self.withdrawn
         earlier = self.dropped_earlier
         return number in self.discarded or number in (earlier.get(site), earlier.get(tag(site)))
 
@@ -191,7 +199,7 @@ class Moved(Struct, frozen=True):
     graces: int = 0  # that this model gave before the token came, and that are not for it; see expiry.py
 
 
-EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon", "pause"]
+EventKind = Literal["issued", "moved", "barred", "ended", "cap", "epsilon", "pause", "erased"]
 
 
 class Event(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -201,6 +209,14 @@ class Event(Struct, frozen=True, order=True, array_like=True, gc=False):
     number: int  # of the events before it
     kind: EventKind
     model_id: str
+
+
+class Paid(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """The last word on a site's private rounds; see charges.py."""
+
+    number: int  # of such words so far
+    rounds: int  # that its records have paid for; 0 if it last pushed without noise
+    id: str  # the Charge's, or a random one if a take-over has read this from the site's last upload
 
 
 class Identity(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -215,9 +231,17 @@ class Identity(Struct, frozen=True, omit_defaults=True, gc=False):
     epsilon: Setting | None = None
     barred: frozenset[str] = frozenset()  # the ids of the models whose last word on it is a revocation or an erasure
     events: tuple[Event, ...] = ()  # none if nothing has changed since a release before 0.8.0
-    withdrawals: int = 0  # how often the site has withdrawn records
-    withdrawn: dict[str, int] = {}  # by model id, the newest version from which none of its work may count
+    withdrawals: int = 0  # that it made before 0.11.0, which have no ids
+    withdrawal_ids: tuple[str, ...] = ()  # see withdrawal.py
+    withdrawn: dict[str, int] = {}  # by model id, the newest version at its last withdrawal
     paused: bool = False  # see pausing.py
+    last_paid: Paid | None = None
+    budgets: dict[str, int] = {}  # the rounds that each of its privacy budgets has paid for, at any model
+
+    @property
+    def heeded(self) -> str:
+        """Names all its withdrawals, for a pull to show that it came after them."""
+        return digest(encode([self.withdrawals, *sorted(self.withdrawal_ids)]))[:16] if self.withdrawal_ids else ""
 
 
 class Enrolment(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -227,6 +251,7 @@ class Enrolment(Struct, frozen=True, omit_defaults=True, gc=False):
     max_examples: int | None = None
     # No use of a token of its is on record. Releases before 0.5.0 kept no record, so their sites count as used.
     unused: bool = False
+    came_used: bool = False  # it had pulled at a model that it came from, and so counts for the default `min_sites`
     first_round: int = 0  # that it could take part in; 0 if a release before 0.5.0 enrolled it
     expires_at: float = 0.0  # the token without a renewal, while the policy gives tokens a lifetime
     number: int = 0  # from 1, and never another site's; it stands for the site in books. See participation.py
@@ -234,11 +259,12 @@ class Enrolment(Struct, frozen=True, omit_defaults=True, gc=False):
     erased: bool = False  # it is all that is left of an erased site, under a made-up name
     moved: Moved | None = None
     moved_to: str | None = None  # the model that has taken its token over
-    paid_before: int | None = None  # private rounds at the model that it came from; None if it never pushed there
+    paid_before: int | None = None  # private rounds at the model that a release before 0.11.0 took it over from
     settings: Settings = {}  # that it gets in place of the model's
-    withdrawn: int | None = None  # the newest version from which none of its work may count; see withdrawal.py
-    withdrawals: int = 0  # how many of its Identity's that covers
     brought: tuple[str, ...] = ()  # digests of its last adapters at the models that it came from; see repeats.py
+    withdrawn: int | None = None  # the newest version at its last withdrawal; see withdrawal.py
+    withdrawals: int = 0  # with `heeded`, those of its Identity's that this covers
+    heeded: str = ""
     id: str = ""  # of its Identity; none for what is left of an erased site
     paused: bool = False
 
@@ -262,6 +288,8 @@ class Entry(Struct, frozen=True):
     measures: Measures = Measures()
     training: str = ""  # as in its cover
     earlier: tuple[Earlier, ...] = ()  # for `recent[1:]`, from 0.11.0
+    heeded: str = ""  # the site's withdrawals as it was accepted
+    paid: str = ""  # the id of its `last_paid` then
 
 
 class Refusals(Struct, frozen=True):
@@ -272,7 +300,7 @@ class Refusals(Struct, frozen=True):
     forgotten_round: int = 0  # the highest round of any upload that has left `recent`
     named: dict[str, int] = {}  # such uploads' numbers, by the start of their names
     charge: Charge | None = None  # see charges.py
-    earlier: tuple[tuple[str, int], ...] = ()  # its other budgets and the rounds that each paid for, oldest first
+    earlier: tuple[tuple[str, int], ...] = ()  # its other budgets and their rounds, as releases before 0.11.0 kept them
     missed: tuple[int, ...] = ()  # the last MISSES rounds that had closed when its upload came, oldest first
 
     @property
@@ -327,6 +355,7 @@ class Version(Struct, frozen=True):
     moved_to: int | None = None  # the round that `blob` is of, as records, if a site was erased from its receipts
     unfolded: dict[str, tuple[int, ...]] = {}  # until its fold ends: the deferred shards, by the node that summed them
     fold: Fold | None = None
+    kept_withdrawn: tuple[str, ...] = ()  # the uploads that it was approved with, though they were withdrawn by then
 
     @property
     def exact_manifest(self) -> str | None:

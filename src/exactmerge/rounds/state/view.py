@@ -41,6 +41,7 @@ from exactmerge.rounds.state.facts import (
     UsualNorm,
     Version,
     Volume,
+    tag,
 )
 from exactmerge.rounds.state.ledger import Change, Is, Put, Snapshot, Transaction, Write
 from exactmerge.rounds.state.lineage import INHERITED, STRETCH, Lineage, Position
@@ -128,6 +129,7 @@ class Model(Roster):
     asked: Asked = field(default_factory=Asked)
     ranking: Ranking = field(default_factory=Ranking)
     joined: set[str] = field(default_factory=set)  # sites that may have pulled, whether or not they are revoked
+    have_withdrawn: set[str] = field(default_factory=set)  # sites that ever did, likewise
     trainings: dict[str, set[str]] = field(default_factory=dict)  # the sites whose entries name each
     obstacles: list[Obstacle] | None = None  # kept by obstacles.of, until something changes
     exposed: dict[str, str] | None = None  # likewise, by exposure.under_way
@@ -154,6 +156,14 @@ class Model(Roster):
         return self.is_folding and not self.round.gives_up_fold
 
     @property
+    def is_fetched(self) -> bool:
+        """Whether a site has the held version of the round under way, so that another merge would give an update away.
+
+        A snapshot only supposes that. Its round is held for the same danger anyway, and no site can fetch it then.
+        """
+        return self.asked.shown == self.round.number and not self.round.has_returned
+
+    @property
     def deferred_shards(self) -> int:
         """How many the fold under way has to make in all."""
         return sum(map(len, self.versions[self.version].unfolded.values())) if self.is_folding else 0
@@ -165,14 +175,14 @@ class Model(Roster):
 
     @property
     def counted(self) -> list[Receipt]:
-        if not self.round.dropped and self.round.restores is None:
+        if not (self.round.dropped or self.round.withdrawn) and self.round.restores is None:
             return self.accepted
         self._split.catch_up(self.round, self.accepted)
         return self._split.counted
 
     @property
     def excluded(self) -> list[Receipt]:
-        """Those of the accepted that an admin has set aside."""
+        """Those of the accepted that an admin, or their site's withdrawal, has set aside."""
         self._split.catch_up(self.round, self.accepted)
         return self._split.excluded
 
@@ -180,7 +190,15 @@ class Model(Roster):
     def receipts(self) -> Receipts:
         """Of the round under way, as it stands."""
         measures = {receipt.site: self.entries[receipt.site].measures for receipt in self.accepted}
-        return Receipts(tuple(self.counted), tuple(self.excluded), measures)
+        withdrawn = (*self.withdrawn_but_counted, *(each.site for each in self.excluded if self.took_back(each.site)))
+        uploads = tuple(sorted(self.entries[site].upload for site in withdrawn))
+        return Receipts(tuple(self.counted), tuple(self.excluded), measures, uploads)
+
+    @property
+    def withdrawn_but_counted(self) -> list[str]:
+        """The sites whose uploads stay in the round under way although they have withdrawn records since."""
+        uploaded = filter(self.has_upload_of, self.have_withdrawn)
+        return sorted(site for site in uploaded if self.is_withdrawn(site) and not self.is_set_aside(site))
 
     @property
     def next_number(self) -> int:
@@ -203,11 +221,12 @@ class Model(Roster):
 
     @property
     def sitting_out(self) -> int:
-        """How many sites can send the round under way no upload, because of a pause or withdrawn records."""
+        """How many sites without an upload the round under way does not wait for."""
         sites = self.roll.paused.union(self.roll.withdrawn)
         return sum(self.sits_out(site) and not self.has_upload_of(site) for site in sites)
 
     def sits_out(self, site: str) -> bool:
+        """It is paused, or has withdrawn records in this round, and may have no way to show that its work is later."""
         return site in self.roll.paused or self.roll.withdrawn.get(site, -2) >= self.version
 
     @property
@@ -274,6 +293,22 @@ class Model(Roster):
         """Of the site's latest upload."""
         entry = self.entries.get(site)
         return entry is not None and self.round.sets_aside(site, entry.round)
+
+    def is_withdrawn(self, site: str) -> bool:
+        """Whether the site has withdrawn records since its latest upload."""
+        entry, enrolment = self.entries.get(site), self.sites.get(site)
+        if entry is None or enrolment is None or enrolment.withdrawn is None:
+            return False
+        return entry.heeded != enrolment.heeded if enrolment.heeded else entry.round <= enrolment.withdrawn + 1
+
+    def took_back(self, site: str) -> bool:
+        """Whether its own withdrawal, and no admin, has set the site's latest upload aside."""
+        if self.has_upload_of(site):
+            return tag(site) in self.round.withdrawn
+        return self.is_set_aside(site) and self.is_withdrawn(site)
+
+    def may_replace(self, site: str) -> bool:
+        return self.round.open and self.has_upload_of(site) and self.took_back(site)
 
     def is_left_out(self, site: str) -> bool:
         """Whether the site's latest upload was set aside, or the kept versions show that a rollback undid it."""
@@ -360,6 +395,8 @@ class Model(Roster):
             _FIELDS[table].update(self, item, value)
         if table == "site":
             (self.joined.discard if value is None or self.sites[item].unused else self.joined.add)(item)
+            has_withdrawn = value is not None and self.sites[item].withdrawn is not None
+            (self.have_withdrawn.add if has_withdrawn else self.have_withdrawn.discard)(item)
             self.roll.note_enrolment(item, self.sites.get(item), self.drawn)
             if self._last_number is not None:
                 self._last_number = None if value is None else max(self._last_number, self.sites[item].number)

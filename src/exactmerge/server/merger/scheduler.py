@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 
 
 def _same_work(one: Round, other: Round) -> bool:
-    return (one.number, one.dropped, one.restores) == (other.number, other.dropped, other.restores)
+    return one.selection == other.selection
 
 
 def _runs(layout: Layout, numbers: Collection[int], memory: MemoryPlan) -> Iterator[list[Shard]]:

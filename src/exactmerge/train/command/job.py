@@ -563,7 +563,7 @@ def _was_refused(round: Round) -> bool:
 
 
 def _takes_upload(latest: Latest, number: int) -> bool:
-    return latest.open and latest.version < number and not (latest.receipt and latest.receipt.round >= number)
+    return latest.open and max(latest.version, latest.last_pushed) < number
 
 
 def _result(round: Round, told: Mapping[str, Any], accepted: bool) -> dict[str, Any]:

@@ -158,7 +158,9 @@ class _Fetch:
             for matrix in filter(live.is_folded, live.names):
                 hand_on(Update(matrix, None, *live.as_held(matrix, version.folded(matrix, self.shape))))
         self.version = version
-        return dataclasses.replace(self.shape, version=version.version, manifest=version.published.digest)
+        return dataclasses.replace(
+            self.shape, version=version.version, manifest=version.published.digest, heeded=version.heeded
+        )
 
     def _update(self, matrix: int, change: Change, head: Head) -> Update:
         """Only the changed entries, where that can be done."""

@@ -36,5 +36,5 @@ class Payments:
         uploaded = 0 if latest.receipt == self._other_receipt else int(latest.metrics.get(PRIVATE_ROUNDS, 0))
         if (charge := standing.charge) is None:
             return max(uploaded, standing.paid_by(budget), 0 if self._new_records else standing.paid_before or 0)
-        is_last = charge != self._other_charge and (latest.receipt is None or charge.round > latest.receipt.round)
+        is_last = charge != self._other_charge and charge.round > latest.last_pushed
         return max(uploaded, charge.rounds if is_last else 0, standing.paid_by(budget))

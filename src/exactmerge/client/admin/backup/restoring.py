@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Sequence
 from functools import reduce
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -135,8 +136,9 @@ def _with_later_sites(
     """These models of one snapshot, with all that the cluster and the other snapshots know of sites."""
     tips = [each.backup for each in reversed(snapshots.tips(every))]
     # Before sites had records, a later snapshot did not have all that an earlier one knew.
-    older = [each.backup for each in reversed(every) if not each.backup.lasting]
-    own, others = lasting_of(home), [lasting_of(each) for each in (cluster, *tips, *older)]
+    older = [each for each in every if not each.backup.lasting]
+    sources = dict(chain(*map(reversed, (snapshots.tips(every), snapshots.last_of_each_ledger(every), older))))
+    own, others = lasting_of(home), [lasting_of(each) for each in (cluster, *sources.values())]
     own.models = [*models, *(each for each in own.models if all(each.id != model.id for model in models))]
     if any(model.format < FIRST_WITH_RECORDS for model in models):
         logs = [list(admin.log_lines()), *(list(lines_of(blobs, [tip], [])) for tip in tips)]

@@ -57,6 +57,7 @@ class Unfolded:
         self._client, self._pieces = client, pieces
         self.origin, self.layout, self.published = origin, origin.layout, version
         self.version = version.number
+        self.heeded = ""  # the site's withdrawals before the pull, which sets this
         self._last, self._room = _LastShard(), Scratch()
 
     @classmethod
@@ -70,7 +71,7 @@ class Unfolded:
         if rank > self.layout.max_rank:
             raise Refused(f"rank {rank} is above this model's largest rank, {self.layout.max_rank}")
         matrices = tuple(select_for_site(self.layout, target_list(targets)))
-        return Stamp(self.origin.model_id, self.version, self.published.digest, rank, matrices)
+        return Stamp(self.origin.model_id, self.version, self.published.digest, rank, matrices, heeded=self.heeded)
 
     def changed_since(self, earlier: "Unfolded | None") -> list[int]:
         """The matrices whose shared base differs, and those that share a shard with one."""

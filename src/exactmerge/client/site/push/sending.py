@@ -22,7 +22,7 @@ from exactmerge.client.site.history import SEAL_LOST, Accepted
 from exactmerge.client.site.notes import objection_to_plain
 from exactmerge.client.site.pull.pieces import Pieces
 from exactmerge.client.site.pull.unfolded import Unfolded
-from exactmerge.client.site.push import dropped
+from exactmerge.client.site.push import dropped, withdrawing
 from exactmerge.client.site.push.basis import Unjudged, Withdrawn
 from exactmerge.client.site.push.judging import check_records
 from exactmerge.client.site.push.outbox import Outbox
@@ -39,7 +39,7 @@ from exactmerge.formats.proof import Verdict
 from exactmerge.formats.receipts import Found, receipt_despite
 from exactmerge.formats.review import EPSILON, Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
-from exactmerge.formats.withdrawal import check_later
+from exactmerge.formats.withdrawal import check_not_withdrawn
 from exactmerge.verify.identifying import Saved
 
 log = logging.getLogger(__name__)
@@ -178,7 +178,7 @@ class Sender:
         saved_as: str | None = None,
     ) -> Receipt:
         """`saved_as` is the digest of the adapter's files, if it came from a folder."""
-        cover = cover.with_verdict(verdict, EPSILON in metrics)
+        cover = replace(cover.with_verdict(verdict, EPSILON in metrics), heeded=stamp.heeded, format=Cover.NEWEST)
         with self._pushing(stamp), in_runs(useful_threads(start.layout)) as spread:
             draft = Draft(cover, records, start.layout, spread)
             offer = _Offer(draft, start, stamp, metrics, saved_as, verdict)
@@ -263,6 +263,7 @@ class Sender:
             return start.start_of(matrix, factors.start_rank if (factors := records[matrix]) else 0)
 
         now = self._client.run(get_latest(self._client.transport, self._model))
+        now = withdrawing.settled(self._client, self._workspace, self._model, cover.site, now)
         self._workspace.remember(lambda history: history.saw_seal(now), offer.origin)
         if self._workspace.history(offer.origin).misses_seal(now) and offer.round > now.version:
             raise Unavailable(SEAL_LOST)
@@ -298,7 +299,7 @@ class Sender:
         check_verdict(offer.verdict, cover.site, cover.vouched)
         dropped.check(self._workspace.folder, offer.verdict.training)
         for withdrawn in (now.withdrawn, self._workspace.history(offer.origin).withdrawn.get(cover.site)):
-            check_later(cover.oldest_start, withdrawn)
+            check_not_withdrawn(cover, now.heeded, withdrawn)
         is_late = not now.open or now.version > cover.version  # The cluster says so, and no option would help.
         if not (cover.verified or cover.vouched or now.allow_unverified or is_late):
             # The refusal offers --assume-start, so it must not hide a fault that this would let through.

@@ -64,7 +64,8 @@ def stamp_for(call: Call, layout: Layout, version: int, rank: int, targets: str 
     if rank > layout.max_rank:
         raise Refused(f"rank {rank} is above the model's largest, {layout.max_rank}")
     matrices = select(layout, targets.split(",") if targets else None)
-    return Stamp(model.round.model_id, version, model.kept(version).manifest, rank, tuple(matrices))
+    heeded = model.sites[call.site].heeded if call.site in model.sites else ""
+    return Stamp(model.id, version, model.kept(version).manifest, rank, tuple(matrices), heeded=heeded)
 
 
 async def starting_matrix(call: Call, stamp: Stamp, matrix: int) -> Array:
@@ -193,7 +194,7 @@ async def push_adapter(call: Call) -> Receipt:
             original=lambda matrix: fetch(starting_matrix(call, replace(start, version=0), matrix)),
         )
         claims = (start.version, start.manifest, asked.examples, adapter.stamped, vouched)
-        cover = upload.Cover(call.site or "", *claims, values=saved.values)
+        cover = upload.Cover(call.site or "", *claims, values=saved.values, heeded=start.heeded)
         cover = cover.with_verdict(adapter.verdict, EPSILON in metrics_in(call))
         # Never coded: that would save nothing on the site's link, and the whole code would have to be in memory.
         upload.check_shapes(adapter.records, layout)

@@ -166,6 +166,7 @@ async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged.
 
     A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
+    A version with an upload that its site has withdrawn takes `keep_withdrawn`.
     """
     name, number, asked = call.model.name, call.number("round"), await call.json(api.Approval)
     store, manifest = call.services.store, asked.manifest
@@ -179,7 +180,8 @@ async def approve_version(call: Call) -> api.Closed:
         answering = await _answering(store)
 
     def decide(view: View) -> Transaction | None:
-        return admin.approve(view, name, number, manifest, host.wall(), answering, asked.accept_exposure)
+        words = asked.accept_exposure, asked.keep_withdrawn
+        return admin.approve(view, name, number, manifest, host.wall(), answering, *words)
 
     try:
         await change(call, ROUND, decide, asked, "approve")
@@ -244,7 +246,7 @@ async def list_refusals(call: Call) -> list[Refusal]:
 @routes.add("GET", MODEL + "/charge", Access.SITE, answer=Standing)
 async def last_charge(call: Call) -> Standing:
     """The last round that this site paid for from a privacy budget, and how many examples it may claim."""
-    return charges.standing(call.model, call.site or "")
+    return charges.standing(call.services.view, call.model, call.site or "")
 
 
 @routes.add("PUT", MODEL + "/charge", Access.SITE, body=Charge)

@@ -117,7 +117,7 @@ async def file_score(call: Call) -> None:
     model = call.model
     filing.check_named(model, number, score.manifest)
     if not score.public_records:
-        check_not_private(filing.why_private(model, site))
+        check_not_private(filing.why_private(call.services.view, model, site))
     check_token()  # The name may be another site's by now.
     enrolment = enrolment_of(call.services.view, model.name, site)
     metrics = tuple(sorted(score.metrics))
