@@ -13,4 +13,4 @@ To take any volume in the same place would be wrong. After a restore of an earli
 
 **Test:** `test_one_from_before_a_deletion_and_a_restore_keeps_its_scores_or_names_their_file` in `tests/recovery/test_admins.py`.
 
-**Limit:** The rows themselves are not compared. If the snapshot lacked this very volume, which the backup reports, a volume that passes both checks may stand in for it.
+**Later:** A snapshot that lacked this very volume could still pass both checks. That is [mended](recovery-takes-a-volume-that-moved-up.md).

@@ -33,7 +33,6 @@ def test_the_files_of_a_cut_restore_make_way_for_an_older_snapshot(start_cluster
     assert restore(Admin(cluster.url, cluster.admin_token), folder, snapshot=taken[0].snapshot).restored
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside a fold, each lost file is tried twice in turn")
 def test_a_backup_beside_a_stuck_fold_does_not_wait_for_each_lost_file(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1)
     federation = Federation(cluster, tmp_path, width=1536, max_rank=8, tile_weights=1 << 19)

@@ -5,6 +5,7 @@ gone, while their successors have all that it needs. Others have expired.
 """
 
 from collections.abc import Container, Iterable, Iterator
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -32,11 +33,12 @@ def _is_restored_from_it(view: View, later: View, name: str) -> bool:
         return False
     model_id, deletions = view.generation(view.models[name])
     lives = backup.lives_of(later, theirs) if theirs.id == model_id else ()
-    return any(life.deletions == deletions and life.lineage.includes(view.position) for life in lives)
+    whole = takewhile(lambda life: not life.lost_a_volume, reversed(lives))
+    return any(life.deletions == deletions and life.lineage.includes(view.position) for life in whole)
 
 
 def _may_extend(grown: Volume, own: Volume) -> bool:
-    """A restore from a snapshot that lacks a volume puts another in its place."""
+    """Restores before 0.11.0 did not record that their snapshot lacked a volume, and put another in its place."""
     return grown.first <= own.first and own.last <= grown.last and own.rows <= grown.rows
 
 

@@ -86,6 +86,7 @@ class Life(Struct, frozen=True):
     deletions: int  # of the model, before this life
     lineage: Lineage
     unrecorded_until: int = 0  # the last version whose record of who counted was not restored with it
+    lost_a_volume: bool = False  # Its snapshot lacked one, so the next life may have another in that one's place.
 
 
 class SavedModel(Document, Roster, frozen=True):

@@ -25,6 +25,13 @@ def with_uploads(model: SavedModel, sizes: Mapping[BlobId, int]) -> SavedModel:
     return replace(model, blobs=[*model.blobs, *blobs], lost=[site for site in model.lost if site not in found])
 
 
+def of_broken_versions(backup: Backup, unreadable: Collection[BlobId]) -> set[BlobId]:
+    """All blobs of the versions that lack one. No snapshot keeps them, so nobody need wait for the rest."""
+    pieces = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "version"}
+    broken = {(blob.model_id, blob.round) for blob in pieces.intersection(unreadable)}
+    return {blob for blob in pieces if (blob.model_id, blob.round) in broken}
+
+
 def _without(model: SavedModel, numbers: Collection[int], unreadable: Collection[BlobId]) -> SavedModel:
     uploads = {blob.hash for blob in model.blobs if blob.kind == "upload" and model.id_of(blob) in unreadable}
     return replace(
@@ -94,7 +101,7 @@ def _erased(model: SavedModel) -> set[int]:
 
 def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> SavedModel:
     """For each volume that it lacks, the rows that an earlier snapshot has, unless a site was erased since."""
-    unrecorded = [life.unrecorded_until for life in model.lives]
+    unrecorded, lost_a_volume = [life.unrecorded_until for life in model.lives], bool(model.lacking_volumes)
     for key, lost in model.lacking_volumes.items():
         title, regained = Title(*key.split("/")[1:3]), 0
         own = (was for was in _past(model, others) if key not in was.lacking_volumes and _erased(was) == _erased(model))
@@ -109,7 +116,8 @@ def with_earlier_records(model: SavedModel, others: Sequence[Snapshot]) -> Saved
                 model = replace(model, books=model.books | {key: was.books[key]}, blobs=[*model.blobs, blob])
         if title == Title(model.name, participation.BOOK) and regained < lost.rows:
             unrecorded.append(int(lost.last))
-    return replace(model, lives=(*model.lives[:-1], replace(model.lives[-1], unrecorded_until=max(unrecorded))))
+    last = replace(model.lives[-1], unrecorded_until=max(unrecorded), lost_a_volume=lost_a_volume)
+    return replace(model, lives=(*model.lives[:-1], last))
 
 
 def before(with_gaps: Sequence[Backup], others: Sequence[Snapshot]) -> list[Backup]:

@@ -133,7 +133,9 @@ class _Run:
         return replace(backup, models=list(models.values()))
 
     def _add_new(self, blobs: Blobs, backup: Backup) -> None:
-        sizes = {blob: size for blob, size in backup.sizes.items() if self._failures[blob] < TRIES}
+        unreadable = {blob for blob in backup.sizes if self._failures[blob] >= TRIES}
+        left_out = unreadable | salvage.of_broken_versions(backup, unreadable)
+        sizes = {blob: size for blob, size in backup.sizes.items() if blob not in left_out}
         records = {model.id_of(blob) for model in backup.models for blob in model.blobs if blob.kind == "records"}
         order = [*backup.log_sizes, *sorted(records), *sorted(sizes)]  # The newest records are soon written anew.
         new = (blob for blob in order if blob in sizes and not blobs.will_keep(blob, sizes[blob]))
