@@ -50,7 +50,19 @@ The second holder was then shown a file's bytes only with each checked write. A 
 
 No try lapsed in any of them.
 
+## On real nodes
+
+| Case | 0.10.1 | Now |
+|---|---|---|
+| 100 sites, at a node with four minutes of checks | 1 to 33 pushes gave up | None |
+| 8 resumes, whose starts had taken 90 s to check | All gave up | All ended, after 9 resumes |
+| Two uploads of 56 MiB, one of them cut every 2 MiB | 7 files of 266 MiB | 2 files of 106 MiB |
+| p99 of a round in which a node hangs up | 56 s | 11.5 s |
+
+An upload that is not cut costs one more task. In turns, on a busy machine, 150 sites at three nodes took 74, 93 and 82 ms of the nodes' CPU each before the change, and 82, 88 and 86 ms after it. So any cost is below that noise.
+
 ## What is left
 
+- A push still gives up after twenty times its patience in which nothing of it was stored or checked, even if probes are answered. Without that bound, a node that hangs in every upload would keep its sites for good.
 - Behind a load balancer a site cannot choose its node, so each node that it meets checks the start once.
 - An upload that was stored whole, and whose write to the ledger then failed, is checked and written once more by the next try.

@@ -271,13 +271,12 @@ def with_a_node_that_answers_only_probes(cluster):
 
     async def mute(this_try, take, answer=Try.answer):
         tries.append(this_try)
-        return await (asyncio.sleep(1000) if len(tries) == 3 else answer(this_try, take))
+        return await (asyncio.sleep(1000) if len(tries) <= 2 else answer(this_try, take))
 
     Try.answer, Transport.__init__ = mute, partialmethod(Transport.__init__, patience_s=4)
-    scene.cut_at([0.99, 0.999])
     scene.check_accepted(scene.push())
     return scene.lapses
 
 
 def test_a_site_does_not_give_up_on_a_node_that_answers_its_probes():
-    assert simulate(with_a_node_that_answers_only_probes, scale=SCALE) == 1
+    assert simulate(with_a_node_that_answers_only_probes, scale=SCALE) == 2
