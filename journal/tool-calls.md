@@ -37,6 +37,8 @@ Calls are grouped by their keys, since `cat` joins files that were padded apart.
 The refusal is for a file in which Arrow has destroyed the difference. Its way out is a word in `--ignore`, which every reader of records has already.
 
 The cost is that a record's reading now depends on its file. Added records can turn a reading into a refusal. They can change it in silence only for a record of a single message, whose keys show nothing.
+
+That cost [voided the guarantee of private training](bugs/one-record-changed-the-others.md). A record is now read by itself, and the traces in its file can only refuse it.
 A key that the schema lacks, or that a tool without a schema never once fills in a padded file, is taken for padding.
 
 pandas through Parquet also turns the integer 5 into 5.0 wherever that key is padded. We leave that, since the file then says 5.0.

@@ -1,13 +1,14 @@
 """A tool call's null argument is learnt if it is meant and left out if it is padding, as libraries save files."""
 
 import json
+import random
 
 import datasets
 import pandas as pd
 import pytest
 
 from exactmerge import Refused
-from exactmerge.train.data.records import read_records
+from exactmerge.train.data.records import read_records, record_of, records_of
 
 TEXT, MAYBE = {"type": "string"}, {"type": "string", "nullable": True}
 PLAIN = [("dose", {"drug": "ether", "at": [{"ward": "A"}]}), ("note", {"text": "Rest.", "at": [{"bed": "7"}]})]
@@ -66,8 +67,10 @@ def test_a_file_without_padding_keeps_its_nulls(tmp_path, save, schemas):
 
 
 @pytest.mark.parametrize("save", [by_datasets, through_parquet, joined])
-def test_other_tools_keys_are_padding(tmp_path, save):
-    assert read(tmp_path, save, records(PLAIN)) == PLAIN
+def test_without_a_schema_only_the_site_can_say_that_a_null_is_padding(tmp_path, save):
+    with pytest.raises(Refused, match="--ignore null"):
+        read(tmp_path, save, records(PLAIN))
+    assert read(tmp_path, save, records(PLAIN), ["null"]) == PLAIN
 
 
 @pytest.mark.parametrize("save", [by_datasets, through_parquet, joined, half_cleaned])
@@ -85,3 +88,53 @@ def test_a_null_with_two_readings_is_refused_until_the_site_says_which(tmp_path,
         read(tmp_path, save, rows)
     assert read(tmp_path, save, rows, ["null"]) == [("allergy", {}), *CLEARING[2::-1]]
     assert read(tmp_path, save, records([(name, json.dumps(given)) for name, given in CLEARING], **schemas)) == CLEARING
+
+
+def test_a_record_reads_the_same_alone_and_in_any_file_that_is_not_refused():
+    draw, compared = random.Random(0), 0
+
+    def record():
+        known = {
+            key: draw.choice([TEXT, MAYBE, MAYBE | {"default": None}]) for key in draw.sample("ab", draw.randint(1, 2))
+        }
+        tool, arguments = draw.choice("xy"), {key: draw.choice([None, "v"]) for key in "ab"}
+        (row,) = records([(tool, arguments)], **draw.choice([{}, {tool: known}, {tool: known}]))
+        row["messages"][0] |= draw.choice([{}, {}, {"tool_calls": None}])
+        row["messages"] = row["messages"][draw.randint(0, 1) :]
+        return row
+
+    for _ in range(3000):
+        rows = [record() for _ in range(3)]
+        try:
+            together = records_of([("a line", row) for row in rows], None, ())
+        except Refused:
+            continue
+        assert together == [record_of(row, None, (), "a line") for row in rows]
+        compared += 1
+    assert compared > 1000
+
+
+DOSE = {"properties": {"mg": {"type": "integer"}, "until": MAYBE}, "required": ["mg", "until"]}
+REFERENCE, GIVEN = {"$ref": "#/$defs/Dose"}, {"mg": 5, "until": None}
+
+
+@pytest.mark.parametrize(
+    ("schema", "value"),
+    [
+        (REFERENCE, GIVEN),
+        ({"allOf": [REFERENCE]}, GIVEN),
+        ({"anyOf": [REFERENCE, {"type": "null"}]}, GIVEN),
+        ({"oneOf": [{"$ref": "#/properties/dose"}, DOSE]}, GIVEN),
+        ({"items": REFERENCE}, [GIVEN]),
+        ({"prefixItems": [REFERENCE]}, [GIVEN]),
+        ({"additionalProperties": REFERENCE}, {"first": GIVEN}),
+    ],
+)
+def test_a_required_null_is_learnt_however_the_schema_holds_it(tmp_path, schema, value):
+    rows = records(calls := [("order", {"dose": value})], order={"dose": schema})
+    rows[0]["tools"][0]["function"]["parameters"]["$defs"] = {"Dose": DOSE}
+    assert read(tmp_path, by_datasets, rows, ["null"]) == calls
+
+
+def test_a_null_that_the_schema_does_not_list_is_learnt_if_nothing_shows_padding(tmp_path):
+    assert read(tmp_path, by_hand, records(CLEARING[2:], allergy={"since": TEXT})) == CLEARING[2:]

@@ -141,8 +141,9 @@ def test_arguments_that_are_text_keep_their_spelling_and_their_nulls():
 
 def test_padding_is_left_out_and_nulls_that_mean_something_stay():
     route = {"type": ["string", "null"], "default": None, "enum": ["oral", None]}
-    schema = {"properties": {"drug": {"type": "string"}, "route": route}, "required": ["drug", "route"]}
-    padded = schema | {"properties": {"drug": {"type": "string", "default": None}, "route": route, "ward": None}}
+    others = {"route": route, "times": {"items": {"properties": {"hour": {"type": "integer"}}}}}
+    schema = {"properties": {"drug": {"type": "string"}, **others}, "required": ["drug", "route"]}
+    padded = schema | {"properties": {"drug": {"type": "string", "default": None}, **others, "ward": None}}
     tools, padded_tools = ([{"function": {"name": "dose", "parameters": each}}] for each in (schema, padded))
     arguments = {"drug": "ether", "route": None, "times": [{"hour": 8}]}
     record = calling(arguments | {"ward": None, "times": [{"hour": 8, "bed": None}]}, tools=padded_tools)

@@ -263,8 +263,9 @@ def records_of(values: Iterable[tuple[str, Any]], field: str | None, ignore: Col
     for where, value in values:
         records.append(record := _record_of(value, field, ignore, where))
         if isinstance(record, Conversation) and (objects := list(objects_in(record.messages, record.tools))):
-            even_turns = nulls.even_turns(value.values() if isinstance(value, dict) else [value])
-            calls += [nulls.Call(*each, where, even_turns) for each in objects]
+            fields = value if isinstance(value, dict) else {"messages": value}
+            is_padded = nulls.is_padded(fields.values(), fields.get(key_in(fields, "tools")))
+            calls += [nulls.Call(*each, where, is_padded) for each in objects]
     nulls.remove_padding(calls, nulls.IGNORE_WORD in ignore)
     return records
 

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Any
 
 from exactmerge.errors import Refused
-from exactmerge.train.data.nulls import get
+from exactmerge.train.data.schemas import get
 
 Message = dict[str, Any]
 
@@ -50,16 +50,17 @@ def _arguments(given: Any) -> Any:
     return value
 
 
-def objects_in(messages: list[Message], tools: list[Any] | None) -> Iterator[tuple[str, dict[str, Any], Any]]:
-    """The tool, the arguments and their schema, of each call whose arguments were not given as JSON text."""
+def objects_in(messages: list[Message], tools: list[Any] | None) -> Iterator[tuple[str, Message, Any, list[Any]]]:
+    """The tool, the arguments, their schema and all tools' schemas, of each call whose arguments are not JSON text."""
     functions = [get(tool, "function") or tool for tool in tools or ()]
+    offered = [get(each, "parameters") for each in functions]
     for calls in (message.get("tool_calls") for message in messages):
         for call in calls if isinstance(calls, list) else ():
             name = get(function := get(call, "function") or call, "name")
             schema = next((get(each, "parameters") for each in functions if get(each, "name") == name), None)
             for word in ("arguments", "parameters"):  # The second is Llama's.
                 if type(arguments := get(function, word)) is dict:
-                    yield str(name), arguments, schema
+                    yield str(name), arguments, schema, offered
 
 
 def written(messages: list[Message], render: Callable[[list[Message]], str]) -> str:
