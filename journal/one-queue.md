@@ -51,7 +51,16 @@ CPU time for one claim with its wait and its return, in microseconds, on asyncio
 | 20 jobs that wait for the memory for sums | 151, 234 | 66, 97 |
 | 1,000 such jobs | 7,377, 10,389 | 436, 457 |
 
+A closed round's job that keeps failing keeps its memory. If a large job of another model is first in line meanwhile, smaller ones behind it wait too, unless they fit the spare.
+
 Finding the first takes a step for each model that waits, or for sums a step for each job. A heap would need to be told when an urgency changes, and nothing tells it.
+
+`exactmerge bench --preset small --nodes 3 --rounds 3` shows no cost. The releases ran in turn, on a machine with over twice as much work as cores. `pilot` has not been timed.
+
+| Measure | 0.10.1 | Now |
+|---|---|---|
+| The nodes' CPU seconds in the last round | 5.0, 4.7, 5.2 | 4.8, 4.8, 4.6 |
+| Turnaround p99, in seconds | 1.48, 1.34, 1.60 | 1.25, 1.49, 1.52 |
 
 Three things can now take longer.
 

@@ -1,12 +1,14 @@
 """Random jobs on a node's real budgets, in virtual time. Busy models never rest, and every wait has a bound."""
 
 import asyncio
+import math
 import random
 from collections import Counter
 from contextlib import closing, suppress
 from functools import partial
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,8 +16,10 @@ from exactmerge.errors import Unavailable
 from exactmerge.flow.line import Line
 from exactmerge.flow.memory import MemoryPlan
 from exactmerge.flow.queueing import MOST_PASSED, Urgency, awaited
+from exactmerge.formats.names import SiteName
 from exactmerge.rounds.state.facts import BlobId
 from exactmerge.server.asyncio_tools import Budget, all_of
+from exactmerge.server.gateway.overload import load_shedding
 from exactmerge.server.merger.keeping import Loans
 from exactmerge.server.merger.reserving import LOOK_AGAIN_S, SumMemory, Work
 from exactmerge.server.merger.tools import Tools
@@ -308,3 +312,15 @@ def test_models_take_turns_in_the_line_at_the_door():
         order.append(line.first)
         line.leave(line.first, has_its_turn=True)
     assert order == ["a2", "b1", "a3", "b2", "a1"]
+
+
+@pytest.mark.parametrize(("waited", "size"), [("0.250", 7), ("239.999", 7), ("241.000", math.inf)])
+def test_an_upload_that_has_been_trying_for_minutes_goes_first_in_that_line(monkeypatch, waited, size):
+    monkeypatch.setattr(load_shedding, "named_in", lambda _: SiteName("m", "x"))
+    monkeypatch.setattr(load_shedding.takeover, "holder", lambda view, site, secret: site)
+    monkeypatch.setattr(load_shedding.access, "is_site_token", lambda *_: True)
+    head = (
+        f"PUT /v1/models/m/rounds/1/uploads/ab?offset=0&waited={waited}&again=0 HTTP/1.1\r\n"
+        "Authorization: Bearer token\r\nReferer: /?waited=999\r\nContent-Length: 7\r\n\r\n"
+    )
+    assert load_shedding.LoadShedder(None, Mock(), None)._upload_in(head.encode()).size == size
