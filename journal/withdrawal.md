@@ -1,5 +1,7 @@
 # A site declares a withdrawal
 
+This is the design up to 0.10.1. [Ids](withdrawals-by-id.md) have since replaced the version numbers, except for work without stamp or proof.
+
 ## The problem
 
 Only `train` knows which records an upload holds. For any other trainer the product guessed from a smaller number of examples, and noted its guess in one folder.

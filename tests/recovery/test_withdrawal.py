@@ -14,7 +14,7 @@ from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore
 from exactmerge.deploy.local import down, up
 from tests.client.roles import auditor
-from tests.ops.tools import until
+from tests.ops.tools import fresh_factors, layout_of, until
 from tests.recovery.scenes import EXACTMERGE, recover, running
 
 
@@ -257,6 +257,37 @@ def test_a_restore_heeds_a_last_snapshot_without_models_that_a_new_clusters_foll
     admin = Admin(cluster.url, cluster.admin_token)
     back_up(admin, folder), restore(admin, folder, [scene.model])
     assert admin.model_status(scene.model).excluded == ("site",)
+
+
+def test_a_restore_brings_news_of_one_to_a_model_that_is_running(one_machine, start_cluster):
+    scene = one_machine()
+    early, late = scene.folder / "early", scene.folder / "late"
+    scene.push("site")
+    scene.admin.create_model("other", scene.base)
+    back_up(auditor(scene.admin), early), elsewhere(scene).withdraw(), back_up(scene.admin, late)
+    cluster = start_cluster(nodes=1)
+    restore(admin := Admin(cluster.url, cluster.admin_token), early, [scene.model])
+    restore(admin, late, ["other"])
+    assert admin.model_status(scene.model).excluded == ("site",)
+
+
+def test_a_site_of_fresh_adapters_without_proof_waits_for_the_next_version(one_machine):
+    scene = one_machine()
+    (site := scene.site("site")).pull(rank=0)
+    site.push_factors(fresh_factors(layout_of(scene)), 1, site.workspace.stamp(), assume_start=True)
+    site.withdraw()
+    with pytest.raises(Unavailable, match="version 1 was not published"):
+        site.pull(rank=0, wait=True, timeout=0.5)
+
+
+def test_a_repeat_of_the_withdrawn_push_is_refused_for_good(one_machine):
+    scene = one_machine()
+    adapter = scene.train((site := scene.site("site")).pull(rank=4))
+    site.push(adapter, 1), site.withdraw()
+    for _ in range(2):
+        with pytest.raises(Refused, match="withdrawn"):
+            site.push(adapter, 1)
+        site.pull(rank=4)
 
 
 def test_a_take_over_does_not_lower_the_default_minimum(one_machine):

@@ -2,8 +2,11 @@
 
 import pytest
 
-from exactmerge.errors import Damaged, Unavailable
+from exactmerge.errors import Damaged, Refused, Unavailable
+from exactmerge.formats.withdrawal import Withdrawing
 from exactmerge.rounds import rules
+from exactmerge.rounds.archive import backup
+from exactmerge.rounds.identity import withdrawal
 from exactmerge.rounds.review import report
 from exactmerge.rounds.state.ledger import Change
 from tests.rounds.common.checksums import closed_round
@@ -66,3 +69,22 @@ def test_a_corrected_score_brings_back_the_version_that_it_had_beaten():
     for version in range(2, 7):
         model = programme.score(version, x=5, y=6, z=15)
     assert model.best == 1
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="nothing tells such an adapter from an earlier one")
+def test_a_fresh_adapter_without_proof_joins_the_round_of_its_sites_withdrawal():
+    toy = Toy(min_sites=3)
+    assert toy.commit(withdrawal.declare(toy.view(), "m", "y", Withdrawing("a" * 16), "", 0))
+    assert toy.commit(toy.accepting("y", "fresh", stamped=False, heeded=toy.model().sites["y"].heeded))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second cluster has left no trace")
+def test_a_round_is_held_that_another_cluster_has_published_from_the_same_snapshot():
+    own, other = Toy(), Toy()
+    (saved,) = backup.snapshot(own.view(), 0).models
+    for toy in (own, other):
+        toy.delete()
+    other.restore(saved), own.restore(saved, accepts_exposure=False)
+    assert own.model().round.may_be_out(1)
+    other.round(), other.round()
+    assert own.model().round.may_be_out(other.model().version)

@@ -162,9 +162,9 @@ def test_a_learner_begins_the_same_round_afresh_once_another_folder_has_withdraw
         step(again)
         assert again.push(99) is None and again.is_put_off
     assert again.number == 1 and gap(again.model, federation.learner("plain", rank=4).model) == 0
-    step(again, 2)
-    again.push(99)
-    assert (again.receipt.round, again.receipt.examples, again.receipt.unverified) == (1, 99, False)
+    step(again)  # With the same values as before, which only its proof tells from the withdrawn ones.
+    again.push(100)
+    assert (again.receipt.round, again.receipt.examples, again.receipt.unverified) == (1, 100, False)
 
 
 def test_a_carried_round_keeps_its_weight_in_a_loop_that_goes_by_the_seconds_left(federation):

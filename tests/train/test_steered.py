@@ -7,6 +7,7 @@ import pytest
 
 from exactmerge import Site
 from exactmerge.formats.documents import encode
+from exactmerge.formats.review import PRIVATE_ROUNDS
 from exactmerge.rounds.recipe import Settings
 from exactmerge.train import Learner
 from exactmerge.train.command import steps
@@ -42,6 +43,16 @@ def test_a_site_that_is_resumed_joins_the_round_that_refused_it(federation, comm
     assert (code, waits, "paused this site" in said) == (0, [1], True)
     assert [(line["round"], line["accepted"]) for line in lines] == [(1, False), (1, True), (2, True)]
     assert lines[1]["examples"] == lines[0]["examples"]
+
+
+def test_a_private_site_pays_nothing_for_steps_from_before_a_withdrawal(federation, command, monkeypatch, tmp_path):
+    federation.admin.set_policy(federation.model, close_at=1)
+    after_first_steps(
+        monkeypatch, privacy, Site(federation.url, federation.token("site"), tmp_path / "office").withdraw
+    )
+    code, lines, _ = command(*PRIVATE, "--rounds", 1)
+    assert (code, [(line["round"], line["accepted"]) for line in lines]) == (0, [(1, False), (1, True)])
+    assert federation.admin.round_report(federation.model, 1).sites[0].metrics[PRIVATE_ROUNDS] == 1
 
 
 def test_a_paused_private_site_pays_nothing(federation, command, monkeypatch):

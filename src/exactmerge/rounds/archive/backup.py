@@ -28,7 +28,7 @@ from exactmerge.formats.review import RoundMetrics
 from exactmerge.rounds import admin, folding, participation, rules
 from exactmerge.rounds.archive import going_back, safeguards
 from exactmerge.rounds.cluster import retention
-from exactmerge.rounds.identity import erasure, expiry, identities, people, tokens
+from exactmerge.rounds.identity import erasure, expiry, identities, people, tokens, withdrawal
 from exactmerge.rounds.reports import history
 from exactmerge.rounds.reports.history import Point
 from exactmerge.rounds.review import returning
@@ -429,7 +429,10 @@ def _site_steps(view: View, saved: SavedModel, now: float) -> list[Decide]:
         record, later = heard.records.get(enrolment.id), safeguards.as_format_7_knew(view, saved.id, site, enrolment)
         if record and later and not record.events:
             heard.records[enrolment.id] = identities.limited(record, saved.id, later, 0.0)
-    return going_back.steps(view, [heard], now, saved)
+    # The backup may bring news of a withdrawal to a model that is running here.
+    has_any = any(each.withdrawn for each in heard.records.values())
+    taking_back = [partial(withdrawal.set_aside_overtaken, now=now) for each in view.finished_models if each.accepted]
+    return [*going_back.steps(view, [heard], now, saved), *(taking_back if has_any else ())]
 
 
 def _policy(view: View, saved: SavedModel) -> Put:

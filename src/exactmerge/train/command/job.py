@@ -439,13 +439,15 @@ class Job:
         loss = privacy.train(round.model, iter(batches), budget, rate, self._group, *rest)
         told = {"loss": loss if math.isfinite(loss) else None, "steps": batches.taken, "steps_ahead": 0}
         latest = self._group.lead("privacy", self._check_privacy)
-        round.is_lost = latest.paused and not latest.drawn  # This site is paused, and not only the model.
+        is_paused = latest.paused and not latest.drawn  # This site is, and not only the model.
+        round.is_lost = is_paused or latest.heeded != self._learner.start.heeded
         if batches.taken < planned or round.is_lost or not _takes_upload(latest, round.number):
             late = (
                 "ended before its private steps did, so nothing is pushed or charged. If that keeps "
                 "happening, give fewer --steps, or a --length that most records fit"
             )
-            log.warning("round %d %s", round.number, "is not charged, as the site is paused" if round.is_lost else late)
+            lost = "is not charged, as the site " + ("is paused" if is_paused else "has withdrawn records")
+            log.warning("round %d %s", round.number, lost if round.is_lost else late)
             if self._group.leads:
                 self._report(_result(round, told, False))
             return

@@ -39,7 +39,7 @@ from exactmerge.formats.proof import Verdict
 from exactmerge.formats.receipts import Found, receipt_despite
 from exactmerge.formats.review import EPSILON, Metrics
 from exactmerge.formats.upload import Cover, adapter_name, check_verdict, lack_of_proof
-from exactmerge.formats.withdrawal import check_not_withdrawn
+from exactmerge.formats.withdrawal import WITHDRAWN, check_not_withdrawn
 from exactmerge.verify.identifying import Saved
 
 log = logging.getLogger(__name__)
@@ -251,7 +251,7 @@ class Sender:
             if was_sent and (outcome := in_doubt(answer)) is not answer:
                 raise outcome from None
             return None
-        if receipt is None and was_sent:
+        if receipt is None and was_sent and refusal.code != WITHDRAWN:
             message = f"{refusal}. An earlier push of this adapter has no receipt, and may yet count in round {round}"
             raise ExactMergeError(message, "unknown")
         return receipt

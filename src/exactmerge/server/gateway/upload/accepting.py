@@ -102,6 +102,8 @@ class Incoming:
 
     def _latest_receipt(self) -> Receipt | None:
         entry = self.model.entries.get(self.site)
+        if entry and self.model.may_replace(self.site):  # Only a cover shows if the same values were made anew.
+            entry = None
         name = entry.upload if entry and self._known.is_entry(entry) else self.name
         return rules.earlier_receipt(self.model, self.site, self.round, name)
 
