@@ -77,13 +77,13 @@ def test_a_title_is_not_taken_for_the_header(convert, title):
 def test_every_bad_row_is_listed_without_its_text(convert):
     table = 'note,mrn,ward\ngood,1,A\nsecret, shifted,2,\n,3,A\nsecret,4\n"secret,5,A\n"secret",6,A\nfine,7,B\n'
     told = convert(table, "--text", "note", "--label", "ward")
-    places = [line.split(", ")[1].partition(":")[0] for line in told.splitlines()[:-1]]
+    places = [line.split(", ")[1].partition(":")[0] for line in told.splitlines()[1:-1]]
     assert places == ["line 3", "line 4", "line 5", "lines 6 to 7"] and "secret" not in told
     kept = convert(table, "--text", "note", "--label", "ward", "--skip-bad")
     assert kept == [{"text": "good", "label": "A"}, {"text": "fine", "label": "B"}]
 
 
-def test_a_workbook_is_read_from_the_sheet_that_has_the_columns(convert, tmp_path):
+def test_a_workbook_is_read_from_its_one_sheet_with_a_table(convert, tmp_path):
     book = openpyxl.Workbook()
     book.active.append(["About this report"])
     rows = [["Referrals"], [], ["Seen", "Age", "Dose", "Id"], [datetime.date(2026, 3, 4), 61, 0.1 + 0.2, "007"]]
@@ -114,7 +114,7 @@ def test_nested_fields_are_found_and_no_object_is_written_whole(convert):
 
 def test_rows_or_nested_turns_make_chats_that_train_reads(convert, tmp_path):
     rows = "id,who,said\n1,patient,Hi\n2,patient,Ow\n1,Patient,It hurts\n1,NURSE,Rest\n2,porter,No\n2,nurse,Sit\n"
-    assert "line 6: the speaker 'porter' has no role" in convert(rows, *CHAT, "--chat", "id")
+    assert "line 6: its speaker has no role" in convert(rows, *CHAT, "--chat", "id")
     messages = [{"role": "user", "content": "Hi\n\nIt hurts"}, {"role": "assistant", "content": "Rest"}]
     assert convert(rows, *CHAT, "--chat", "id", "--skip-bad") == [{"messages": messages}]
     turns = [{"who": "patient", "said": "Hi\n\nIt hurts", "mrn": "7"}, {"who": "nurse", "said": "Rest"}]
@@ -168,7 +168,7 @@ def test_no_refusal_advises_training_on_an_id(tmp_path, value):
         ("mrn,note,more\n1,A0071,cough,\n2,A0072,rash,\n", "most rows"),
         ("mrn,note,more\nx,A0071,cough,\ny,A0072,rash,\n", "end the header with ','"),
         ("ward,note,mrn,age\nA,cough,A0071,5,\nB,rash,A0072,6,\nrash,A0073,7,\n", "most rows"),
-        ('mrn,note,ward\nA0071,"cough,A\nA0072,5 ft 6",B\n', "lines 2 to 3: each of these lines looks like a row"),
+        ('mrn,note,ward\nA0071,"cough,A\nA0072,5 ft 6",B\n', "lines 2 to 3: several of these lines look like rows"),
     ],
     ids=[
         "title",

@@ -30,7 +30,9 @@ def register(commands: Commands) -> None:
     add("--show", type=above(0, int), nargs="?", const=3, metavar="N", help="print the first records (default: 3)")
     add("--base", metavar="MODEL", help="show them as this model will see them: a folder, or a name on the Hub")
     add("--skip-bad", action="store_true", help="list the bad rows and write the rest, where otherwise none is written")
-    add("--sheet", help="of a workbook, if several have the columns")
+    add("--sheet", help="of a workbook, if several hold tables or it is hidden")
+    add("--header-line", type=above(0, int), metavar="N", help="the header's line or row, if the file leaves it open")
+    add("--delimiter", type=_delimiter, help="between the cells, if the file leaves it open; \\t is a tab")
     add("--encoding", help="such as cp1252, if the file is neither UTF-8 nor UTF-16")
     about = "Each takes a column's name, or text with names in braces, such as 'Age {Age}: {code.text}'."
     add = parser.add_argument_group("a record", about).add_argument
@@ -54,11 +56,14 @@ def register(commands: Commands) -> None:
 def run(args: argparse.Namespace) -> None:
     with needing_extra("records"):
         from exactmerge.train.data.mapping import is_held_out
-        from exactmerge.train.data.rows import read_rows
+        from exactmerge.train.data.rows import Choices, read_table
 
     form, source = _form(args), args.file.expanduser()
     _check_files(args)
-    made, faults = form.records(read_rows(source, form.names, args.encoding, args.sheet))
+    rows, reading = read_table(source, form.names, Choices(args.encoding, args.sheet, args.delimiter, args.header_line))
+    if reading:
+        print(f"Read {reading}.", file=sys.stderr)
+    made, faults = form.records(rows)
     sys.stderr.writelines(f"{source.name}, {where}: {cause}\n" for where, cause in faults)
     if not made:
         raise Refused(f"no row of {source.name} makes a record")
@@ -85,6 +90,12 @@ def run(args: argparse.Namespace) -> None:
     bad = [fault._asdict() for fault in faults]
     result = {"records": len(training), "held_out": len(held), "labels": dict(labels), "bad": bad, "shown": shown}
     show(args, result, "\n".join(lines))
+
+
+def _delimiter(text: str) -> str:
+    if len(letter := text.replace("\\t", "\t")) != 1 or letter in '" \r\n':
+        raise argparse.ArgumentTypeError("give one character, such as ';', or \\t for a tab")
+    return letter
 
 
 def _shows(args: argparse.Namespace) -> bool:

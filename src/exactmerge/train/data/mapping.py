@@ -3,19 +3,21 @@
 import bisect
 import hashlib
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from exactmerge.client.tables import CUT_LETTER
 from exactmerge.errors import Refused, quote
-from exactmerge.train.data.records import ROLES, Message, as_written
-from exactmerge.train.data.rows import FIGURE, BadRow, Row, field_of
+from exactmerge.train.data.fields import BadRow, field_of, fill_absent_fields
+from exactmerge.train.data.headings import FIGURE
+from exactmerge.train.data.records import ROLES, Message, as_written, key_in
+from exactmerge.train.data.rows import Row
 
 TEMPLATE_PART = re.compile(r"\{\{|\}\}|\\n|\{([^{}]+)\}|[{}]")
 ESCAPES = {"{{": "{", "}}": "}", "\\n": "\n"}
-WORD = re.compile(r"\w+")
 CHAT_ROLES = ("user", "assistant", "system")
 
 
@@ -42,7 +44,10 @@ def _text(value: Any, name: str) -> str:
         raise BadRow(f"{quote(name)} holds an object; name one of its fields")
     if isinstance(value, list):
         return "\n".join(filter(None, (_text(item, name) for item in value)))
-    return "" if value is None else str(as_written(value)).strip()
+    text = "" if value is None else str(as_written(value)).strip()
+    if "\0" in text or (not text.isascii() and CUT_LETTER.search(text)):
+        raise BadRow(f"{quote(name)} has a zero byte, or a letter that is cut or is not UTF-8")
+    return text
 
 
 class Made(NamedTuple):
@@ -131,24 +136,25 @@ class Form:
         part = {field: template.fill(value) for field, template in self.fields.items()}
         if speaker := part.get("role"):
             if not (role := self.roles.get(speaker.casefold()) or ROLES.get(speaker.casefold())):
-                raise BadRow(f"the speaker {quote(speaker, 30)} has no role; give it one with --roles")
+                raise BadRow("its speaker has no role; give each speaker one with --roles")
             part["role"] = role
         return part
 
 
 def _suspects(rows: Sequence[Row], strays: Sequence[int], chat: Template) -> dict[int, list[str]]:
-    """For each row whose conversation is unknown, those whose id is in its text, or else those on either side of it."""
+    """For each bad row, the conversations whose id it holds. Unless its own id is certain, those beside it too."""
     places = sorted(set(range(len(rows))).difference(strays))
     chats = [chat.fill(rows[at].value) for at in places]
-    by_word = defaultdict[str, list[tuple[str, set[str]]]](list)
+    by_part = defaultdict[str, list[tuple[str, set[str]]]](list)
     for key, at in dict(zip(chats, places, strict=True)).items():
-        words = WORD.findall(" ".join(_text(field_of(rows[at].value, name), name) for name in chat.names))
-        by_word[words[-1] if words else ""].append((key, set(words)))
+        parts = {_text(field_of(rows[at].value, name), name) for name in chat.names} - {""}
+        by_part[max(parts, key=len)].append((key, parts))
     found = {}
     for at in strays:
-        said, after = set(WORD.findall(rows[at].text)), bisect.bisect(places, at)
-        named = [key for word in said for key, words in by_word.get(word, ()) if words <= said]
-        found[at] = sorted(set(named or chats[max(0, after - 1) : after + 1]))
+        row, pieces, after = rows[at], set(rows[at].pieces), bisect.bisect(places, at)
+        named = [key for piece in pieces for key, parts in by_part.get(piece, ()) if parts <= pieces]
+        is_certain = row.fault and all(row.value.get(key_in(row.value, name)) for name in chat.names)
+        found[at] = sorted({*named, *([] if is_certain else chats[max(0, after - 1) : after + 1])})
     return found
 
 
@@ -173,11 +179,25 @@ def _field_or_none(value: Any, name: str) -> Any:
 
 def _check_found(names: Iterable[str], values: Sequence[Any]) -> None:
     """A mistyped field would otherwise pass for one that is always empty."""
-    for name in names if values else ():
-        if all(_field_or_none(value, name) in (None, []) for value in values):
-            keys = [key for key in values[0] if not FIGURE.search(key)] if isinstance(values[0], dict) else []
-            fields = f"; the first has {quote(keys, 600)}" if keys else ""
-            raise Refused(f"{quote(name)} finds a value in no record{fields}")
+    for name in fill_absent_fields(names, values) if values else ():
+        if all(_finds_nothing(value, name) for value in values):
+            raise Refused(f"{quote(name)} finds a value in no record{_usual_fields(values)}")
+
+
+def _finds_nothing(value: Any, name: str) -> bool:
+    with suppress(BadRow):  # That row is listed with its cause.
+        return field_of(value, name) in (None, [])
+    return False
+
+
+def _usual_fields(values: Sequence[Any]) -> str:
+    """A key that only one record has may be a patient's."""
+    if len(values) == 1:
+        return ". The file is one record; if it has a key for each patient, export it as a list"
+    counts = Counter(key for value in values if isinstance(value, dict) for key in value)
+    keys = [key for key, count in counts.items() if count == len(values) and not FIGURE.search(key)]
+    is_keyed = all(isinstance(values[0][key], dict | list) for key in keys)
+    return "" if is_keyed else f"; all have {quote(keys, 600)}"
 
 
 def role_map(pairs: Iterable[str]) -> dict[str, str]:
