@@ -74,7 +74,7 @@ class Clinic:
         self.net, self.folder, self.layout = net, folder, layout
         self.url = os.environ["EXACTMERGE_URL"]
         self.admin = Admin(self.url, os.environ["EXACTMERGE_TOKEN"], progress=False)
-        policy = NewPolicy(keep_versions=1, keep_uploads=0, allow_unverified=True)
+        policy = NewPolicy(keep_versions=1, keep_uploads=0, allow_unverified=True, accept_exposure=True)
         self.admin.run(create_model(self.admin.transport, "m", Values(), layout, policy, None))
         self.tokens = list(self.admin.add_sites("m", map(site_name, range(sites))).values())
 

@@ -101,7 +101,7 @@ def federate(cluster, folder: Path, args: argparse.Namespace, clinics=CLINICS) -
     """For each round: the worst error under promise 4 (at most 1e-6), and the export's accuracy beside the sites'."""
     admin, loader, name = Admin(cluster.url, cluster.admin_token, progress=False), LOADERS[args.task], args.task
     labels = [clinic.name for clinic in CLINICS] if args.task == "text-classification" else TAGS
-    admin.create_model(name, args.base, task=args.task, labels=labels)
+    admin.create_model(name, args.base, task=args.task, labels=labels, accept_exposure=True)
     sites, tokens = [], admin.add_sites(name, [clinic.name for clinic in clinics])
     for number, clinic in enumerate(clinics):
         site = Site(cluster.url, tokens[clinic.name], folder / clinic.name, progress=False)

@@ -100,7 +100,7 @@ def main() -> None:
         cluster = up(folder / "cluster", nodes=3)
         admin = Admin(cluster.url, cluster.admin_token)
         policy = {"round_every_s": args.round_s, "keep_versions": args.rounds + 1, "max_update": 10}
-        admin.create_model("notes", folder / "base", settings={"learning_rate": 1e-3}, **policy)
+        admin.create_model("notes", folder / "base", settings={"learning_rate": 1e-3}, accept_exposure=True, **policy)
         scale = VALUES_PER_RANK / FULL_VALUES_PER_RANK * FULL_ROUND_S / args.round_s
         records, sites = round(args.work * args.round_s / STEP_S) * BATCH_SIZE, {}
         # The slowest links come first, and so get the largest ranks.

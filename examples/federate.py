@@ -97,7 +97,8 @@ def federate(
         cluster = up(folder / "cluster", nodes=3, ledger=ledger)
         urls = [node.url for node in cluster.nodes]
         admin = Admin(urls, cluster.admin_token, patience_s=300)
-        admin.create_model(MODEL, base, keep_versions=2, min_sites=len(clinics))  # The observer never uploads.
+        # The observer never uploads. The records are made up, so it does no harm if one site has the top ranks.
+        admin.create_model(MODEL, base, keep_versions=2, min_sites=len(clinics), accept_exposure=True)
         sites = []
         for clinic in clinics:
             token = admin.add_site(MODEL, clinic.name)

@@ -58,7 +58,9 @@ class ExactMerge:
         stack.callback(down, folder / "cluster")
         cluster = up(folder / "cluster", nodes=1)
         self._base, self._folder, self._admin = base, folder, Admin(cluster.url, cluster.admin_token, patience_s=600)
-        self._admin.create_model("code", base, keep_versions=2, keep_uploads=0, max_update=100, **self.policy)
+        self._admin.create_model(
+            "code", base, keep_versions=2, keep_uploads=0, max_update=100, accept_exposure=True, **self.policy
+        )
         tokens = self._admin.add_sites("code", [holder.name for holder in holders])
         self._sites = {name: Site(cluster.url, token, folder / name, patience_s=600) for name, token in tokens.items()}
         # The sites take turns on one model, so one of them downloads for all.

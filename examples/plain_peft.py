@@ -57,7 +57,7 @@ def distance_in_ulps(held: dict, merged: dict, dtype: torch.dtype) -> float:
 
 def three_rounds(base: Path | str, folder: Path, admin: list[str], model: str, steps: int = 4) -> list[dict]:
     """For each round, the worst error under promise 4 (at most 1e-6) and under promise 6 (at most 1 ulp)."""
-    exactmerge("model", "create", model, "--base", base, *admin)
+    exactmerge("model", "create", model, "--base", base, "--accept-exposure", *admin)  # One site has the top ranks.
     sites = {}
     for rank, clinic in SITES.items():
         sites[rank] = [*admin[:2], "--token", exactmerge("site", "add", model, clinic.name, *admin)["token"]]

@@ -13,7 +13,7 @@ The manual said that three sites keep an update hidden. Three scripted rounds sh
 
 | Question | Chosen | Why not the other way |
 |---|---|---|
-| Stop such a round? | No: flag the site and tell it | Nearly every small federation of mixed rank has one highest rank, so every round would wait. And the remedy for a bad version is to repeat its round without one site. |
+| Stop such a round? | At first no: flag the site and tell it. It is [now held](#the-hold) | Nearly every small federation of mixed rank has one highest rank, so every round would wait. And the remedy for a bad version is to repeat its round without one site. |
 | When is the site told? | From the close | In an open round the first site of each rank is alone for a moment. The admin's report shows it as it stands. |
 | Nearly all the weight | 80% | A judgement, not a measurement. There is no safe figure: among many sites with unrelated updates, the others average out and a far smaller share stands out. |
 | Who counted in an earlier version? | The XOR of 64-bit hashes of the names, in the version's ledger entry | The receipts are in a blob, which the rules cannot read, and 10,000 names do not fit a ledger value. The XOR of two fingerprints is one site's hash just when the sets differ by that site. Two sites are found the same way, by trying each as the first. A swap was once thought to give away only their difference, but each of the two knows its own part. |
@@ -23,7 +23,7 @@ The manual said that three sites keep an update hidden. Three scripted rounds sh
 
 A backup marks every valid token as used, since it may be used between the backup and the restore.
 
-## Why these are flagged and not prevented
+## Why no mean hides these
 
 A site gets the mean to within 1e-6, and knows its own update and the start. If only one site has moved a component, that component of
 the mean is its update times its share. If two means share all terms but one, their difference is that term. Both follow from the mean's
@@ -36,4 +36,23 @@ definition, so any cluster that publishes it shows them. The ways out each give 
 | Refusing the round | Mixed ranks in a small federation, and the repeat of a bad round. It cannot see collusion or a restore at all |
 | Secure aggregation | Nothing here: it hides the terms from the servers, and these leaks are in the sum |
 
-So the protection is the site's own noise. `test_no_version_is_published_that_gives_an_update_away` is expected to fail.
+So the protection is the site's own noise, or that the version is not published.
+
+## The hold
+
+That the mean shows an update cannot be helped, but to publish it unasked was our choice. The site heard of it after the close, when it was too late, while a lone expert already made its round wait. So a flagged version is now held.
+
+| Question | Chosen | Why not the other way |
+|---|---|---|
+| An obstacle, or a hold? | The hold that `--hold` uses | An obstacle keeps the round open, and is judged after each upload. Finding exposures takes a pass over all uploads. Cover may also never come, and the admin can evaluate a held version first. |
+| How does the admin accept it? | For one version with `round approve --accept-exposure`, and for the model with the policy `accept_exposure` | A plain approval will not do, or a script that approves each held version would give updates away. |
+| May sites score it? | No | They would have it. |
+| A minimum of 1 | Not held | The admin has said that no site needs cover. |
+| Two sites of one rank | Not held | Each can always work out the other's update, which the admin is told on choosing that minimum. A hold would stop every round of such a pilot, and no way out but acceptance exists. |
+
+A repeated round used to be flagged only while its twin was kept. But the usual rollback goes to version 0 or to a pinned one, long after the twin has expired.
+So each publish now notes its sites' fingerprint in the round, by their numbers, which outlast an erasure. A note goes once no kept version has its start, so there are about as many as there are kept versions, at 90 bytes each, and 64 at most.
+
+It costs a model of mixed rank one command, and a version that waits is merged without deferring its residual. On one core of a busy machine, the fingerprint adds 11 ms to a publish of 5,000 sites and 0.2 s to one of 50,000.
+Finding the exposures takes 30 ms and 0.5 s, once for each state of a closed round. A node did that already when a waiting site asked, and now does it before it merges.
+`tests/rounds/test_exposure_hold.py` compares random rollbacks, pins and rounds with a list of all earlier rounds.

@@ -99,8 +99,10 @@ def run(folder: Path, on_round: Callable[[RoundReport], None]) -> list[RoundRepo
         (folder / "base").mkdir()
         base = {f"{module}.weight": random.normal(0, 0.02, shape).astype(BFLOAT16) for module, shape in SHAPES.items()}
         _save(folder / "base" / "model.safetensors", base, "BF16")
-        # These sites train in NumPy, where the verifier sees nothing.
-        admin.create_model(MODEL, base=folder / "base", min_sites=len(RANKS), allow_unverified=True)
+        # These sites train in NumPy, where the verifier sees nothing. One has the top ranks, and no records to protect.
+        admin.create_model(
+            MODEL, base=folder / "base", min_sites=len(RANKS), allow_unverified=True, accept_exposure=True
+        )
         tokens = admin.add_sites(MODEL, [f"clinic-{number}" for number in range(len(RANKS))])
         sites = [Site(urls, token, folder / name, progress=False) for name, token in tokens.items()]
         exact, examples = _weights(folder / "base"), random.integers(100, 5000, len(RANKS))

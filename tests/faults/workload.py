@@ -123,6 +123,7 @@ class Workload:
         """Make the model and its sites. Returns their tokens."""
         shape, admin = self.shape, self.admin(DEADLINE_S)
         policy = {"min_sites": MIN_SITES, "keep_versions": self.record.keep_versions, "max_update": 1.0} | shape.policy
+        policy.setdefault("accept_exposure", True)  # A few sites of mixed rank nearly always have one on top.
         sizes = {"tile_weights": shape.tile_weights, "group_weights": shape.tile_weights or 0}
         admin.create_model(shape.model, base=self.folder / "base", max_rank=model.MAX_RANK, **sizes, **policy)
         self.tokens = admin.add_sites(shape.model, [f"site{n}" for n in range(shape.sites)])

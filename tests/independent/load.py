@@ -101,7 +101,7 @@ class Load:
         folder, rng = self.folder / "base", np.random.default_rng(self.seed)
         base = tensors.make_base(folder, rng, tensors.DTYPES[dtype], "extras" in options, self.modules)
         options |= {"targets": list(tensors.SHAPES), "max_rank": self.max_rank, "min_sites": MIN_SITES}
-        self.admin.create_model(self.model, base=folder, **options)
+        self.admin.create_model(self.model, base=folder, accept_exposure=True, **options)
         self.note("model", base=base, site_dtype="BF16" if options.get("site_dtype") else dtype, unix_time=time.time())
 
     def jobs(self):

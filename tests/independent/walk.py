@@ -102,7 +102,7 @@ def walk(folder):
 
     operator = Operator(folder, cluster)
     operator.type("status")
-    operator.type("model create notes --base llama/ --round-every 20m --min-sites 3")
+    operator.type("model create notes --base llama/ --round-every 20m --min-sites 3 --accept-exposure")
     for site in RANKS:
         operator.tokens[site] = operator.type(f"site add notes {site}").strip()
     operator.type("check", "clinic-1")

@@ -28,7 +28,7 @@ def test_a_rollback_says_what_it_may_give_away_and_a_discard_has_nothing_to_say(
     federation.advance()
     assert "give away" not in command(cluster, "round", "discard", federation.model)
     said = command(cluster, "round", "rollback", federation.model, "--to", 0)
-    assert "give away" in said and "only while version 1 is kept" in said
+    assert "give away" in said and "repeats round 1" in said
 
 
 def test_a_clinic_that_leaves_does_not_publish_the_round_and_a_misspelt_one_does_not_block_it(
@@ -51,13 +51,20 @@ def test_a_clinic_that_leaves_does_not_publish_the_round_and_a_misspelt_one_does
     assert federation.close().published
 
 
-def test_the_only_site_of_high_rank_is_flagged_and_told(cluster, tmp_path, command, caplog):
+def test_the_only_site_of_high_rank_is_told_and_its_round_waits_for_the_admin(cluster, tmp_path, command, caplog):
     federation = Federation(cluster, tmp_path, min_sites=None)
     push(federation, "a", "b")
     site = federation.site("high")
     site.push(federation.train(site.pull(rank=16)), examples=1)
     assert "update of high: it alone has a rank over 4" in command(cluster, "round", "report", federation.model)
-    assert federation.close().published
+    assert federation.close().held and site.latest().stalled
+    way_out = f"`exactmerge model policy {federation.model} --accept-exposure`"
+    assert all(words in command(cluster, "status", federation.model) for words in (way_out, "update of 'high'"))
+    assert (federation.export(held=True) / "README.md").exists()
+    with pytest.raises(Refused, match="update of 'high'"):
+        federation.admin.approve(federation.model)
+    command(cluster, *way_out.strip("`").split()[1:])
+    caplog.clear()
     federation.site("a").wait()
     assert "differential privacy" not in caplog.text
     site.wait()

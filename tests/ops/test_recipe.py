@@ -19,6 +19,7 @@ SAFEGUARDS = {
     "max_update": 0.5,
     "max_examples": 100,
     "hold": True,
+    "accept_exposure": True,
     "refuse_outliers": True,
     "upload_tolerance": 0.1,
     "allow_unverified": True,

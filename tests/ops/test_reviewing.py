@@ -39,6 +39,7 @@ def test_a_bad_site_is_seen_excluded_from_the_held_version_and_told(cluster, tmp
     admin, model = federation.admin, federation.model
     federation.advance()
     command(cluster, "model", "policy", model, "--hold", "--min-sites", "none", "--settings", "lr=2e-4,steps=40,x=a")
+    admin.set_policy(model, accept_exposure=True)  # One site has the top ranks.
     before = weights(federation.export(dtype="float64"))
     good = {name: push(federation, name, n, rank, loss=n / 200) for name, n, rank in (("a", 100, 4), ("b", 110, 8))}
     good["c"] = push(federation, "c", 90, 4, loss=np.float32(0.5), base_bits=4)

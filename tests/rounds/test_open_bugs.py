@@ -4,7 +4,7 @@ import pytest
 
 from exactmerge.errors import Damaged, Refused, Unavailable
 from exactmerge.formats.withdrawal import Withdrawing
-from exactmerge.rounds import rules
+from exactmerge.rounds import admin, rules
 from exactmerge.rounds.archive import backup
 from exactmerge.rounds.identity import withdrawal
 from exactmerge.rounds.review import report
@@ -38,6 +38,7 @@ def test_an_approver_gets_no_sealed_update_by_repeating_a_round_without_it():
     exclude(toy, "d")
     receipts = toy.model().receipts
     publish(toy)
+    assert toy.commit(admin.approve(toy.view(), "m", 3, None, 0, accepts_exposure=True))
     assert not report.published(toy.model(), 3, receipts).exposed
 
 

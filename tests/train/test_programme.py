@@ -22,6 +22,7 @@ LOOKING = "until exactmerge status notes | grep 'round approve'; do test $(jobs 
 WRONG = "Triage: Triage: Triage"  # It is added, since to remove records would withdraw the held uploads.
 # From the third round at the latest, the sites learn a wrong answer. So no later version comes near the best.
 SPOILING = "for site in cardio kids rural; do mv $site.wrong $site.jsonl; done\n"
+SPOILING += "exactmerge model policy notes --accept-exposure\n"  # One site may read its larger file a round earlier.
 
 
 def records(*answers):

@@ -21,7 +21,7 @@ from tests.upgrade.earlier import EXAMPLES, RANKS, train
 
 def main(folder, urls, token):
     admin = Admin(urls, token)
-    admin.create_model("notes", base=(base := make_base(folder / "base", layers=1)), max_rank=16)
+    admin.create_model("notes", base=(base := make_base(folder / "base", layers=1)), max_rank=16, min_sites=1)
     sites = {name: Site(urls, admin.add_site("notes", name), folder / name) for name in RANKS}
 
     def take_part(name):

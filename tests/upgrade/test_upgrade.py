@@ -71,6 +71,7 @@ def go_on(cluster, model, folder):
     assert [each.version for each in admin.site_history(model, "a").versions][:3] == [1, 2, 3]
 
     admin.set_policy(model, allow_unverified=True)  # No trainer makes these adapters.
+    admin.set_policy(model, accept_exposure=True)  # One site has the top ranks, so its rounds now wait for that.
     counted = "ab" if model == "merged" else "abc"
     updates = {name: moved_by(folder, folder / "base", name) for name in counted}
     if model != "merged":

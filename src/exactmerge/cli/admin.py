@@ -60,6 +60,7 @@ POLICY: dict[str, tuple[Callable[[str], object], str, str]] = {
 SWITCHES = {
     "seal_uploads": "let nobody read an upload, not even for an audit or a backup",
     "hold": "a merged version waits for `round approve`",
+    "accept_exposure": "publish a version though other sites can work out one site's update from it",
     "refuse_outliers": "refuse an update that is far larger than those of like rank",
     "allow_unverified": "take pushes that have no proof of their start, from all sites",
 }

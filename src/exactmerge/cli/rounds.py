@@ -35,7 +35,7 @@ def register(commands: Commands) -> None:
     approve = add_model_command(rounds, "approve", "publish the version that is held", _approve)
     approve.add_argument("--manifest", help="only if it is this merge, as `export` and `round report` name it")
     approve.add_argument(
-        "--accept-exposure", action="store_true", help="even though sites may have another version of this round"
+        "--accept-exposure", action="store_true", help="even though sites could work out another's update"
     )
     approve.add_argument("--keep-withdrawn", action="store_true", help="even though a site has withdrawn its upload")
     approve.add_argument("--round", type=_round_or_all, help="by default the current one; `all` ends a restore's hold")

@@ -92,6 +92,9 @@ class Policy(Struct, frozen=True):
     # open round. Turn it on where the sites' contracts ask for it. See journal/people.md.
     seal_uploads: bool = False
     own_code: Patterns = ANY  # what sites may allow on their models, besides the libraries' code. See docs/starts.md.
+    # Publishes a version from which other sites can work out one site's update. Off, since that site's records are then
+    # at risk. Turn it on where the sites have agreed to that, as among a few of mixed rank. See journal/exposure.md.
+    accept_exposure: bool = False
 
 
 class NewPolicy(Policy, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -344,6 +347,7 @@ class ModelStatus(Struct, frozen=True):
     missing: tuple[str, ...] = ()  # if so, the enrolled sites that do not count in it
     paused_sites: tuple[str, ...] = ()
     discarded: tuple[int, ...] = ()  # the versions that have the weights of the one before, and so are no `rollbacks`
+    exposed: tuple[str, ...] = ()  # the sites whose updates its version would give away, if it is held for that
 
 
 class Usage(Struct, frozen=True):

@@ -413,7 +413,8 @@ def approve(
 ) -> Transaction | None:
     """Publish the held version, whose manifest must begin like this one, if one is given.
 
-    A round that has come back takes `accepts_exposure`. While it is open, that lets it go on by its policy.
+    A version that gives an update away takes `accepts_exposure`.
+    So does a round that has come back. While it is open, that lets it go on by its policy.
     If it is yet to begin, that goes for each round up to it.
     `answering` are the nodes that were just heard from: one that has died keeps its lease for some seconds.
     """
@@ -428,14 +429,14 @@ def approve(
     check_not_set_aside(model, number, "approve")
     if published and number not in model.versions:
         raise _forgotten(model, number, "it was approved")
-    despite = returning.ACCEPTED if not published and model.round.has_returned else ""
+    despite = returning.ACCEPTED if not published and (model.round.has_returned or exposure.held_for(model)) else ""
     if not published:
         if model.round.open and accepts_exposure and manifest is None:
             return logged(returning.release(view, model, number), now, "approve", f"{name}: round {number}{despite}")
         if model.round.open:
             raise Refused(f"no version is held: round {number} is still open", "conflict")
         if despite and not accepts_exposure:
-            raise Refused(returning.decision(model), "exposed_update")
+            raise Refused((returning if model.round.has_returned else exposure).decision(model), "exposed_update")
         if withdrawn := model.withdrawn_but_counted:
             if not keeps_withdrawn:
                 raise Refused(withdrawn_decision(model), WITHDRAWN)

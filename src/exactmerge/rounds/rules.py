@@ -378,7 +378,7 @@ def short_for_a_fold(view: View, model: Model) -> list[BlobId]:
 def _is_to_hold(model: Model) -> bool:
     """A rollback needs no approval: its weights were published before, and the admin has just asked for them."""
     is_by_policy = model.policy.hold and model.round.number > 0 and model.round.restores is None
-    return is_by_policy or model.round.has_returned or bool(model.withdrawn_but_counted)
+    return is_by_policy or model.round.has_returned or bool(model.withdrawn_but_counted or exposure.held_for(model))
 
 
 def results_to_publish(view: View, model: Model, count: int) -> list[Recorded] | None:

@@ -396,9 +396,7 @@ class Admin(Erasing, Scores):
             if version < number - 1:
                 log.warning(
                     "sites keep the versions that they have pulled. If the round after this one repeats round %d with "
-                    "one site more or less, the two versions give away that site's update. `round report` flags "
-                    "that only while version %d is kept",
-                    version + 1,
+                    "one site more or less, the two versions give away that site's update",
                     version + 1,
                 )
             return self._follow(model, closed, wait, math.inf).restoring(request.version)
@@ -447,7 +445,8 @@ class Admin(Erasing, Scores):
     ) -> api.Closed:
         """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is merged again.
 
-        A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
+        A version that gives an update away takes `accept_exposure`. So does a round that has come back, and while that
+        is open, it then goes on by its policy.
         With the round "all", no later round is held for that reason either.
         A version with an upload that its site has withdrawn takes `keep_withdrawn`.
         """
@@ -556,7 +555,7 @@ class Admin(Erasing, Scores):
                 return number, status.held.manifest
             if status.obstacles:
                 raise Refused(f"version {number} waits for {status.waiting_for}", status.obstacles[0].code)
-            if status.policy.hold or status.returned:
+            if status.policy.hold or status.returned or status.exposed:
                 self._follow(model, api.Closed(number, None, False), True, math.inf)
                 return self._to_export(model, version, held)
         kept, which = ", ".join(map(str, latest.kept)), "held version" if held else "version"

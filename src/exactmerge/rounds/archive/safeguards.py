@@ -59,6 +59,7 @@ def tightened(was: Policy, later: Policy) -> Policy:
         allow_unverified=was.allow_unverified and later.allow_unverified,
         own_code=own_code.stricter(was.own_code, later.own_code),
         hold=was.hold or later.hold,
+        accept_exposure=was.accept_exposure and later.accept_exposure,
         refuse_outliers=was.refuse_outliers or later.refuse_outliers,
         seal_uploads=was.seal_uploads or later.seal_uploads,
     )

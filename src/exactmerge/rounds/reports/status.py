@@ -13,7 +13,7 @@ from exactmerge.rounds.admin import withdrawn_decision
 from exactmerge.rounds.cluster import placement, retention, shard_assignment
 from exactmerge.rounds.identity import tokens
 from exactmerge.rounds.reports import history
-from exactmerge.rounds.review import obstacles, precedents, returning
+from exactmerge.rounds.review import exposure, obstacles, precedents, returning
 from exactmerge.rounds.review.obstacles import counted
 from exactmerge.rounds.scores import ranking
 from exactmerge.rounds.state.facts import BlobId, Version
@@ -194,7 +194,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         return f"an admin to end its pause: `exactmerge model resume {model.name}`"
     found, least = obstacles.of(model), obstacles.min_sites(model)
     if model.round.has_returned and (model.round.open or model.held or found):
-        return "a decision: " + ". Also, ".join([returning.decision(model), *(each.message for each in found)])
+        others = [each.message for each in found] + ([exposure.decision(model)] if exposure.held_for(model) else [])
+        return "a decision: " + ". Also, ".join([returning.decision(model), *others])
     if model.round.open and [obstacle.code for obstacle in found] == ["too_few_sites"]:
         return f"{counted(least - len(model.counted), 'more upload')}, to reach the minimum of {least}"
     if found:
@@ -203,6 +204,8 @@ def _next_step(view: View, model: Model, layout: Layout | None, lost: list[str],
         return f"a decision: {causes}" + (f". The matrices are {obstacles.listed(exposed, 3)}" if exposed else "")
     if model.held and model.withdrawn_but_counted:
         return f"a decision: {withdrawn_decision(model)}"
+    if model.held and exposure.held_for(model):
+        return f"a decision: {exposure.decision(model)}"
     if model.held:
         return f"an admin's approval of its version: `exactmerge round approve {model.name}`"
     if not model.round.open:
@@ -384,6 +387,7 @@ def model_status(
         unranked=model.policy.best not in (None, model.ranking.by) and model.version >= 0,
         returned=model.round.has_returned,
         missing=returning.missing(model),
+        exposed=tuple(sorted(exposure.held_for(model))),
         unimproved=0 if model.best is None else len(model.ranking.stale),
     )
 

@@ -1,6 +1,6 @@
 """Whose update a version gives away to the other sites, however many stand behind it. See journal/exposure.md.
 
-No exact mean can hide these, so they stop no round: the admin and the site are told.
+No exact mean can hide these. So the site is told, and the version is held until the admin accepts that.
 """
 
 from collections import defaultdict
@@ -11,6 +11,7 @@ from operator import xor
 import numpy as np
 from msgspec.structs import replace
 
+from exactmerge.errors import quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.manifest import Receipt, Receipts
 from exactmerge.formats.pack import digest
@@ -23,6 +24,7 @@ from exactmerge.rounds.state.view import Model, View
 
 NEARLY_ALL = 0.8  # of the weight: at equal norms, the others' part of the step is then at most a quarter of its own
 SHOWN_KEPT = 64
+CAUSES_TOLD = 3  # in one message
 NOTICES_BYTES = 100_000  # in a Round, which is one value of the ledger. Further sites are told without the cause.
 
 
@@ -102,11 +104,15 @@ def as_cover(measures: Measures) -> Measures:
 
 def withdrawn(model: Model) -> tuple[Shown, ...]:
     """The merges that sites have seen without their publish, once the one under way is given up."""
-    current, hash_of = model.round, _by_number(model)
-    if model.asked.shown != current.number or not model.counted:
-        return current.shown
+    if model.asked.shown != model.round.number or not model.counted:
+        return model.round.shown
+    return _worth_keeping(model, [*model.round.shown, _under_way_as_shown(model, was_published=False)])
+
+
+def _under_way_as_shown(model: Model, was_published: bool) -> Shown:
+    number, hash_of = model.round.number, _by_number(model)
     prints = fingerprint(model.counted, hash_of), fingerprint(_private(model.receipts), hash_of)
-    return (*current.shown, Shown(current.number, _start(model, current.number), *prints))[-SHOWN_KEPT:]
+    return Shown(number, _start(model, number), *prints, was_published)
 
 
 def _differing(one: str, other: str, sites: Mapping[int, str]) -> list[str]:
@@ -125,7 +131,12 @@ def _by_difference(model: Model, number: int, receipts: Receipts) -> Iterator[tu
         for earlier, version in sorted(model.versions.items())
         if earlier < number and version.members and _start(model, earlier) == start
     ]
-    shown = [each for each in model.round.shown if each.round < number and each.start == start]
+    kept = {(each.round, True) for each in published}
+    shown = [
+        each
+        for each in model.round.shown
+        if each.round < number and each.start == start and (each.round, each.was_published) not in kept
+    ]
     if published:
         yield from _odd_ones(model, receipts, published, _site_hash, "version {}")
     for was_published, title in ((True, "version {}"), (False, "the held version {}, which a site has fetched,")):
@@ -238,6 +249,27 @@ def under_way(model: Model) -> dict[str, str]:
     return model.exposed
 
 
+def held_for(model: Model) -> dict[str, str]:
+    """The exposures for which the closed round's version waits. With a minimum of one, no site expects any cover."""
+    if model.round.open or model.policy.accept_exposure or obstacles.min_sites(model) == 1:
+        return {}
+    return under_way(model)
+
+
+def decision(model: Model) -> str:
+    """Whose update the held version would give away, and the ways out."""
+    name, found = model.name, sorted(held_for(model).items())
+    causes = [f"of {quote(site)}, since {cause}" for site, cause in found[:CAUSES_TOLD]]
+    causes += [f"of {obstacles.listed([site for site, _ in found[CAUSES_TOLD:]])}"] * (len(found) > CAUSES_TOLD)
+    return (
+        f"from version {model.round.number} other sites could work out much of the update {'; and '.join(causes)}. "
+        "Exclude such a site if it is in the round, or discard the round. In later rounds it is covered by a rank that "
+        "another site has too, by a cap on its examples, or by `train --epsilon`. To publish this version anyway, run "
+        f"`exactmerge round approve {name} --accept-exposure`, and for all such versions "
+        f"`exactmerge model policy {name} --accept-exposure`"
+    )
+
+
 def after_publish(view: View, model: Model, following: Round) -> Round:
     """With what sites are to be told once the round under way is published. Each hears of it until it uploads again."""
     current = model.round
@@ -265,13 +297,27 @@ def after_publish(view: View, model: Model, following: Round) -> Round:
 
 
 def _shown(view: View, model: Model) -> tuple[Shown, ...]:
-    """With the newest version, if the publish of a rollback is about to delete that for want of its fold."""
-    if not model.is_folding:
-        return model.round.shown
-    number, lost = model.version, model.versions[model.version]
-    members = _of_hashes(map(_number_hash, participation.last_counted(view, model)))
-    private = members if lost.private == lost.members else ""  # Only the receipts could tell it for some of them.
-    return (*model.round.shown, Shown(number, _start(model, number), members, private, True))[-SHOWN_KEPT:]
+    """With the version that is being published, since it may expire before a rollback goes back to its start."""
+    shown = [*model.round.shown, *([_under_way_as_shown(model, was_published=True)] if model.counted else [])]
+    if model.is_folding and not any(each.was_published and each.round == model.version for each in shown):
+        # A release before 0.11.0 published it, and this rollback is about to delete it for want of its fold.
+        number, lost = model.version, model.versions[model.version]
+        members = _of_hashes(map(_number_hash, participation.last_counted(view, model)))
+        private = members if lost.private == lost.members else ""  # Only the receipts could tell it for some of them.
+        shown.append(Shown(number, _start(model, number), members, private, True))
+    return _worth_keeping(model, shown)
+
+
+def _worth_keeping(model: Model, shown: Sequence[Shown]) -> tuple[Shown, ...]:
+    """Those from a start that some kept version has. Past the bound, those of kept versions go first."""
+    starts = {each(model, number) for number in model.versions for each in (_first_with_weights, _start) if number}
+    lasting = {0, *(_first_with_weights(model, number) for number in (*model.pins, model.best) if number)}
+    useful = [each for each in shown if each.start in starts or each.start == 0]
+    spare = [
+        each for each in useful if each.was_published and each.round in model.versions and each.start not in lasting
+    ]
+    surplus = set(spare[: max(0, len(useful) - SHOWN_KEPT)])
+    return tuple(each for each in useful if each not in surplus)[-SHOWN_KEPT:]
 
 
 def told_to(model: Model, site: str) -> str:
@@ -283,6 +329,7 @@ def told_to(model: Model, site: str) -> str:
         source = "the versions since its last upload"
     else:
         return ""
+    source += ", if the admin publishes it" * (site in held_for(model))
     return (
         f"other sites can work out much of this site's update from {source}; "
         "only differential privacy protects its records from that (`exactmerge train --epsilon`)"

@@ -8,7 +8,7 @@ from exactmerge.errors import Refused, Unavailable, quote
 from exactmerge.formats.documents import encode
 from exactmerge.formats.scores import BEST, HELD, OPEN_REQUESTS, ScoreRequest, Which
 from exactmerge.rounds.admin import logged
-from exactmerge.rounds.review import obstacles, returning
+from exactmerge.rounds.review import exposure, obstacles, returning
 from exactmerge.rounds.scores.filing import had_another_merge, shown_to
 from exactmerge.rounds.state import key_of
 from exactmerge.rounds.state.facts import Ask, Asked
@@ -50,6 +50,8 @@ def _number(model: Model, which: Which) -> int:
         return model.best
     if which in (HELD, model.round.number) and model.round.has_returned:
         raise Refused(f"no site may fetch the held version, since {returning.decision(model)}", "exposed_update")
+    if which in (HELD, model.round.number) and exposure.held_for(model):
+        raise Refused(f"no site may fetch the held version, since {exposure.decision(model)}", "exposed_update")
     if which in (HELD, model.round.number) and model.policy.hold and not (model.round.open or model.held):
         obstacles.check(model)
         raise Unavailable(f"version {model.round.number} is being merged, and cannot be scored yet", "merging")

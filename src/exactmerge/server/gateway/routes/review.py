@@ -165,7 +165,8 @@ async def _answering(store: Store) -> set[str]:
 async def approve_version(call: Call) -> api.Closed:
     """Publish the held version; with `manifest`, only if it is that merge. Unavailable while it is being merged.
 
-    A round that has come back takes `accept_exposure`. While it is open, that lets it go on by its policy.
+    A version that gives an update away takes `accept_exposure`.
+    So does a round that has come back. While it is open, that lets it go on by its policy.
     A version with an upload that its site has withdrawn takes `keep_withdrawn`.
     """
     name, number, asked = call.model.name, call.number("round"), await call.json(api.Approval)

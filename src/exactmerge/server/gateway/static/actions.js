@@ -23,10 +23,11 @@ function stillFlagged({ current: { flags } }) {
   ];
 }
 
-function stillExposed({ model: { returned, round, missing } }) {
+function stillExposed({ model: { returned, round, missing, exposed } }) {
+  const alone = exposed.length ? [["Other sites can work out much of the update of ", ...listed(exposed), "."]] : [];
   const lacks = missing.length ? ["It lacks ", ...listed(missing), "."] : ["It lacks no enrolled site."];
   const danger = `The round has come back. If sites already have a version ${round}, one with a site more or less gives that site's update away. `;
-  return returned ? [[danger, ...lacks, " Sites that are erased, or were enrolled in the history that was given up, cannot be listed."]] : [];
+  return returned ? [[danger, ...lacks, " Sites that are erased, or were enrolled in the history that was given up, cannot be listed."], ...alone] : alone;
 }
 
 const isToHold = ({ policy, returned }) => policy.hold || returned;
@@ -58,10 +59,10 @@ const PLANS = {
     return { title, text, verb: "Exclude", route: "exclude", body: { sites }, shown, grave: true };
   },
   approve(state) {
-    const { name, returned, held: { version, manifest, sites } } = state.model;
+    const { name, returned, exposed, held: { version, manifest, sites } } = state.model;
     const text = [[`All sites get this merge of ${counted(sites, "upload")}, with the manifest ${manifest.slice(0, 12)}.`], ...stillExposed(state), ...stillFlagged(state)];
     const plan = { title: `Publish version ${version} of ${name}?`, text, verb: "Approve", route: "approve", body: { manifest } };
-    return returned ? { ...plan, verb: "Accept the exposure", body: { manifest, accept_exposure: true }, grave: true } : plan;
+    return returned || exposed.length ? { ...plan, verb: "Accept the exposure", body: { manifest, accept_exposure: true }, grave: true } : plan;
   },
   discard(state) {
     const { name, round, version } = state.model;
