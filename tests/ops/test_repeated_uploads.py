@@ -118,6 +118,7 @@ def repeat_at(node, name, receipts=None):
         return receipts
 
     class Call:
+        moved_to = None
         services, model = node, property(lambda _: node.view.models["m"])
 
     node.mirror, node.catalog = SimpleNamespace(sync=sync, check=check), SimpleNamespace(receipts=read_receipts)

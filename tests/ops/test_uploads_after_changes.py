@@ -15,15 +15,19 @@ from tests.rounds.common.erasure import finish
 from tests.rounds.toy import Toy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a form gets past a site's move")
 def test_an_accepted_pack_still_gets_its_receipt_after_a_take_over(cluster, tmp_path):
     old, new = (Federation(cluster, tmp_path, width=16) for _ in range(2))
     token = old.admin.add_site(old.model, "a")
     path, pack = packed_upload(old, "a", fresh_factors(layout_of(old)))
     receipt = request(cluster.url, "PUT", path, token, pack).json
     old.admin.take_over_sites(new.model, old.model)
-    answer = request(cluster.url, "GET", path, token).json  # A PUT may be answered from a view that is behind.
-    assert answer.get("receipt") == receipt, answer
+    for is_published in (False, True):
+        assert request(cluster.url, "GET", path, token).json.get("receipt") == receipt
+        assert request(cluster.url, "PUT", path, token, pack).json == receipt
+        other = path.replace(receipt["upload"], "0" * 64).replace("/rounds/1/", f"/rounds/{1 + is_published}/")
+        assert request(cluster.url, "GET", other, token).json["code"] == "moved"
+        if not is_published:
+            old.close()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header that outruns its body is taken for a cut")

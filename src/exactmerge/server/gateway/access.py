@@ -124,7 +124,7 @@ def _may_have_left(view: View, claimed: SiteName, name: str) -> bool:
 
 
 def _check_may_repeat(view: View, claimed: SiteName, name: str) -> None:
-    """Whether a site that has moved may send a form to this model. There it can get a receipt, and can never count."""
+    """Whether a site that has moved may repeat an upload at this model. There it can only get a receipt."""
     own, left = view.models[claimed.model], view.models.get(name)
     site_id, record = identities.of(view, own, claimed.site)
     enrolment = left.sites.get(claimed.site) if left and left.version >= 0 else None
@@ -161,15 +161,18 @@ async def admit(call: Call, route: Route) -> None:
         if Access.SITE not in route.access:
             return
         if is_elsewhere and _may_have_left(view, claimed, call.path("model")):
-            if route.body != "multipart/form-data":
+            if not route.final:
                 raise takeover.moved_to(claimed.model)
-            _check_may_repeat(view, claimed, call.path("model"))  # curl has no other way to ask for its receipt.
+            _check_may_repeat(view, claimed, call.path("model"))  # `moved` must not hide a receipt.
             call.moved_to = claimed.model
             return
         if is_elsewhere:  # A view that is behind may lack a takeover.
             raise Refused(f"the token is for model {claimed.model} only", "forbidden")
 
     await services.mirror.check(check)
+    if call.moved_to and not route.current:  # A view that is behind may lack the site's return.
+        await services.mirror.sync()
+        check(services.view)
     if Access.SITE not in route.access:
         raise Refused("this takes the admin's token, not a site's", "forbidden")
     await check_expiry(call, claimed)

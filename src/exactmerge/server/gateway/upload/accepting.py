@@ -12,7 +12,7 @@ from exactmerge.formats.names import token_hash
 from exactmerge.formats.pack import Header
 from exactmerge.formats.review import METRICS_HEADER, Measures, Metrics
 from exactmerge.rounds import rules
-from exactmerge.rounds.identity import erasure
+from exactmerge.rounds.identity import erasure, takeover
 from exactmerge.rounds.refusals import Named
 from exactmerge.rounds.state.ledger import Transaction
 from exactmerge.rounds.state.view import Model, View
@@ -82,6 +82,8 @@ class Incoming:
             if self._latest_receipt():
                 await services.mirror.sync()  # It may have been set aside since.
             receipt = self._latest_receipt()
+            if receipt is None and self.call.moved_to:
+                raise takeover.moved_to(self.call.moved_to)
             if not (receipt and rules.wanted_again(services.view, self.model, self.site)):
                 return receipt
             if receipt.upload == self.name:
