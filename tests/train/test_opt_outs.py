@@ -1,5 +1,7 @@
 """A record that leaves the file is in no version that is published afterwards, even if its upload was accepted."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from exactmerge import Site, Unavailable
@@ -52,10 +54,33 @@ def test_train_withdraws_at_its_start_what_the_file_has_lost_meanwhile(federatio
     command("--rounds", 1)
     federation.write(was[:-1])  # The second loses only one of two records that read alike.
     command("--until", 1)
-    assert [line.action for line in federation.admin.log()].count("withdraw") >= 1
+    own = [line.action for line in federation.admin.log() if line.detail.startswith(f"{federation.model}:")]
+    assert own.count("withdraw") == 1
     federation.close()
     counted = [row.examples for row in federation.admin.round_report(federation.model, 1).sites if not row.excluded]
-    assert len(was) not in counted
+    assert (sorted(counted), federation.seen_in(1)) == ([1, len(was) - 1], set(was[:-1]))
+
+
+@pytest.mark.parametrize("overlap", [[], ["--no-overlap"]])
+def test_a_running_train_replaces_its_upload_in_the_same_round(federation, command, monkeypatch, overlap):
+    def uploaded():
+        return [row.examples for row in federation.admin.round_report(federation.model, 1).sites if not row.excluded]
+
+    def opt_out():
+        try:
+            until(lambda: uploaded() == [COUNT], "the first upload")
+            federation.write(range(1, COUNT))
+            until(lambda: uploaded() == [COUNT - 1], "the second upload")
+        finally:
+            federation.close()
+
+    monkeypatch.setattr("exactmerge.train.schedule.LOOK_AGAIN_S", 0.2)
+    federation.token("site"), federation.token("idle")
+    with ThreadPoolExecutor() as threads:
+        clinic = threads.submit(opt_out)
+        assert command("--until", 2, *overlap)[0] == 0
+        clinic.result()
+    assert federation.seen_in(1) == set(range(1, COUNT))
 
 
 @pytest.mark.parametrize("change", ["reordered", "grown", "unreadable", "published", "another file"])
