@@ -1,0 +1,11 @@
+# A private BART classifier crashes under a deadline
+
+**Found by:** a model-run test of training.
+
+**How it showed:** `train --epsilon` ended with `Each example must contain at least one <eos> token`. Without `--round-every` it trained.
+
+**Cause:** `step_s` times made-up records of token 0 alone, and this head reads the end token. By reading, those of T5, mT5 and mBART do too.
+
+**Open.** Left to try: make the trial's record with the tokenizer.
+
+**Test:** `test_a_private_bart_classifier_is_trained_under_a_deadline` in `tests/train/test_open_classifiers.py`, which is expected to fail.
