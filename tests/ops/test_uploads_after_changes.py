@@ -30,7 +30,6 @@ def test_an_accepted_pack_still_gets_its_receipt_after_a_take_over(cluster, tmp_
             old.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a header that outruns its body is taken for a cut")
 def test_a_start_whose_count_of_parts_is_damaged_is_not_offered_again(start_cluster, tmp_path):
     def damage(start):
         magic, format, count = PREFIX.unpack_from(start)
