@@ -442,7 +442,8 @@ def test_the_best_version_that_is_exported_goes_by_every_acknowledged_score(fede
 
 
 @pytest.mark.parametrize("reader", ["status", "overview", "pull", "export_lora"])
-def test_so_does_the_one_that_any_other_reader_gets(federation, reader):
+def test_so_does_the_one_that_any_other_reader_gets(federation, reader, monkeypatch):
+    monkeypatch.setattr("exactmerge.client.admin.lora_rounding.MOST_SHARE", 1.0)  # These rounds change little.
     admin, model, site = federation.admin, federation.model, federation.site()
     path, token = f"/v1/models/{model}/overview", federation.cluster.admin_token
     read = {

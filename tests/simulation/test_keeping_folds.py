@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import io
+import math
 import time
 from contextlib import redirect_stdout
 from functools import partial
@@ -17,6 +18,7 @@ from exactmerge import Refused, Unavailable
 from exactmerge.arithmetic.types import BFLOAT16
 from exactmerge.cli import rounds
 from exactmerge.cli.main import run
+from exactmerge.client.admin import lora_rounding
 from exactmerge.client.admin.audit import audit
 from exactmerge.client.admin.backup import back_up, restore, snapshots
 from exactmerge.client.admin.backup.taking import facts_of
@@ -174,6 +176,7 @@ def error_of_a_sites_adapter(cluster, has_grids):
         fold_without_grids()
     model.round(3 * USUAL)
     assert deferred(model) == DEFERRABLE and all(result.spill.size for result in model.manifest().shards)
+    lora_rounding.MOST_SHARE = math.inf  # The estimate that refuses so small a change relies on this unit.
     adapter = load_file(model.site().export_lora(model.folder / "lora", 128).folder / "adapter_model.safetensors")
     errors = []
     for key in SHAPES:

@@ -1,6 +1,7 @@
 """An adapter for the original base, judged as PEFT loads it against a full SVD of the whole export."""
 
 import json
+import math
 import re
 import shutil
 
@@ -12,6 +13,7 @@ from huggingface_hub import ModelCard
 
 from exactmerge import Refused, Site
 from exactmerge.cli.main import run
+from exactmerge.client.admin import lora_rounding
 from tests.train.architectures import apart, nudge, outputs, tiny
 from tests.train.federation import Federation
 
@@ -50,6 +52,11 @@ def as_the_card_says(base, adapter):
     return names["model"]
 
 
+def change_by(base, adapter):
+    merged = as_the_card_says(base, adapter).merge_and_unload().state_dict()
+    return torch.cat([(merged[name] - first).flatten() for name, first in load(base).state_dict().items()])
+
+
 def judge(federation, base, rank, best=True, version=None, **options):
     """Returns the model with the adapter, and the share that was said to be left out."""
     first, exact = whole(federation, version=0).state_dict(), whole(federation, version=version).state_dict()
@@ -71,11 +78,10 @@ def judge(federation, base, rank, best=True, version=None, **options):
 @pytest.mark.parametrize(
     ("dtype", "options"), [("float32", {"tile_weights": 4096, "extras": ["norm"]}), ("bfloat16", {})]
 )
-def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(cluster, tmp_path, tiny_model, dtype, options):
-    def change_by(folder):
-        merged = as_the_card_says(base, folder).merge_and_unload().state_dict()
-        return torch.cat([(merged[name] - first).flatten() for name, first in load(base).state_dict().items()])
-
+def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(
+    cluster, tmp_path, tiny_model, monkeypatch, dtype, options
+):
+    monkeypatch.setattr(lora_rounding, "MOST_SHARE", math.inf)
     federation = federate(cluster, tmp_path, base := tiny_model(dtype=dtype), **options)
     site = Site(federation.url, token := federation.token("a"), tmp_path / "a")
     own, admins = (
@@ -83,21 +89,34 @@ def test_a_site_exports_nearly_the_same_adapter_from_what_it_may_pull(cluster, t
         federation.admin.export(site.model, tmp_path / "lora", lora=16),
     )
     weights = torch.cat([each.flatten() for each in whole(federation).state_dict().values()])
-    allowed, exact = torch.finfo(getattr(torch, dtype)).eps * weights.norm(), change_by(admins.folder)
+    allowed, exact = torch.finfo(getattr(torch, dtype)).eps * weights.norm(), change_by(base, admins.folder)
     assert own.manifest == admins.manifest
-    assert (change_by(own.folder) - exact).norm() <= allowed <= exact.norm() / 5
+    assert (change_by(base, own.folder) - exact).norm() <= allowed <= exact.norm() / 5
     words = ["export", site.model, "--lora", 16, "--version", 1, "--out", own.folder, "--url", federation.url]
     assert run([*map(str, words), "--token", token]) == 0
-    assert (change_by(own.folder) - exact).norm() > allowed
+    assert (change_by(base, own.folder) - exact).norm() > allowed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the residual, which no site may read, is that fine")
-def test_a_sites_adapter_for_the_whole_change_has_none_of_the_grids_noise(cluster, tmp_path, tiny_model):
-    federation = federate(cluster, tmp_path, base := tiny_model(dtype="bfloat16"))
-    own = Site(federation.url, federation.token("a"), tmp_path / "a").export_lora(tmp_path / "own", 16)
-    first, exact = load(base).state_dict(), whole(federation).state_dict()
-    for name, found in as_the_card_says(base, own.folder).merge_and_unload().state_dict().items():
-        assert (found - exact[name]).norm() <= 1e-4 * (exact[name] - first[name]).norm(), name
+@pytest.mark.parametrize("rank", [4, 16])
+@pytest.mark.parametrize(
+    ("stored", "dtype"), [("bfloat16", "float32"), ("float16", "float16"), ("float32", "bfloat16")]
+)
+def test_a_site_is_refused_an_adapter_that_the_rounding_could_spoil(
+    cluster, tmp_path, tiny_model, monkeypatch, stored, dtype, rank
+):
+    federation = federate(cluster, tmp_path, base := tiny_model(dtype=stored), site_dtype=dtype)
+    site = Site(federation.url, federation.token("a"), tmp_path / "a")
+    try:
+        site.export_lora(tmp_path / "own", rank)
+        most = lora_rounding.MOST_SHARE
+    except Refused as refusal:
+        assert dtype != "float32" and not list(tmp_path.glob("*own*"))
+        most = float(re.search(r"off by ([\d.]+)%", str(refusal))[1]) / 100
+        monkeypatch.setattr(lora_rounding, "MOST_SHARE", math.inf)
+        site.export_lora(tmp_path / "own", rank)
+    admins = change_by(base, federation.admin.export(site.model, tmp_path / "lora", lora=rank).folder)
+    assert apart(change_by(base, tmp_path / "own"), admins) <= most
+    assert site.export_lora(tmp_path / "first", rank, version=0).left_out == 0
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from exactmerge.client.admin.card import model_card
 from exactmerge.client.admin.exported import Exported
 from exactmerge.client.admin.fingerprint import FINGERPRINT
 from exactmerge.client.admin.lora import CONFIGS, MOST_RANK, LoraWriter
+from exactmerge.client.admin.lora_rounding import check_rounding
 from exactmerge.client.admin.reading import Exact, Spread, pulled_spans, read_into, shard_spans
 from exactmerge.client.admin.stopping import add_missing_stops
 from exactmerge.client.files import Listing
@@ -127,6 +128,8 @@ def export(
         number, known = find()
         wanted = client.run(get_version(client.transport, model, number, known))
         origin = client.run(get_origin(client.transport, wanted.manifest))
+        if rank and is_site:
+            check_rounding(origin, wanted.manifest, rank)
         first = client.run(get_version(client.transport, model, 0))
         merged = client.run(last_merged(client.transport, wanted))
         told = "" if is_site else history(merged)
