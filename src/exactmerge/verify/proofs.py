@@ -12,7 +12,7 @@ import numpy as np
 from exactmerge.arithmetic.types import Array
 from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.tensorfile import read_json
-from exactmerge.durable import sync_tree
+from exactmerge.durable import sync, sync_tree
 from exactmerge.errors import Refused
 from exactmerge.formats.documents import decode, encode
 from exactmerge.formats.proof import PROOF_BYTES, PROOF_FILE, Proof, Verdict, mark
@@ -32,6 +32,8 @@ def add(proof: Proof, stamp: Stamp, work: Path | None) -> None:
             (work / LOGS).mkdir(parents=True, exist_ok=True)
             with _log(work, stamp).open("ab", buffering=0) as file:
                 file.write(b"\n" + encode(proof))
+            for path in (_log(work, stamp), work / LOGS, (work / LOGS).parent):  # Only this lets late work be carried.
+                sync(path)
 
 
 def known(stamp: Stamp, work: Path | None) -> list[Proof]:
