@@ -26,9 +26,11 @@ def listed(federation):
     return site.state, bool(site.last_error)
 
 
-def start(federation, *command):
+def start(federation, *command, **options):
     environment = os.environ | {"EXACTMERGE_URL": federation.url, "EXACTMERGE_TOKEN": federation.token("site")}
-    return subprocess.Popen([sys.executable, *map(str, command)], env=environment, stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen(
+        [sys.executable, *map(str, command)], env=environment, stdout=subprocess.PIPE, text=True, **options
+    )
 
 
 @pytest.mark.parametrize(
@@ -45,8 +47,11 @@ def start(federation, *command):
 )
 def test_a_programs_end_shows_in_its_exit_code_and_in_the_list_of_sites(federation, way, max_update, code, state):
     federation.admin.set_policy(federation.model, max_update=max_update)
-    with start(federation, Path(__file__).with_name("ends_early.py"), federation.folder / "site", way) as process:
-        assert process.wait(400) == code
+    command = Path(__file__).with_name("ends_early.py"), federation.folder / "site", way
+    with start(federation, *command, stderr=subprocess.PIPE) as process:
+        said = process.communicate(timeout=400)[1]
+    assert process.returncode == code, said
+    assert said.count("the last push has failed") == (max_update < 1), said
     assert listed(federation) == state
     assert (federation.folder / "site/notes.txt").read_text() == ("" if way == "crashes" else "still in the buffer")
 

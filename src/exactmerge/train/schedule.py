@@ -55,10 +55,14 @@ class Schedule:
         round: Round | None = None
         state: Activity = "stopped"
         trouble: Trouble | None = None
+        has_left = False
 
         def leave() -> None:
-            if os.getpid() != process:  # A forked child has no upload under way, and does not speak for the site.
+            nonlocal has_left
+            # A forked child has no upload under way, and does not speak for the site.
+            if has_left or os.getpid() != process:
                 return
+            has_left = True
             self._site.transport.presence.say("active")
             try:
                 learner.settle()
