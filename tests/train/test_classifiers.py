@@ -1,6 +1,7 @@
 """Text classifiers in `train`, `evaluate` and `simulate`."""
 
 import json
+from unittest import mock
 
 import pytest
 import torch
@@ -9,11 +10,15 @@ from transformers import AutoModelForSequenceClassification, AutoTokenizer, Bert
 from exactmerge import Refused
 from exactmerge.cli.common import names
 from exactmerge.cli.main import run
-from exactmerge.simulate import simulate
+from exactmerge.simulate import simulate, trial
 from exactmerge.train.data.labels import labelled_pieces
 from exactmerge.train.data.records import record_of
 from exactmerge.train.data.source import Source
+from exactmerge.train.group import own_group
+from exactmerge.train.model import quantizing
+from exactmerge.train.private import privacy
 from examples.clinic_notes import CLINICS, training_notes
+from tests.train.architectures import tiny
 from tests.train.federation import Federation
 
 NAMES = [clinic.name for clinic in CLINICS[:3]]
@@ -82,11 +87,53 @@ def test_a_private_site_trains_a_classifier_within_a_deadline(cluster, tiny_mode
     assert "accepted" in capsys.readouterr().out
 
 
+def test_a_private_step_is_timed_on_a_head_that_reads_the_end_token():
+    model = tiny(kind := "BartForSequenceClassification", eos_token_id=2, architectures=[kind])
+    for name, parameter in model.named_parameters():
+        parameter.requires_grad_("classification_head" in name)
+    assert privacy.step_s(model, 2, 8, own_group()) > 0
+
+
+def test_every_way_of_scoring_spares_a_head_from_quantizing(cluster, tmp_path, tiny_model):
+    tokenizer, seen = AutoTokenizer.from_pretrained(tiny_model()), []
+    tiny("BertForMaskedLM", vocab_size=len(tokenizer)).save_pretrained(tmp_path / "base")
+    tokenizer.save_pretrained(tmp_path / "base")
+    federation = Federation(cluster, tmp_path, tmp_path / "base", task="text-classification", labels=NAMES)
+    federation.admin.export(federation.model, tmp_path / "pair", adapter=True)
+    site = ["--dir", tmp_path / "a", "--url", federation.url, "--token", federation.token("a")]
+
+    def noted(*arguments, real=quantizing.quantization):
+        seen.append(sorted(arguments[-1]))
+        return real(*arguments)
+
+    with mock.patch.object(quantizing, "quantization", noted):
+        for way in (site, ["--export", tmp_path / "pair"]):
+            words = ["evaluate", saved(tmp_path / "notes.jsonl", NOTES[:4]), "--quantize", "8bit", *way]
+            assert run(list(map(str, words))) == 0
+    assert len(seen) == 2 and all({"classifier", "bert.pooler.dense"} <= {*each} for each in seen)
+
+
 def test_a_simulation_learns_the_label_that_it_splits_by(tiny_model):
     recipe = {"sites": 2, "rounds": 2, "steps": 15, "learning_rate": 3e-3, "held_out": 0.25, "max_update": 10}
     results = simulate(NOTES, tiny_model(), task="text-classification", split="dirichlet:100", **recipe)
     assert results.metrics == ["loss", "accuracy", "f1"]
     assert results.final("federated")["accuracy"] > 0.8 > results.final("base")["accuracy"]
+
+
+@pytest.mark.parametrize(
+    ("own", "labels", "wanted"),
+    [
+        ([f"LABEL_{number}" for number in range(12)], range(12), None),
+        (["urgent", "routine", "other"], ["Routine", "urgent"], None),
+        (["urgent", "routine"], ["skin", "heart"], ["heart", "skin"]),
+        (None, range(12), list(map(str, range(12)))),
+    ],
+)
+def test_a_simulation_keeps_a_head_that_has_the_labels_and_sorts_numbers_by_size(tmp_path, own, labels, wanted):
+    head = {"architectures": ["BertForSequenceClassification"], "id2label": dict(enumerate(own))} if own else {}
+    BertConfig(**head).save_pretrained(tmp_path)
+    records = [record_of({"text": "a", "label": label}, None, (), "line 7") for label in labels]
+    assert trial._new_classes(records, tmp_path) == wanted
 
 
 def test_a_label_is_never_guessed_and_only_the_models_limit_cuts_a_text(tiny_model, caplog):

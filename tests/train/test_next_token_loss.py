@@ -23,13 +23,18 @@ def test_a_decoder_that_does_not_shift_its_labels_is_not_taught_to_copy(kind):
     assert steps.evaluate(model, PIECES) == pytest.approx(expected, rel=1e-5)
 
 
-def test_a_router_loss_that_the_config_asks_for_is_kept():
+def test_a_router_loss_that_the_config_asks_for_is_trained_and_not_scored():
     sizes = {"hidden_size": 16, "intermediate_size": 16, "num_attention_heads": 2, "num_key_value_heads": 2}
     routing = {"output_router_logits": True, "router_aux_loss_coef": 0.5}
     config = transformers.MixtralConfig(vocab_size=20, num_hidden_layers=1, **sizes, **routing)
     model, tokens = transformers.MixtralForCausalLM(config), torch.tensor([PIECES[0].tokens])
     expected = model(input_ids=tokens, labels=tokens).loss.item()
     assert steps.mean_loss(model, PIECES[:1]).item() == pytest.approx(expected, rel=1e-5)
+    plain = torch.nn.functional.cross_entropy(model(input_ids=tokens).logits[0, :-1], tokens[0, 1:]).item()
+    assert steps.evaluate(model, PIECES[:1]) == pytest.approx(plain, rel=1e-5)
+    padded = torch.tensor([[5, 9, 7, 12, 3], [8, 4, 6, -100, -100]])
+    masked = model(input_ids=padded.abs() % 20, attention_mask=padded > 0, labels=padded).loss.item()
+    assert steps.mean_loss(model, PIECES).item() == pytest.approx(masked, rel=1e-5)
 
 
 @pytest.mark.parametrize(

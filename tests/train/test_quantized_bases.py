@@ -3,6 +3,7 @@
 import json
 import random
 import sys
+from unittest import mock
 
 import pytest
 import torch
@@ -14,6 +15,8 @@ from transformers.integrations.finegrained_fp8 import Fp8Dequantize
 from exactmerge import Refused, Site
 from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.formats.layout import Chunk
+from exactmerge.train import central_test
+from exactmerge.train.model.loading import language_loader
 from tests.train.architectures import apart, outputs
 from tests.train.federation import Federation, as_the_card_says
 from tests.train.quantized_bases import IN_BLOCKS, fp4_in_pairs, fp8, mxfp4, save_quantized
@@ -95,6 +98,18 @@ def test_a_lora_export_loads_on_blocks_that_are_cut_short(cluster, tmp_path, mon
     torch.testing.assert_close(
         loaded.unload().float().state_dict(), load(tmp_path / "plain").state_dict(), rtol=0, atol=0
     )
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_a_lora_export_scores_on_its_quantized_base_as_the_whole_export_does(cluster, tmp_path_factory, name):
+    folder = tmp_path_factory.mktemp("scored")
+    federation = Federation(cluster, folder, base := saved(folder, name), ["q_proj"])
+    lora = federation.admin.export(federation.model, folder / "lora", lora=2).folder
+    chosen = {"apart": lambda model, *_: apart(outputs(model), outputs(load(folder / "plain")))}
+    with mock.patch.object(central_test, "load_tokenizer"):
+        loader = language_loader("cpu", None, None)
+        found = central_test.of_export(lora, str(base), folder / "room", mock.Mock(records=[]), chosen, loader)
+    assert found["apart"] < 1e-6 and not list((folder / "room").iterdir())
 
 
 def test_a_site_that_cannot_unpack_its_copy_fetches_the_weights_and_says_why(cluster, tmp_path, monkeypatch, caplog):

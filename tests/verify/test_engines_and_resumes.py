@@ -107,7 +107,6 @@ def test_an_engine_without_zero_is_stopped_if_its_copies_are_stale(pull):
     }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a load into a shard is not looked at anew")
 def test_a_sharded_run_keeps_its_proof_if_it_resumes_by_torchs_recipe(pull):
     run(RESUME, 2)
     verdict = judge_folder(Path("trained"), pull.layout, pull.stamp)

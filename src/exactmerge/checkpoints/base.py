@@ -115,6 +115,11 @@ class Checkpoint:
             self._inspection.check_extras(layout)
         return layout
 
+    @property
+    def stored(self) -> list[Tensor]:
+        """The tensors of its files, as they are once unpacked."""
+        return [tensor for tensor in self._tensors.values() if not tensor.part_of]
+
     def has_extra(self, extra: str) -> bool:
         return bool(tensors_of(self._model, extra)) or any(within(module, [extra]) for module in self._tied)
 

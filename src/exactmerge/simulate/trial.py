@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -11,7 +12,11 @@ from typing import Any
 from msgspec import UNSET
 from msgspec.structs import asdict
 from tqdm import tqdm
+from transformers import PreTrainedConfig
 
+from exactmerge import limits
+from exactmerge.checkpoints.base import CONFIG
+from exactmerge.checkpoints.tensorfile import read_json
 from exactmerge.errors import Refused, quote
 from exactmerge.simulate import splits
 from exactmerge.simulate.comparing import Comparison, Player, steps_of
@@ -20,7 +25,7 @@ from exactmerge.simulate.results import Results, SiteRow
 from exactmerge.simulate.stage import Stage, open_stage
 from exactmerge.train import metrics
 from exactmerge.train.command import steps
-from exactmerge.train.data.labels import labelled
+from exactmerge.train.data.labels import classes_of, is_classifier, labelled
 from exactmerge.train.data.records import Record
 from exactmerge.train.data.tokens import Piece
 from exactmerge.train.model.loading import language_loader, recompute_activations
@@ -36,7 +41,7 @@ def run(
     began_at, chosen, count = time.monotonic(), _chosen(plan), len(plan.deal(labels))
     load, max_rank = language_loader(plan.device, plan.dtype, plan.quantize), max(HEAD_RANK, plan.rank, *plan.ranks)
     model = {"targets": plan.targets, "extras": plan.extras, "upload_tolerance": plan.upload_tolerance}
-    model |= {"task": plan.task, "labels": plan.labels or (_classes(records) if plan.task else None)}
+    model |= {"task": plan.task, "labels": plan.labels or (_new_classes(records, base) if plan.task else None)}
     log.info("starting a node, and loading the model")
     with open_stage(base, count, load, max_rank=max_rank, max_update=plan.max_update, **model) as stage:
         if plan.gradient_checkpointing:
@@ -66,12 +71,25 @@ def run(
     return Results(options, plan.rounds, rows, comparison.scores, dict(comparison.seconds))
 
 
-def _classes(records: Sequence[Record]) -> list[str]:
-    """The records' labels. Those that differ only in case are one."""
-    names = sorted({record.label.casefold(): record.label for record in labelled(records)}.values())
+def _new_classes(records: Sequence[Record], base: Path) -> list[str] | None:
+    """The records' labels, unless the checkpoint's own head has them all. Those that differ only in case are one."""
+    texts, config = labelled(records), _head_config(base)
+    if is_classifier(config) and config.num_labels > 1 and -1 not in classes_of(texts, config.id2label):
+        return None
+    names = sorted({record.label.casefold(): record.label for record in texts}.values(), key=_numbers_by_size)
     if len(names) < 2:
         raise Refused(f"a classifier needs two labels or more, and the records have only {quote(names[0])}")
     return names
+
+
+def _head_config(base: Path) -> Any:
+    stated = read_json(base / CONFIG, dict[str, Any], limits.JSON_BYTES) if (base / CONFIG).is_file() else {}
+    names = stated.keys() & {"architectures", "id2label", "num_labels"}
+    return PreTrainedConfig(**{name: stated[name] for name in names})
+
+
+def _numbers_by_size(label: str) -> tuple[int, str]:
+    return len(label) if label.isdecimal() else sys.maxsize, label
 
 
 def _chosen(plan: Plan) -> dict[str, metrics.Metric]:

@@ -1,14 +1,19 @@
 """Scores an export, or a version that an admin exports for the purpose, on records that belong to no site."""
 
+import contextlib
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from peft import PeftModel
+from peft import PeftConfig, PeftModel
 from transformers import AutoConfig
 
+from exactmerge.checkpoints.base import Checkpoint
 from exactmerge.checkpoints.peft.starting import ADAPTER_CONFIG
+from exactmerge.checkpoints.quantized.scheme import read_scheme
+from exactmerge.checkpoints.quantized.unpacking import write_plain_config, write_unpacked
 from exactmerge.client import files
 from exactmerge.client.admin.admin import Admin
 from exactmerge.client.admin.creating import base_folder
@@ -43,7 +48,12 @@ def _check_base(adapter: Path, weights: Path, configs: Path) -> None:
 
 
 def of_export(
-    folder: Path, base: str | None, source: Source, chosen: Mapping[str, metrics.Metric], load: LanguageLoader
+    folder: Path,
+    base: str | None,
+    room: Path,
+    source: Source,
+    chosen: Mapping[str, metrics.Metric],
+    load: LanguageLoader,
 ) -> dict[str, float]:
     """A whole model, the pair that `--adapter` writes, or the adapter that `--lora` writes for the original `base`."""
     folder = folder.expanduser()
@@ -59,10 +69,36 @@ def of_export(
         configs, weights, adapter = folder, folder, None
     else:
         raise Refused(f"{folder} is no export: it has neither a config.json nor an adapter")
-    model = load(weights, configs)
     if adapter:
-        model = PeftModel.from_pretrained(model, adapter, torch_device=str(model.device))
-    return metrics.score(model, load_tokenizer(configs), source.records, chosen)
+        load = replace(load, extras=getattr(PeftConfig.from_pretrained(str(adapter)), "modules_to_save", None) or ())
+    with _unpacked(weights, configs, room) as plain:
+        model = load(*plain)
+        if adapter:
+            model = PeftModel.from_pretrained(model, adapter, torch_device=str(model.device))
+        return metrics.score(model, load_tokenizer(configs), source.records, chosen)
+
+
+@contextlib.contextmanager
+def _unpacked(weights: Path, configs: Path, room: Path) -> Iterator[tuple[Path, Path]]:
+    """A quantized base is read as the cluster read it, since transformers misreads some and cannot load others."""
+    if not read_scheme(weights):
+        yield weights, configs
+        return
+    checkpoint = Checkpoint(weights)
+    with _passing_folder(room, "the unpacked base") as folder:
+        plain = Path(folder, "weights"), Path(folder, "configs")
+        files.need_space(room, sum(tensor.size for tensor in checkpoint.stored), "the unpacked base")
+        with files.disk_errors(room, "the unpacked base"):
+            write_unpacked(checkpoint, plain[0])
+            write_plain_config(configs, plain[1])
+        yield plain
+
+
+def _passing_folder(room: Path, purpose: str) -> tempfile.TemporaryDirectory[str]:
+    """In `room`, since the system's temporary folder may be in memory."""
+    with files.disk_errors(room, purpose):
+        room.mkdir(parents=True, exist_ok=True)
+        return tempfile.TemporaryDirectory(prefix="evaluate-", dir=room)
 
 
 def of_version(
@@ -74,12 +110,9 @@ def of_version(
     recipe: Recipe,
     load: LanguageLoader,
 ) -> dict[str, Any]:
-    """The export lies in the folder `room` meanwhile, since the system's temporary folder may be in memory."""
+    """The export lies in the folder `room` meanwhile."""
     chosen = recipe.chosen(admin.latest(model))
-    with files.disk_errors(room, "the export"):
-        room.mkdir(parents=True, exist_ok=True)
-        passing = tempfile.TemporaryDirectory(prefix="evaluate-", dir=room)
-    with passing as folder:
+    with _passing_folder(room, "the export") as folder:
         exported = admin.export(model, Path(folder) / "export", version)
-        found = of_export(exported.folder, None, source, chosen, load)
+        found = of_export(exported.folder, None, room, source, chosen, load)
     return {"version": exported.version, "metrics": found, "manifest": exported.manifest}

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from exactmerge.client import files
 from exactmerge.client.http.versions import wait_for_version
+from exactmerge.client.site.pull.unfolded import Unfolded
 from exactmerge.client.site.site import Site
 from exactmerge.errors import ExactMergeError, Refused, Unavailable
 from exactmerge.formats.api import Latest
@@ -21,7 +22,7 @@ from exactmerge.train.command import recoverable_refusals
 from exactmerge.train.command.options import for_scoring
 from exactmerge.train.data.source import Source
 from exactmerge.train.metrics import Metric
-from exactmerge.train.model.loading import Load, load_tokenizer
+from exactmerge.train.model.loading import Load, load_tokenizer, loader_for
 from exactmerge.train.patience import patiently
 
 log = logging.getLogger(__name__)
@@ -180,7 +181,9 @@ class Evaluator:
         chosen = recipe.chosen(latest)
         with files.locked(site.workspace.folder / ".evaluate.lock"):  # Another's pull would replace the weights.
             start = call(lambda: site.pull(0, version=version))
-            found = metrics.score(self._load(start.base), load_tokenizer(start.base), source.records, chosen)
+            pulled = site.workspace.scoring.pieces, site.model, start.version, start.stamp.manifest
+            load = loader_for(call(lambda: Unfolded.load(site, *pulled)).layout, self._load)
+            found = metrics.score(load(start.base), load_tokenizer(start.base), source.records, chosen)
         source.note_training()
         gc.collect()
         torch.cuda.empty_cache()

@@ -1,4 +1,7 @@
-"""The mean training loss of a round, read off the model's own outputs whatever loop trains it."""
+"""The mean training loss of a round, read off the model's own outputs whatever loop trains it.
+
+A loss counts only once a gradient reaches it, since a trainer such as DPO's takes the logits and has a loss of its own.
+"""
 
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -6,7 +9,10 @@ from typing import Any
 import torch
 
 from exactmerge.train.data.tokens import IGNORED
+from exactmerge.train.model import hooks
 from exactmerge.verify.trainer.comparing import read_all
+
+Batches = list[tuple[Any, Any]]  # Each one's sum and count stay on its device, so no step waits.
 
 
 def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
@@ -15,29 +21,87 @@ def _under_opacus(parameters: Iterable[torch.Tensor]) -> bool:
 
 
 class LossMeter:
+    """For one round. A model has one hook for all of its rounds, since a new one would be compiled anew."""
+
     def __init__(self, model: Any, trained: Sequence[torch.Tensor], private: bool = False) -> None:
         self._trained, self._saw_opacus = trained, private
-        self._batches: list[tuple[Any, Any]] = []  # Each one's sum and count stay on its device, so no step waits.
-        self._causal = model.active_peft_config.task_type == "CAUSAL_LM"
-        self.remove = model.register_forward_hook(self._note, with_kwargs=True).remove
+        self._batches: Batches = []
+        taps = (each.function for each in hooks.listed(model) if isinstance(each.function, _Tap))
+        if not (tap := next(taps, None)):
+            hooks.add(model, tap := _Tap(model.active_peft_config.task_type == "CAUSAL_LM"), with_kwargs=True)
+        self._tap = tap
+        tap.begin(self._batches, trained)
 
     @property
     def private(self) -> bool:
         """Whether Opacus had a hand in this round, even if it has been taken off since."""
-        return self._saw_opacus or _under_opacus(self._trained)
+        return self._saw_opacus or (self._is_on and self._tap.saw_opacus) or _under_opacus(self._trained)
+
+    @property
+    def _is_on(self) -> bool:
+        return self._tap.batches is self._batches
 
     def sums(self) -> tuple[float, float]:
+        if self._is_on:
+            self._tap.collect()
         values = list(map(float, read_all(torch.as_tensor(value) for batch in self._batches for value in batch)))
         return sum(values[::2]), sum(values[1::2])
 
-    def _note(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
-        self._saw_opacus = self.private
+    def remove(self) -> None:
+        if self._is_on:
+            self._saw_opacus |= self._tap.saw_opacus
+            self._tap.collect()
+            self._tap.batches = None
+
+
+class _Tap:
+    """A forward hook of the PeftModel."""
+
+    def __init__(self, is_causal: bool) -> None:
+        self._is_causal = is_causal
+        self.batches: Batches | None = None  # of the round under way
+        self.saw_opacus = False
+
+    def begin(self, batches: Batches, trained: Sequence[torch.Tensor]) -> None:
+        self.batches, self._trained, self.saw_opacus = batches, trained, False
+        # A compiled pass can keep nothing in a list. Autograd adds its sum and count to this one's gradient.
+        self._tally = torch.zeros(2, device=trained[0].device, requires_grad=True)
+        self._tally.grad = self._tallied = torch.zeros_like(self._tally)
+        self._is_compiled = False
+
+    def collect(self) -> None:
+        if self._is_compiled and self.batches is not None:
+            total, count = self._tallied.clone()
+            self.batches.append((total, count))
+            self._tallied.zero_()
+
+    def __call__(self, model: Any, _: Any, inputs: dict[str, Any], output: Any) -> None:
+        self.saw_opacus = self.saw_opacus or _under_opacus(self._trained)
         loss, labels = getattr(output, "loss", None), inputs.get("labels")
-        if not (torch.is_grad_enabled() and isinstance(loss, torch.Tensor) and loss.numel() == 1):
+        if not (isinstance(loss, torch.Tensor) and loss.requires_grad and loss.numel() == 1):
             return
         count: Any = 1
-        if self._causal and isinstance(labels, torch.Tensor):
+        if self._is_causal and isinstance(labels, torch.Tensor):
             count = (labels[..., 1:] != IGNORED).sum().to(loss.device)
         # Where a Trainer adds up several batches for a step, it has the model divide by the tokens of them all.
-        divisor = inputs.get("num_items_in_batch") if self._causal else None
-        self._batches.append((loss.detach().float() * (count if divisor is None else divisor), count))
+        divisor = inputs.get("num_items_in_batch") if self._is_causal else None
+        total = loss.detach().float() * (count if divisor is None else divisor)
+        if torch.compiler.is_compiling():
+            self._is_compiled, total = True, total.reshape(())
+            figures = torch.stack([total, torch.zeros_like(total) + count])
+            output.loss = _Tallied.apply(loss, self._tally.to(loss.device), figures)  # type: ignore[no-untyped-call]
+        elif (batches := self.batches) is not None:
+            loss.register_hook(lambda _: batches.append((total, count)))  # type: ignore[no-untyped-call]
+
+
+class _Tallied(torch.autograd.Function):
+    """The loss as it is. If a gradient reaches it, the tally gets the figures for its own."""
+
+    @staticmethod
+    def forward(context: Any, loss: torch.Tensor, _: torch.Tensor, figures: torch.Tensor) -> torch.Tensor:
+        context.save_for_backward(figures)
+        return loss.clone()
+
+    @staticmethod
+    def backward(context: Any, gradient: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, None]:
+        return gradient, torch.where(gradient.reshape(()) != 0, context.saved_tensors[0], 0), None

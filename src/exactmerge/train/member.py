@@ -38,10 +38,10 @@ from exactmerge.train.deadline import Deadline, Uplink
 from exactmerge.train.group import own_group
 from exactmerge.train.idle import IdleClock
 from exactmerge.train.metrics import evaluating
-from exactmerge.train.model import frozen, incoming
+from exactmerge.train.model import frozen, hooks, incoming, probing
 from exactmerge.train.model.incoming import Arrived, Prepared
 from exactmerge.train.model.live import LiveModel, Lora
-from exactmerge.train.model.loading import Load, load_tokenizer, loader_for, without_code
+from exactmerge.train.model.loading import SEES_ITS_ANSWERS, Load, load_tokenizer, loader_for, without_code
 from exactmerge.train.model.saving import SavedBase, save_with_base
 from exactmerge.train.model.weights import unthreaded
 from exactmerge.train.model.wrappers import taken_off
@@ -125,6 +125,8 @@ class Member(Generic[R]):
             self.scorer.examples = len(records)
             if self.layout.task_type != "CAUSAL_LM":
                 raise Refused("a held-out file serves causal language models only; give a function of the model")
+            if load is None and probing.sees_later_tokens(self.live.model):
+                raise Refused(f"the model {SEES_ITS_ANSWERS}; give `held_out` a function of the model")
             self.held_out = HeldOutFile(self.live.model, records, self.tokenizer, self.group)
 
     @property
@@ -207,6 +209,7 @@ class Member(Generic[R]):
     @unthreaded()
     def switch(self, prepared: Prepared) -> None:
         """To a version that is ready. The parameters stay the same objects, so a trainer can go on with them."""
+        hooks.put_back(self.live.model)
         prepared.switch(self._begin_load(prepared.stamp))
         self.live.name_start(prepared.stamp)
         self.live.renew_reference()

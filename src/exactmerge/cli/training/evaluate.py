@@ -72,5 +72,5 @@ def run(args: argparse.Namespace) -> None:
             elif admin:
                 report(central_test.of_version(admin, args.model, args.version, args.dir, source, recipe, load) | told)
             else:
-                found = central_test.of_export(args.export, args.base, source, recipe.chosen(None), load)
+                found = central_test.of_export(args.export, args.base, args.dir, source, recipe.chosen(None), load)
                 report({"export": str(args.export), "metrics": found} | told)

@@ -15,13 +15,24 @@ from exactmerge.train.data.labels import is_classifier, labelled_pieces
 from exactmerge.train.data.records import Record
 from exactmerge.train.data.tokens import IGNORED, Piece, tokenize
 from exactmerge.train.group import Group
+from exactmerge.train.model.probing import may_be_padded
 
 __all__ = ["evaluate", "shuffled_batches", "tokenize", "train"]
 
 
 def longest(model: Any, length: int) -> int:
     """That many tokens, or as many as the model takes."""
-    return min(length, getattr(model.config.get_text_config(), "max_position_embeddings", None) or length)
+    config = model.config.get_text_config()
+    positions = getattr(config, "max_position_embeddings", None) or getattr(config, "max_seq_len", None) or 0
+    return min(length, positions - _first_position(model)) if positions > 0 else length
+
+
+def _first_position(model: Any) -> int:
+    """A table of positions with a row for the padding, such as RoBERTa's, counts on from that row."""
+    body = model.get_base_model() if hasattr(model, "get_base_model") else model
+    table = getattr(getattr(body.base_model, "embeddings", None), "position_embeddings", None)
+    padding: int | None = getattr(getattr(table, "base_layer", table), "padding_idx", None)
+    return 0 if padding is None else padding + 1
 
 
 def pieces_for(
@@ -136,7 +147,7 @@ def evaluate(model: Any, pieces: Sequence[Piece], batch_size: int = 16, group: G
     total, own = torch.zeros((), dtype=torch.float64, device=model.device), own_part(pieces, group)
     with torch.no_grad():
         for batch in in_passes(own, batch_size):
-            total += mean_loss(model, batch) * _predicted(batch)
+            total += _plain_loss(model, batch) * _predicted(batch)
     if group:
         group.add_up([total])
     return total.item() / _predicted(pieces)
@@ -168,21 +179,28 @@ def gradients(parameters: Sequence[torch.Tensor]) -> list[torch.Tensor]:
 
 
 def mean_loss(model: Any, batch: Sequence[Piece]) -> Any:
+    """What training lowers. A class adds its router's penalty to that, if its config asks for one."""
+    if is_classifier(model.config) or not getattr(model.config.get_text_config(), "output_router_logits", False):
+        return _plain_loss(model, batch)
+    labels = _padded(model, [piece.labels for piece in batch], IGNORED)
+    return _forward(model, batch, labels=labels, attention_mask=_mask(model, batch)).loss
+
+
+def _plain_loss(model: Any, batch: Sequence[Piece]) -> Any:
     """Of the class or the next token. Some models, such as BART's decoder, would not shift the `labels`."""
     if is_classifier(model.config):
         return _class_losses(model, batch).mean()
-    if getattr(model.config.get_text_config(), "output_router_logits", False):  # The class adds its router's loss.
-        return _forward(model, batch, labels=_padded(model, [piece.labels for piece in batch], IGNORED)).loss
     wanted = _padded(model, [[*piece.labels[1:], IGNORED] for piece in batch], IGNORED)
     return torch.nn.functional.cross_entropy(_forward(model, batch).logits.flatten(0, 1).float(), wanted.flatten())
 
 
 def class_logits(model: Any, batch: Sequence[Piece]) -> Any:
     """As (pieces, classes). A classifier on a decoder finds a text's end by the config's padding token."""
+    if len(batch) > 1 and not may_be_padded(model):
+        return torch.cat([class_logits(model, [piece]) for piece in batch])
     tokens = _padded(model, [piece.tokens for piece in batch], model.config.get_text_config().pad_token_id or 0)
     with _autocast(model):
-        mask = _padded(model, [[1] * len(piece.tokens) for piece in batch], 0)
-        return model(input_ids=tokens, attention_mask=mask).logits.float()
+        return model(input_ids=tokens, attention_mask=_mask(model, batch)).logits.float()
 
 
 def _class_losses(model: Any, batch: Sequence[Piece]) -> torch.Tensor:
@@ -194,10 +212,14 @@ def _autocast(model: Any) -> torch.autocast:
     return torch.autocast(model.device.type, torch.bfloat16, enabled=model.dtype == torch.bfloat16)
 
 
-def _forward(model: Any, batch: Sequence[Piece], labels: torch.Tensor | None = None) -> Any:
+def _forward(model: Any, batch: Sequence[Piece], **inputs: torch.Tensor) -> Any:
     # Padding is on the right, where causal attention already hides it, so no mask and no pad token are needed.
     with _autocast(model):
-        return model(input_ids=_padded(model, [piece.tokens for piece in batch], 0), labels=labels, use_cache=False)
+        return model(input_ids=_padded(model, [piece.tokens for piece in batch], 0), use_cache=False, **inputs)
+
+
+def _mask(model: Any, batch: Sequence[Piece]) -> torch.Tensor:
+    return _padded(model, [[1] * len(piece.tokens) for piece in batch], 0)
 
 
 def _padded(model: Any, rows: Sequence[list[int]], filler: int) -> torch.Tensor:

@@ -29,7 +29,6 @@ def labelled_pieces(records: Sequence[Record], tokenizer: Any, config: Any, leng
     """A label is of the whole text, so each record is one piece, and only what the model cannot take is cut off."""
     texts, most = labelled(records), min(most, tokenizer.model_max_length)
     classes = _classes(texts, config.id2label)
-    reads_last = getattr(config, "summary_type", None) == "last"  # XLNet's head would read the padding.
     pieces, cut = list[Piece](), 0
     for first in range(0, len(texts), AT_ONCE):
         some = [text.encode(errors="replace").decode() for text in texts[first : first + AT_ONCE]]
@@ -39,19 +38,25 @@ def labelled_pieces(records: Sequence[Record], tokenizer: Any, config: Any, leng
                 raise Refused(f"{texts[number].where}: the tokenizer makes no token of its text")
             if len(tokens) > most:
                 tokens, cut = tokenizer(text, truncation=True, max_length=most).input_ids, cut + 1
-            pieces.append(Piece(tokens, [], number, reads_last or len(tokens) > length, classes[number]))
+            pieces.append(Piece(tokens, [], number, len(tokens) > length, classes[number]))
     if cut:
         log.warning("%d of %d texts are cut to the %d tokens that the model takes", cut, len(texts), most)
     return pieces
 
 
-def _classes(records: Sequence[Labelled], names: Mapping[int, str]) -> list[int]:
-    """A label is a class's name, in any case. A number stands for a class only if the classes have no names."""
+def classes_of(records: Sequence[Labelled], names: Mapping[int, str]) -> list[int]:
+    """A label is a class's name, in any case. A number stands for a class only if the classes have no names.
+
+    An unknown label gets -1.
+    """
     known = {name.casefold(): number for number, name in names.items()}
     known |= {str(number): number for number, name in names.items() if name == f"LABEL_{number}"}
     known |= {name: number for number, name in names.items()}
-    found = [known.get(record.label, known.get(record.label.casefold(), -1)) for record in records]
-    if -1 in found:
+    return [known.get(record.label, known.get(record.label.casefold(), -1)) for record in records]
+
+
+def _classes(records: Sequence[Labelled], names: Mapping[int, str]) -> list[int]:
+    if -1 in (found := classes_of(records, names)):
         record = records[found.index(-1)]
         raise Refused(
             f"{record.where}: the label {quote(record.label, 40)} is none of the model's, which are "

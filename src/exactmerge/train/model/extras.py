@@ -11,6 +11,8 @@ from typing import Any
 
 import torch
 
+from exactmerge.train.model import hooks
+
 # On each module that has such a parameter somewhere below it, since a module may read its children's weights, and
 # any may be the first that is called, as when activations are recomputed.
 PATHS = "_widened_paths"
@@ -34,8 +36,8 @@ def widen(model: torch.nn.Module, tensors: Iterable[torch.Tensor]) -> None:
     for prefix, below in paths.items():
         module = model.get_submodule(prefix)
         if PATHS not in vars(module):
-            module.register_forward_pre_hook(_hide)
-            module.register_forward_hook(_show, always_call=True)
+            hooks.add(module, _hide, is_before=True)
+            hooks.add(module, _show, always_call=True)
         vars(module)[PATHS] = {*vars(module).get(PATHS, ()), *below}
 
 

@@ -24,6 +24,7 @@ from exactmerge.checkpoints.text.tokenizer import Loaded, check_loaded_tokenizer
 from exactmerge.errors import Refused
 from exactmerge.formats.layout import Layout
 from exactmerge.formats.pack import digest
+from exactmerge.train.model import hooks
 from exactmerge.train.model.precision import undo_cast_in_load
 from exactmerge.train.model.watch import CHANGED, GONE, ROUNDED, Seen, State, Watch, hashes_of
 from exactmerge.train.model.weights import dequantized, quantized_bits, shape_of, unthreaded
@@ -136,11 +137,23 @@ def _check_unsaved(model: Any, twin: Any) -> None:
     refuse({name: CHANGED for name in own if name in right and not is_computed_as(own[name], right[name])})
 
 
+def keep_weights_in_evaluation(model: Any) -> None:
+    for module in model.modules():
+        if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
+            module.support_avx512bf16_for_cpu = False
+        if hasattr(module, "_rescale_layers"):
+            module._rescale_layers = _stay_unscaled
+
+
+def _stay_unscaled() -> None:
+    """To evaluate, RWKV would divide some weights in place, and neither their tails nor their factors."""
+
+
 def hold_statistics(model: Any) -> None:
     """Batch norm uses the checkpoint's statistics in training too, as the merged model will."""
     for module in model.modules():
         if getattr(module, "track_running_stats", False):
-            module.register_forward_pre_hook(_use_statistics)
+            hooks.add(module, _use_statistics, is_before=True)
 
 
 def _use_statistics(module: torch.nn.Module, _: Any) -> None:

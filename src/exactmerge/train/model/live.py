@@ -8,6 +8,7 @@ import contextlib
 import functools
 import re
 import warnings
+import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,7 +30,7 @@ from exactmerge.checkpoints.peft.stamp import Stamp
 from exactmerge.checkpoints.peft.whole import whole_factors
 from exactmerge.errors import Refused, quote
 from exactmerge.formats.layout import Layout, Matrix
-from exactmerge.train.model import experts, extras, frozen, tail, watch, wrappers
+from exactmerge.train.model import experts, extras, frozen, hooks, tail, watch, wrappers
 from exactmerge.train.model.averaging import keep_averaging
 from exactmerge.train.model.precision import IN_HALVES, Precision
 from exactmerge.train.model.tail import ADAPTER_NAME
@@ -112,11 +113,7 @@ class LiveModel:
                     "config.json"
                 )
             tail.install(layer, layout.matrices[number].kind)
-        for module in model.modules():
-            if hasattr(module, "support_avx512bf16_for_cpu"):  # Evaluating would repack its weight for good.
-                module.support_avx512bf16_for_cpu = False
-            if hasattr(module, "_rescale_layers"):
-                module._rescale_layers = _stay_unscaled
+        frozen.keep_weights_in_evaluation(model)
         frozen.hold_statistics(model)
         head = model.get_output_embeddings() if hasattr(model, "get_output_embeddings") else None
         self._heads = {number for number, layer in self._layers.items() if layer is head}
@@ -207,6 +204,7 @@ class LiveModel:
         """Give the model an adapter of this shape. It keeps its parameters if the shape is the same as before."""
         if barred := self._no_tables.intersection(lora.matrices):
             raise Refused(f"{self._module_name(min(barred))} {NO_TABLE}")
+        hooks.put_back(self.model)
         self._drop_other_adapters()
         self.undo_casts()  # Or PEFT would copy a module that is rounded.
         if lora != self._lora or not self._attached():
@@ -234,8 +232,8 @@ class LiveModel:
             if stacks:  # PEFT shortens the names, and would load `up_proj` as an old name of the packed experts.
                 self.model.peft_config[ADAPTER_NAME].target_modules = set(modules.values())
             self._autocast_forward = None
-            self.model.register_forward_pre_hook(self._precision, prepend=True)
-            self.model.register_forward_pre_hook(keep_averaging)
+            hooks.add(self.model, self._precision, is_before=True, prepend=True)
+            hooks.add(self.model, keep_averaging, is_before=True)
             self.model.base_model.__class__ = tail.TailedLoraModel
             self._leads.clear()
             # A trainer may have kept an earlier model around the same body, so all of them share these.
@@ -324,7 +322,8 @@ class LiveModel:
             return Factors(*pack([(begun[at].b, begun[at].a) for at in layout.stack(first)]), begun[first].scale, 0)
 
         wholes = {self.layout.matrices[at].key: values for at, values in self._whole_starts.items()}
-        return Start(stamp, self.layout, work, site, factors, wholes.get)
+        model = weakref.ref(self.model)  # The model holds its verifier, and a cycle would keep it in memory.
+        return Start(stamp, self.layout, work, site, factors, wholes.get, objection=lambda: hooks.objection(model()))
 
     def set_value(self, matrix: int, value: Factors | Array) -> None:
         if isinstance(value, Factors):
@@ -457,10 +456,6 @@ class LiveModel:
         if self.layout.matrices[matrix].kind == "embedding":
             return wrapper.lora_embedding_B[ADAPTER_NAME], wrapper.lora_embedding_A[ADAPTER_NAME]
         return wrapper.lora_B[ADAPTER_NAME].weight, wrapper.lora_A[ADAPTER_NAME].weight
-
-
-def _stay_unscaled() -> None:
-    """To evaluate, RWKV would divide some weights in place, and neither their tails nor their factors."""
 
 
 def _find(state: watch.State, spec: Matrix, names: Names) -> str | None:

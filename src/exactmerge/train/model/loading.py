@@ -15,10 +15,12 @@ from exactmerge.formats.layout import Layout
 from exactmerge.hub import are_kernels_wanted
 from exactmerge.train.data.labels import is_classifier
 from exactmerge.train.group import own_group
+from exactmerge.train.model import probing
 
 Load = Callable[[Path], Any]
 BY_TASK = {"CAUSAL_LM": "AutoModelForCausalLM", "SEQ_2_SEQ_LM": "AutoModelForSeq2SeqLM"}
 OTHER_WAYS = "it needs a Learner, or --task text-classification for `model create` or `simulate`"
+SEES_ITS_ANSWERS = "sees the tokens that it would be asked to predict"
 OWN_CODE = "to allow custom code to be run"  # A kernel that cannot be fetched names `trust_remote_code` too.
 
 
@@ -94,8 +96,10 @@ def language_loader(device_name: str | None, dtype_name: str | None, quantize: s
             options["quantization_config"] = quantization(kind, config, quantize, dtype, extras)
         own = {} if configs == folder else {"config": config, "ignore_mismatched_sizes": True}
         model = without_code(kind, folder, **options, **own)
-        if not is_classifier(config) and _attends_both_ways(model.config):
-            raise Refused(f"{config.model_type} sees the tokens that it would be asked to predict; {OTHER_WAYS}")
+        if is_classifier(config):
+            probing.note_padding(model)
+        elif probing.sees_later_tokens(model):
+            raise Refused(f"{config.model_type} {SEES_ITS_ANSWERS}; {OTHER_WAYS}")
         return model
 
     return LanguageLoader(load)
@@ -110,12 +114,6 @@ def _auto_class(config: Any) -> Any:
         raise Refused(f"{config.model_type} is neither a causal language model nor a text classifier; {OTHER_WAYS}")
     causal = type(config) in transformers.MODEL_FOR_CAUSAL_LM_MAPPING
     return transformers.AutoModelForCausalLM if causal else transformers.AutoModelForImageTextToText
-
-
-def _attends_both_ways(config: Any) -> bool:
-    if config.model_type in ("xlm", "xlnet", "cpmant"):
-        return not getattr(config, "causal", False) and getattr(config, "attn_type", "bi") == "bi"
-    return getattr(config, "is_decoder", None) is False and type(config) in transformers.MODEL_FOR_MASKED_LM_MAPPING
 
 
 def recompute_activations(model: Any) -> None:

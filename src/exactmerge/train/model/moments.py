@@ -61,7 +61,11 @@ def turning(factors: Collection[tuple[torch.Tensor, torch.Tensor, int]]) -> Iter
     """Around a change of these parameters, each a B, an A and the number of experts that they pack."""
     old_rows = [a.detach().to(torch.float32, copy=True) for _, a, _ in factors]
     yield
+    with torch._C._DisableAutocast():  # A script may have its whole loop under autocast.
+        _turn(factors, old_rows)
 
+
+def _turn(factors: Collection[tuple[torch.Tensor, torch.Tensor, int]], old_rows: list[torch.Tensor]) -> None:
     def overlap(pair: tuple[torch.Tensor, torch.Tensor, int], old: torch.Tensor) -> torch.Tensor:
         b, a, experts = pair
         now, before = (by_expert(b.detach(), rows, experts)[1] for rows in (a.detach().float(), old))

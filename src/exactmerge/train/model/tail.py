@@ -15,7 +15,7 @@ from torch.nn.functional import linear
 from torch.nn.modules.module import _has_any_global_hook
 
 from exactmerge.errors import Refused
-from exactmerge.train.model import experts, extras
+from exactmerge.train.model import experts, extras, hooks
 from exactmerge.train.model.weights import Kept, as_array, as_tensor, quantized_bits
 from exactmerge.verify.trainer.libraries import foreign
 
@@ -39,7 +39,7 @@ def install(layer: Any, kind: str) -> None:
     layer.register_buffer("tail_a", None, persistent=False)
     layer.tail_transposed = kind != "linear"
     layer.shown_lead = None  # while the adapter is off
-    layer.register_forward_hook(_add_to_embedding if kind == "embedding" else _add)
+    hooks.add(layer, _add_to_embedding if kind == "embedding" else _add)
 
 
 def join(wrapper: Any) -> None:
@@ -230,7 +230,8 @@ def _layers(model: Any) -> list[Any]:
 
 def _fold_layer(layer: Any) -> None:
     if layer.tail_b is not None:
-        change = layer.tail_b.float() @ layer.tail_a.float()
+        with torch._C._DisableAutocast():
+            change = layer.tail_b.float() @ layer.tail_a.float()
         layer.weight.data.copy_(layer.weight.data + (change.T if layer.tail_transposed else change))
         drop(layer)
 

@@ -217,7 +217,8 @@ def step_s(model: Any, batch_size: int, length: int, group: Group) -> float:
 
     It is timed on made-up records. The number of steps shows in an update's norm, so no real record may bear on it.
     """
-    tokens, plan = [0] * length, Release(1.0, 1.0, 1)
+    end = getattr(model.config.get_text_config(), "eos_token_id", None)  # BART's head reads a text at that token.
+    tokens, plan = [0] * (length - 1) + [end if isinstance(end, int) else 0], Release(1.0, 1.0, 1)
     trial = Budget(goal=Goal(1.0, 0.0, 1, 1), records=1, count=plan, plan=plan)
 
     def timed(records: int) -> float:

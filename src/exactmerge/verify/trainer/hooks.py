@@ -5,7 +5,7 @@ import functools
 import inspect
 import sys
 import weakref
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -113,9 +113,11 @@ def _before_step(stepper: Any, arguments: Sequence[Any] = (), options: Mapping[s
             return None
         known = _steppers.get(stepper)
         stepped, own = known or _find_models(stepper)
+        has_closure = any(map(callable, (*arguments[1:], *(options or {}).values())))
+        if not (known or has_closure) and _only_makes_its_state(stepper, own):
+            return None
     except Exception as error:
         return switch.warn_unverified(f"it cannot follow {type(stepper).__name__} ({error!r})")
-    has_closure = any(map(callable, (*arguments[1:], *(options or {}).values())))
     for verifier in own:
         verifier.before_step(stepper, stepped, not known, has_closure)
         if (run := verifier.run) and not run.held.is_sharded:  # Processes with shards wait for each other to save.
@@ -135,6 +137,12 @@ def _find_models(stepper: Any) -> tuple[set[int], weakref.WeakSet[Verifier]]:
         if not Verifier.of(model).has_spoken and any(map(_has_learnt, model.parameters())):
             Verifier.of(model).warn(NOT_STEPPED)
     return stepped, weakref.WeakSet(map(Verifier.of, models))
+
+
+def _only_makes_its_state(stepper: Any, own: Iterable[Verifier]) -> bool:
+    """As torch has it do, by a step at a rate of 0, before it loads a checkpoint. The run begins after that load."""
+    rates = [group.get("lr") for group in getattr(stepper, "param_groups", [{}])]
+    return not any(each.has_had_a_pass for each in own) and all(rate == 0 for rate in rates)
 
 
 def _has_learnt(parameter: torch.Tensor) -> bool:

@@ -78,6 +78,7 @@ class Verifier:
         self.own_code = self._advised = frozenset[str]()  # since the start of the training, and when it last spoke
         self._in_passes, self._is_pass_named = frozenset[str](), False  # the code that no step has taken up yet
         self._allowed_code: tuple[str, ...] = ()  # the patterns that its steps were taken under
+        self.has_had_a_pass = False  # with gradients
         self.learners_patterns: tuple[str, ...] = ()
         model.register_state_dict_pre_hook(self)
         verifiers.add(self)
@@ -125,6 +126,7 @@ class Verifier:
             self._declared, self._pulls = (start, next(iter(held.adapted.values())).layer), self._pulls_now()
 
     def note_forward(self, in_graph: Collection[str] = ()) -> None:
+        self.has_had_a_pass = True
         with self._harmless():
             if self.run or self._pulls != self._pulls_now():  # Otherwise the next step will not look either.
                 self._in_passes = self._in_passes.union(self._namer.names_in_a_pass(), in_graph)
@@ -168,6 +170,8 @@ class Verifier:
             if self.run:
                 self._stepped_from = self.run.stamp
                 self._meet(stepper, self.run)
+                if self._declared and (reason := self._declared[0].objection()):
+                    self._stop(self.run, reason)
                 if not has_closure:
                     self._note_pass(stepper, self.run)
                 self.run.gradients.before_step(stepper, has_closure)
