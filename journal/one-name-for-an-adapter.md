@@ -21,6 +21,7 @@ An adapter has two digests, as before: that of its factors from a given start, a
 | Where does the guard look after a take-over? | In a copy, in the enrolment | The old model may be deleted. The site's refusals are in no backup. Its lasting record would keep the digests after an erasure. |
 | Search the book before accepting? | No | Counting would then depend on the book, and each unproven push would read up to 40 MB. So a ninth-last adapter can still count again. |
 | May a stamp with `--assume-start` repeat factors? | Only if they changed nothing | That was meant for a site that sends no change on purpose. But every push from memory has a stamp, so it let any repeat through. The sweep found this. |
+| Does a repeat from memory with a later stamp get the first receipt? | No: it is refused as `wrong_start`, which says that it was accepted earlier | We built that first, to match a folder's. But the stamp names another round, and a `Learner` would take the old receipt for its own round's. With its first stamp it gets the receipt. |
 | Is a proven adapter ever a repeat? | No | The proof shows that it was trained from this pull, whatever its bytes. |
 | How is an upload with a lost receipt exempt from `epsilon`? | Its sender says `had_receipt` | The ledger has forgotten it, so only the site knows. The metric `epsilon` rests on the site's word as well. |
 

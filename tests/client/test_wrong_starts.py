@@ -19,9 +19,8 @@ def test_fresh_factors_from_memory_count_once(federation):
         site.push_factors(fresh_factors(seed), 1, site.fetch().stamp(0))
         federation.close()
     for is_vouched in (False, True):
-        assert site.push_factors(fresh_factors(1), 1, site.fetch().stamp(0), assume_start=is_vouched).round == 1
-    with pytest.raises(Refused, match="already accepted"):
-        site.push_factors(fresh_factors(1), 2, site.fetch().stamp(0))
+        with pytest.raises(Refused, match="already accepted"):
+            site.push_factors(fresh_factors(1), 1, site.fetch().stamp(0), assume_start=is_vouched)
     assert federation.admin.model_status(federation.model).accepted == 0
 
 

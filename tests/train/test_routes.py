@@ -102,12 +102,15 @@ def test_a_repeat_gets_the_first_receipt_and_never_counts_again(cluster, tmp_pat
     assert scene.push_all(1) == receipts
     # From memory, an extra is given as its change from the start. On a later start nothing shows that it is the same.
     known = [pair for pair in PAIRS if kind != "extras" or "memory" not in pair]
+    # A push from memory names its start, so with a later one it is a push to another round, and that is refused.
+    later = {pair: "wrong_start" if pair[1] == "memory" else receipts[pair] for pair in known}
     for change in (scene.close, scene.take_over):
         old = change()
-        assert {pair: scene.push(pair, pair[1]) for pair in known} == {pair: receipts[pair] for pair in known}
+        assert {pair: scene.push(pair, pair[1]) for pair in known} == later
         assert scene.accepted == 0
     scene.admin.delete_model(old, scene.admin.model_status(old).id)
-    assert {scene.push(pair, pair[1]) for pair in known} <= {"unknown", "forgotten"}
+    gaps = {"folder": "unknown", "form": "forgotten", "memory": "wrong_start"}
+    assert [scene.push(pair, pair[1]) for pair in known] == [gaps[pair[1]] for pair in known]
     assert scene.accepted == 0
 
 

@@ -338,16 +338,12 @@ class Site(Client):
             verdict = judge_factors(records, stamp, self.workspace.folder).allowing(own_code)
             return sender.send(cover, records, verdict, version, stamp, metrics, exact)
         except ExactMergeError as error:
-            if not may_hide_a_receipt(error) or (version and error.code not in (*UNJUDGED, "wrong_start")):
+            if not may_hide_a_receipt(error) or (version and error.code not in UNJUDGED):
                 raise
             with disk_errors(self.workspace.folder, "this push"):
                 earlier = self.workspace.pushes.to_any_model(factors := name_of(records), self.name, examples)
             values = values or values_of_records(records, sender.layout_now(error))
-            start: Stamp | None = stamp
-            if version and error.code == "wrong_start":  # The sender knows of this round. The start is only a claim.
-                own = (stamp.model_id, stamp.version + 1)
-                start, earlier = None, [pushed for pushed in earlier if (pushed.model_id, pushed.round) != own]
-            return sender.receipt_despite(error, Saved(values, start, factors), stamp, examples, earlier)
+            return sender.receipt_despite(error, Saved(values, stamp, factors), stamp, examples, earlier)
 
     def withdraw(self) -> Withdrawal:
         """Declare that records were withdrawn, once no trainer reads them any more. No earlier work counts after that.
