@@ -53,7 +53,7 @@ That the mean shows an update cannot be helped, but to publish it unasked was ou
 A repeated round used to be flagged only while its twin was kept. But the usual rollback goes to version 0 or to a pinned one, long after the twin has expired.
 So each publish now notes its sites' fingerprint in the round, by their numbers, which outlast an erasure. A note goes once no kept version has its start, so there are about as many as there are kept versions, at 90 bytes each, and 64 at most.
 
-Three scripts for mended bugs publish flagged rounds as part of their set-up, and now stop at the hold: an erasure before a repeat, a discard after a fetch, and notices that outgrew the ledger. They pass with `accept_exposure`, and `tests/ops/test_exposure.py` and `tests/rounds/test_exposure.py` have their faults.
+Four scripts for mended bugs publish flagged rounds as part of their set-up, and now stop at the hold: an erasure before a repeat, a discard after a fetch, notices that outgrew the ledger, and a fresh adapter's repeat after a take-over. They pass with `accept_exposure`, and `tests/ops/test_exposure.py`, `tests/rounds/test_exposure.py` and `tests/train/test_routes.py` have their faults.
 
 It costs a model of mixed rank one command, and a version that waits is merged without deferring its residual. On one core of a busy machine, the fingerprint adds 11 ms to a publish of 5,000 sites and 0.2 s to one of 50,000.
 Finding the exposures takes 30 ms and 0.5 s, once for each state of a closed round. A node did that already when a waiting site asked, and now does it before it merges.
