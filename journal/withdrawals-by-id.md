@@ -16,8 +16,8 @@ A withdrawal is a random id. The site's record keeps them all, and two histories
 
 - **New work replaces the withdrawn upload in the same round.** `Round.withdrawn` keeps such uploads apart from an admin's exclusions, which stay final. The round counts replacements, since a merger that missed the state between would otherwise keep the old upload in its sums. The old blob is deleted, since no receipt would lead an erasure to it.
 - **A closed round that falls below its minimum opens again.** It could not be published anyway. Under `--hold` a round is closed for most of its life.
-- **The folder keeps the ids outside any model's history,** with the models that have had the site, and tells them before any other check.
-- **A withdrawal reaches every record that has the site's name at a model that it has left.** The walks found that a take-over can give a site's place, with its upload still in it, to a namesake.
+- **The folder keeps the ids outside any model's history,** with the models that have had the site, and tells them before any other check. A note from an outage first had only the model's name. In 3 of 10,000 walks a later model of that name used it up, so it now has the id too.
+- **A withdrawal reaches every record of the site's name that has had a model in common with it.** The walks found that a take-over can give a site's place, with its upload still in it, to a namesake. At first we looked only at who has that place now. Then 7 of 10,000 walks restored a snapshot in which another had it.
 - **A fetched held version keeps the upload, and needs the approver's word.** That has an option of its own, since a script that always accepts an exposure must not thereby publish withdrawn records.
 - **A request without an id is new while its version is the newest,** since the site may have pulled and pushed again in that round. Later it is a repeat, as before.
 
@@ -38,7 +38,7 @@ Private rounds went into the record too. An entry notes the id of the last payme
 
 `tests/rounds/work_walks.py` adds pulls, pushes, withdrawals from two folders, outages, pauses, payments and the loss of a cluster to the walks of tokens. Its naive model goes only by the order of the steps.
 On the rules of 0.10.1, with a folder that behaved as that release's, 936 of 1,000 walks failed, most by refusing new work or forgetting private rounds. With those checks and the payments left out, withdrawn work counted in 46, a pause was lost in 22, and later work was lost in 4.
-On the new rules they found four more faults before these landed: the namesake's upload, the numbered payments, a payment after an upload to the same round, and the choice between two records that a restore had left out. Then 10,000 walks passed.
+On the new rules they found these faults beside those above: the numbered payments, a payment after an upload to the same round, and the choice between two records that a restore had left out. Then 10,000 walks passed.
 
 One rule of the older naive model was wrong, and the new odds reached it: a restore does not take a site without a token from a model that still has it.
 

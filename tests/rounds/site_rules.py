@@ -26,13 +26,14 @@ class Folder:
     """It does what client/site/push/withdrawing.py does, with the same notes."""
 
     def __init__(self, site):
-        self.site, self.notes = site, WithdrawalNotes()
+        self.site, self.notes, self.seen = site, WithdrawalNotes(), {}
 
-    def note_withdrawal(self, fleet, name, own_id):
-        self.notes = self.notes.with_new(self.site, name, own_id)
+    def note_withdrawal(self, name, own_id):
+        self.notes = self.notes.with_new(self.site, name, self.seen.get(name), own_id)
 
     def call(self, fleet, name, now):
         model = fleet.view.models[name]
+        self.seen = {name: model.id}
         latest = Latest(model.version, "", True, None, [], model_id=model.id, heeded=model.sites[self.site].heeded)
         if not self.notes.agree_with(self.site, latest):
             for each in sorted(self.notes.ids(self.site, self._known(fleet, name))):

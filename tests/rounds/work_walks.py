@@ -83,27 +83,28 @@ class Working(walks.Alone):
         if has.keys() - known.withdrawals:  # It may also tell of a namesake's, with which the site has shared a model.
             known.news_at = self.now
         news = {at for at, sites in has.items() if self.index(site) in sites} - known.withdrawals
-        for there in map(self.known_of, self.with_its_place(site)):
+        for there in map(self.known_of, self.sharing_with(site)):
             there.withdrawals |= news
             there.news_at = self.now if known.news_at == self.now else there.news_at
         for at in known.withdrawals:
             has.setdefault(at, set()).add(self.index(site))
         folder.call(self.fleet, name, self.now)
 
-    def with_its_place(self, site):
-        """The site, those that have its name at a model that it has left, and so on."""
-        found = [site]
+    def sharing_with(self, site):
+        """The site, its namesakes that have been at one of its models, and so on."""
+        found, namesakes = [site], [each for each in self.sites if each.name == site.name]
         for known in found:
-            names = (each for each in self.ids if self.ids[each] in known.been_at and site.name in self.rosters[each])
-            there = [self.sites[self.rosters[each][site.name]] for each in names]
+            there = [each for each in namesakes if {*each.been_at} & {*known.been_at} and {*each.been_at} - each.erased]
             found += [each for each in there if all(each is not other for other in found)]
         return found
 
     def withdraw(self, name, site):
         folder, has = self.pick(self.folders[site.name])
-        folder.note_withdrawal(self.fleet, name, f"{int(self.now):016x}")
+        folder.note_withdrawal(name, f"{int(self.now):016x}")
         has[self.now] = {self.index(site)}
-        if self.pick([True, True, False]):  # Otherwise the cluster is away.
+        # A folder that has never seen the model cannot tell it from a later one of its name.
+        is_cluster_away = self.pick([False, True]) and folder.seen.get(name) == site.home
+        if not is_cluster_away:
             self.call(name, site, (folder, has))
 
     def train(self, name, site):

@@ -35,6 +35,7 @@ class Accepted(Struct, frozen=True):
 
 class History(Document, frozen=True):
     origin: str | None = None  # which tells one model from another of the same name
+    model: tuple[str, str] = ("", "")  # its name and its id, from 0.11.0
     seen: int | None = None  # the newest version that the cluster has shown
     pulls: tuple[Pulled, ...] = ()
     nodes: tuple[str, ...] = ()  # the lone URL that the site was given, then its spares

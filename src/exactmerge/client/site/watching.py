@@ -198,7 +198,10 @@ class Watcher:
                 history = replace(history, witness=self._client.transport.witness)
             replaced = history.replaced_ledgers.union(latest.replaced_ledgers)
             history = replace(
-                history.saw_seal(latest).saw(latest.version, latest.manifest), nodes=named, replaced_ledgers=replaced
+                history.saw_seal(latest).saw(latest.version, latest.manifest),
+                model=(self._model, latest.model_id),
+                nodes=named,
+                replaced_ledgers=replaced,
             )
             return replace(history, seen_forks=latest.forks) if history.seen == latest.version else history
 

@@ -9,19 +9,23 @@ from exactmerge.formats.withdrawal import Withdrawals
 
 class Note(Struct, frozen=True):
     site: str
-    models: frozenset[str]  # the ids of all that have had the site, or the name of one until the cluster has answered
+    models: frozenset[str]  # the ids of all that are known to have had the site
     ids: frozenset[str]
-    heeded: str | None = None  # None until then
+    heeded: str | None = None  # None until the cluster has answered
+    model_name: str = ""  # until then, of the model that it was meant for
 
     def is_of(self, site: str, known: Withdrawals) -> bool:
-        return self.site == site and not self.models.isdisjoint((*known.models, *known.models.values()))
+        has_model = self.model_name in known.models.values() or not self.models.isdisjoint(known.models)
+        return self.site == site and has_model
 
 
 class WithdrawalNotes(Document, frozen=True):
     notes: tuple[Note, ...] = ()
 
-    def with_new(self, site: str, model: str, own_id: str) -> "WithdrawalNotes":
-        return WithdrawalNotes((*self.notes, Note(site, frozenset([model]), frozenset([own_id]))))
+    def with_new(self, site: str, model: str, model_id: str | None, own_id: str) -> "WithdrawalNotes":
+        """The id, if the folder knows it, keeps the note for that model even if another has the name by then."""
+        note = Note(site, frozenset(filter(None, [model_id])), frozenset([own_id]), model_name=model)
+        return WithdrawalNotes((*self.notes, note))
 
     def agree_with(self, site: str, latest: Latest) -> bool:
         """Whether it is plain that neither side has anything to tell the other."""
@@ -38,7 +42,7 @@ class WithdrawalNotes(Document, frozen=True):
         """One note takes the place of those that the cluster has in full."""
         ids = frozenset(known.ids)
         told = [note for note in self.notes if note.is_of(site, known) and note.ids <= ids]
-        models = frozenset(known.models).union(*(note.models for note in told if note.heeded is not None))
+        models = frozenset(known.models).union(*(note.models for note in told))
         return WithdrawalNotes(
             (*(note for note in self.notes if note not in told), Note(site, models, ids, known.heeded))
         )

@@ -21,7 +21,10 @@ from exactmerge.rounds.state.view import Model, View
 
 
 def declare(view: View, name: str, site: str, asked: Withdrawing, spare_id: str, now: float) -> Transaction | None:
-    """`spare_id` names a withdrawal that has come without an id."""
+    """The word also holds at each model that the site has come from, since a take-over can be undone.
+
+    `spare_id` names a withdrawal that has come without an id.
+    """
     model = view.model(name)
     site_id, record = identities.of(view, model, site)
     own_id, version = asked.id or spare_id, asked.version
@@ -35,12 +38,13 @@ def declare(view: View, name: str, site: str, asked: Withdrawing, spare_id: str,
             "it, and to enrol it under another name",
             "too_large",
         )
-    models, records = _concerned(view, model, site), {site_id: covering(record, model.id, version or 0)}
-    for each in models:
-        other_id, other = identities.of(view, each, site)
-        other = records.get(other_id, other)
-        ids = tuple(dict.fromkeys((*other.withdrawal_ids, own_id)))
-        records[other_id] = covering(replace(other, withdrawal_ids=ids), each.id, each.version)
+    records, models = _sharing(view, site, site_id, covering(record, model.id, version or 0)), list[Model]()
+    for other_id, other in records.items():
+        other = replace(other, withdrawal_ids=tuple(dict.fromkeys((*other.withdrawal_ids, own_id))))
+        for each in (each for each in identities.enrolled_at(view, site, other_id, other) if each.version >= 0):
+            other = covering(other, each.id, each.version)
+            models.append(each)
+        records[other_id] = other
     keys = [f"{table}/{each.name}" for each in models for table in ("model", "asked")]
     keys += [key_of.entry(each.name, site) for each in models]
     steps = [identities.recorded(view, site, records), Transaction((*map(view.unchanged, keys),), ())]
@@ -51,17 +55,20 @@ def declare(view: View, name: str, site: str, asked: Withdrawing, spare_id: str,
     return admin.logged(joined(steps), now, "withdraw", detail)
 
 
-def _concerned(view: View, model: Model, site: str) -> list[Model]:
-    """With each that the site has come from, since a take-over can be undone.
+def _sharing(view: View, site: str, site_id: str, record: Identity) -> identities.Records:
+    """The site's record, and each of its name that has had a model in common with one of these.
 
-    Another record may have the site's name there by now, and with that its upload. It shares the withdrawal then.
+    Such a record can have taken the site's place at a model while its upload was there, even in a snapshot.
     """
-    found = [model]
-    left = {each.id: each for each in view.finished_models if site in each.sites and not each.sites[site].erased}
-    del left[model.id]
-    for known in found:  # It grows.
-        found += [left.pop(each) for each in identities.of(view, known, site)[1].models if each in left]
-    return found
+    left = {
+        other_id: other
+        for other_id, other in identities.named(view, site).items()
+        if other_id != site_id and not all(identities.is_erased(other, model_id) for model_id in other.models)
+    }
+    found = [(site_id, record)]
+    for _, known in found:  # It grows.
+        found += [(each, left.pop(each)) for each in list(left) if left[each].models.keys() & known.models.keys()]
+    return dict(found)
 
 
 def _is_late_repeat(model: Model, record: Identity, version: int | None) -> bool:

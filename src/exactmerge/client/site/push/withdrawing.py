@@ -27,7 +27,8 @@ def withdraw(client: Client, workspace: Workspace, model: str, site: str) -> Wit
     try:
         with disk_errors(workspace.folder, "this withdrawal"):
             workspace.create()
-            workspace.note_withdrawals(lambda notes: notes.with_new(site, model, own_id))
+            model_id = dict([workspace.history().model]).get(model)
+            workspace.note_withdrawals(lambda notes: notes.with_new(site, model, model_id, own_id))
             _drop_work(workspace, site)
     finally:
         home = client.whoami().model or model  # Another may have taken the site over.
